@@ -126,8 +126,9 @@ move empties the allowance, or stalling would buy one for each game, so its righ
 workload was wrong to call that server honest. It now has those 200 right and 200 wrong answers on two servers, against the same
 challengers, and both are cut off. The README did not say that a missed move costs the allowance, and now does. `right-stands`
 still takes such a server for honest. A review found the new workload as strict, and that `last_moment` and `garbage` can do the same
-as `silent`. The checks should excuse such a loss only where the record shows that the server had spent its allowance on its own
-wrong answers; that is **still open**.
+as `silent`. That was the wrong conclusion: the format
+promises that right answers are defended, and a server's record is meant to bar nothing. A server now has [an allowance for each
+answer](deadlines.md#whose-allowance). Tests: `two-faced.json`; rules `a_server_that_stalls_on_wrong_answers_keeps_the_whole_allowance_for_a_right_one`.
 
 **Log time ran at a quarter of real time with 80 ms between sites.** The cap on a tick was chosen on loopback, and an operator
 had no way to choose another. `operator init` now has `--max-tick`, and the guide says when to use it. Ticks in a pipeline would need

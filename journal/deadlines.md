@@ -38,6 +38,25 @@ post true roots past its lie, and rejecting a true root loses. So the floor spee
 **"The largest owed move, twice"** would need a sorted set for each party. A high-water mark that
 resets when the party owes nothing errs only toward more time, by at most one move.
 
+## Whose allowance
+
+At first a party had one for everything. A server that stalled on its wrong answers then had none for its right ones, and lost
+them in a cut-off that it had been promised to survive. `two-faced.json` shows it: *measured*, 33 of its 120 right answers timed out.
+
+| Option | Verdict |
+|---|---|
+| Leave it, and have the checkers excuse a server that has stalled | A right answer is overturned and an attacker is paid for it. The checks get weaker too |
+| Charge the party only when it is silent in all its games | Unsound (reasoned). A server whose only open games are on wrong answers is silent in all of them, and its right ones are challenged later |
+| Give the allowance back when the answer is overturned | Too late (reasoned). The deadlines on right answers have been fixed meanwhile, and never move |
+| **One for each answer** | Chosen. `two-faced.json` has no forfeit |
+
+This is not the allowance for each move that the table above rejects. Moves follow each other, so their allowances add up;
+answers are disputed side by side, so theirs do not. No verdict waits for more than one, as before, and a new challenger brings no
+new one. The price: every answer of a server that is gone for good takes a whole allowance to fall, where only the first ones did.
+
+A challenger keeps one for all its games. It chooses them, so it has no innocent ones to protect, and a storm has millions. A
+server's account is still charged for every late move, which gives its operator one figure to watch: the least that any answer has.
+
 ## Finding the deadlines that have passed
 
 Reasoned, not measured:

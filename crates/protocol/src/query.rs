@@ -135,7 +135,7 @@ pub struct AccountView {
     pub funds: Funds,
     /// How it has fared.
     pub record: Record,
-    /// The cut-off that it could still survive.
+    /// The cut-off that it could still survive. Each of its answers has at least as much.
     pub allowance_ms: u64,
     /// How many moves it owes.
     pub owed_moves: u64,

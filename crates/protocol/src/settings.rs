@@ -34,7 +34,7 @@ pub struct Settings {
     pub challenge_window_ms: u64,
     /// The least time given for a move.
     pub response_window_ms: u64,
-    /// The longest cut-off that a party survives, for all its games together.
+    /// The longest cut-off that a party survives: in all its challenges, or on any one answer.
     pub allowance_ms: u64,
     /// The most that one tick adds to log time.
     pub max_tick_ms: u64,

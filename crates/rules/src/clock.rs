@@ -6,13 +6,17 @@
 //! ```
 //!
 //! A party that works through its moves at floor speed is therefore never late, however many it
-//! owes, and has its whole allowance in hand for being cut off. Whatever it takes from the
-//! allowance is gone for all its games at once, so stalling buys one allowance and not one a move.
+//! owes, and has its whole allowance in hand for being cut off. What a move takes from the allowance
+//! is gone for the next, so stalling buys one allowance and not one a move.
+//!
+//! A challenger has one allowance for all its games. A server has one for each answer, since each has
+//! its own verdict: to stall on a wrong one must not cost it a right one. Answers are disputed side
+//! by side, so none waits any longer for that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{LogTime, Settings, Work};
 
-/// The allowance grows back by one millisecond for every this many.
+/// An allowance grows back by one millisecond for every this many.
 const REFILL_RATIO: u64 = 100;
 
 /// One party's time, over all its games.
@@ -23,7 +27,14 @@ pub(crate) struct Clock {
     /// The largest move owed since the party last owed nothing. It is counted twice, since a crash
     /// can lose all the work on the move in hand.
     largest: Work,
-    /// How much of the allowance was missing at `spent_at`.
+    /// Every late move is taken from this, so it is also the least that any of its answers has.
+    pub allowance: Allowance,
+}
+
+/// The cut-off that can still be survived. It starts out whole.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Allowance {
+    /// How much of it was missing at `spent_at`.
     spent_ms: u64,
     spent_at: LogTime,
 }
@@ -35,36 +46,44 @@ pub(crate) struct Debt {
     pub work: Work,
 }
 
-impl Clock {
-    pub fn allowance_ms(&self, settings: &Settings, now: LogTime) -> u64 {
+impl Allowance {
+    pub fn left_ms(self, settings: &Settings, now: LogTime) -> u64 {
         let refilled_ms = now.since(self.spent_at) / REFILL_RATIO;
         settings.allowance_ms - self.spent_ms.saturating_sub(refilled_ms)
     }
 
-    /// The party comes to owe a move.
-    pub fn owe(&mut self, settings: &Settings, now: LogTime, work: Work) -> Debt {
+    /// A move that was due at `deadline` is made, or has been missed.
+    pub fn spend(&mut self, settings: &Settings, now: LogTime, deadline: LogTime) {
+        let spare_ms = deadline.since(now);
+        if spare_ms < self.left_ms(settings, now) {
+            *self = Self { spent_ms: settings.allowance_ms - spare_ms, spent_at: now };
+        }
+    }
+}
+
+impl Clock {
+    /// The party comes to owe a move, for which it may draw on `allowance`.
+    pub fn owe(
+        &mut self,
+        settings: &Settings,
+        now: LogTime,
+        work: Work,
+        allowance: Allowance,
+    ) -> Debt {
         self.owed_moves += 1;
         self.owed_work.0 += work.0;
         self.largest = self.largest.max(work);
         let deadline = now
             .after(settings.response_window_ms)
             .after(Work(self.owed_work.0 + self.largest.0).ms())
-            .after(self.allowance_ms(settings, now));
+            .after(allowance.left_ms(settings, now));
         Debt { deadline, work }
     }
 
     /// The party makes the move.
     pub fn discharge(&mut self, settings: &Settings, now: LogTime, debt: Debt) {
-        let spare_ms = debt.deadline.since(now);
-        if spare_ms < self.allowance_ms(settings, now) {
-            (self.spent_ms, self.spent_at) = (settings.allowance_ms - spare_ms, now);
-        }
+        self.allowance.spend(settings, now, debt.deadline);
         self.waive(debt);
-    }
-
-    /// The party has missed a move.
-    pub fn miss(&mut self, settings: &Settings, now: LogTime) {
-        (self.spent_ms, self.spent_at) = (settings.allowance_ms, now);
     }
 
     /// The move is no longer needed.

@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{By, Credits, Interval, LogTime, Root, Status, Work};
 
 use crate::answer::Answer;
-use crate::clock::Debt;
+use crate::clock::{Allowance, Debt};
 use crate::ledger::AccountNo;
 use crate::pages::Pages;
 
@@ -22,6 +22,8 @@ use crate::pages::Pages;
 #[borsh(init = reindex)]
 pub(crate) struct Dispute {
     pub answer: Answer,
+    /// The server's, for this answer alone.
+    pub allowance: Allowance,
     pub spots: Pages<Spot>,
     #[borsh(skip)]
     pub by_interval: BTreeMap<Interval, SpotNo>,
@@ -137,6 +139,7 @@ impl Dispute {
     pub fn new(answer: Answer) -> Self {
         Self {
             answer,
+            allowance: Allowance::default(),
             spots: Pages::default(),
             by_interval: BTreeMap::new(),
             games: BTreeMap::new(),

@@ -120,6 +120,7 @@ impl<S: Store> Court<S> {
         }
 
         self.ledger[server].clock.discharge(&self.genesis.settings, now, debt);
+        dispute.allowance.spend(&self.genesis.settings, now, debt.deadline);
         dispute.deadlines.remove(&(debt.deadline, Debtor::Server(spot)));
         dispute[spot].state = SpotState::Dissected;
         dispute.stirred.push(spot);
@@ -233,7 +234,7 @@ impl<S: Store> Court<S> {
             SpotState::Unproven
         } else {
             let server = &mut self.ledger[answer.server];
-            let debt = server.clock.owe(settings, self.head.now, server_work);
+            let debt = server.clock.owe(settings, self.head.now, server_work, dispute.allowance);
             let (answer, server, deadline) = (answer.no, server.key, debt.deadline);
             self.events.push(Event::Demanded { answer, server, interval, deadline });
             dispute.deadlines.insert((deadline, Debtor::Server(spot)));
@@ -274,8 +275,8 @@ impl<S: Store> Court<S> {
         match state {
             SpotState::Demanded(_) => {}
             SpotState::Dissected | SpotState::Unproven => {
-                let clock = &mut self.ledger[challenger].clock;
-                let debt = clock.owe(&self.genesis.settings, self.head.now, dispute[spot].work);
+                let (clock, work) = (&mut self.ledger[challenger].clock, dispute[spot].work);
+                let debt = clock.owe(&self.genesis.settings, self.head.now, work, clock.allowance);
                 dispute.start_clock(challenger, debt.deadline);
             }
             SpotState::Upheld => self.dismiss(dispute, challenger, By::Step),

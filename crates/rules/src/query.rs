@@ -55,7 +55,7 @@ impl<S: Store> Rules<S> {
             key: account.key,
             funds: account.funds,
             record: account.record,
-            allowance_ms: account.clock.allowance_ms(&self.court.genesis.settings, self.now()),
+            allowance_ms: account.clock.allowance.left_ms(&self.court.genesis.settings, self.now()),
             owed_moves: account.clock.owed_moves,
             owed_work: account.clock.owed_work,
             offer_version: account.offer_version,

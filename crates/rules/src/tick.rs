@@ -136,14 +136,15 @@ impl<S: Store> Court<S> {
             self.close(dispute, Unwinding::default());
             return Some(Budget::ROW);
         } else {
-            let &(_, debtor) = dispute.deadlines.first().filter(|(deadline, _)| *deadline < now)?;
-            self.forfeit(dispute, debtor);
+            let &(deadline, debtor) =
+                dispute.deadlines.first().filter(|(deadline, _)| *deadline < now)?;
+            self.forfeit(dispute, debtor, deadline);
             return Some(Budget::ROW / 4);
         }
         Some(1)
     }
 
-    fn forfeit(&mut self, dispute: &mut Dispute, debtor: Debtor) {
+    fn forfeit(&mut self, dispute: &mut Dispute, debtor: Debtor, deadline: LogTime) {
         let loser = match debtor {
             Debtor::Challenger(challenger) => {
                 self.dismiss(dispute, challenger, By::Timeout);
@@ -154,7 +155,7 @@ impl<S: Store> Court<S> {
                 dispute.answer.server
             }
         };
-        self.ledger[loser].clock.miss(&self.genesis.settings, self.head.now);
+        self.ledger[loser].clock.allowance.spend(&self.genesis.settings, self.head.now, deadline);
     }
 
     fn set_alarm(&mut self, dispute: &mut Dispute, alarm: Option<LogTime>) {

@@ -88,6 +88,39 @@ fn stalling_buys_one_allowance_and_takes_no_time_from_the_other_side() {
 }
 
 #[test]
+fn a_server_that_stalls_on_wrong_answers_keeps_the_whole_allowance_for_a_right_one() {
+    let mut room = Courtroom::new();
+    let (honest, lie) = (Run::honest(), Run::lying(7, 7));
+    let [late, missed, right] = [&lie, &lie, &honest].map(|run| room.sell(run));
+    room.challenge(WATCHER, late);
+    room.challenge(WATCHER, missed);
+    room.wait_until(room.deadline(SERVER, late));
+    room.play_out(late, &[(SERVER, &lie), (WATCHER, &honest)]);
+    room.wait(1000);
+    assert_eq!(room.status(missed), Status::Overturned(By::Timeout));
+
+    room.challenge(RIVAL, right);
+    room.wait(GRACE_MS);
+    room.play_out(right, &[(SERVER, &honest), (RIVAL, &lie)]);
+    assert_eq!(room.verdict(RIVAL, right), Some(Verdict { winner: Side::Server, by: By::Step }));
+}
+
+#[test]
+fn a_fresh_challenger_brings_a_stalling_server_no_fresh_allowance() {
+    let mut room = Courtroom::new();
+    let (honest, lie) = (Run::honest(), Run::lying(7, 7));
+    let answer = room.sell(&lie);
+    room.challenge(RIVAL, answer);
+    room.wait_until(room.deadline(SERVER, answer));
+    room.make_move(SERVER, answer, &lie);
+    room.wait(GRACE_MS + 1000);
+    room.challenge(WATCHER, answer);
+    room.make_move(WATCHER, answer, &honest);
+    let given_ms = room.deadline(SERVER, answer).since(room.rules.now());
+    assert!(given_ms < SETTINGS.response_window_ms + 1000);
+}
+
+#[test]
 fn the_allowance_grows_back_slowly() {
     let mut room = Courtroom::new();
     let answer = room.sell(&Run::honest());
