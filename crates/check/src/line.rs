@@ -367,8 +367,6 @@ pub struct Probe {
     pub log_time_ms: LogTime,
     pub largest_check_bytes: u32,
     pub slowest_check_us: u64,
-    #[serde(default)]
-    pub longest_reading_us: u64,
 }
 
 #[derive(Deserialize)]

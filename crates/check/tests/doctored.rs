@@ -297,18 +297,6 @@ fn a_check_that_is_too_large_or_too_slow_is_caught() {
 }
 
 #[test]
-fn long_readings_on_most_replicas_are_caught_though_each_was_explained_away() {
-    let slow = |replicas| {
-        (0..replicas).fold(History::real(), |history, replica| {
-            let status = json!({ "kind": "status", "replica": replica });
-            history.change(status, json!({ "longest_reading_us": 1001 }))
-        })
-    };
-    assert!(slow(2).keeps("check-readings"));
-    slow(3).breaks("check-readings");
-}
-
-#[test]
 fn a_feed_that_skips_a_claim_is_caught() {
     let skipped = json!({ "events": { "event": "claimed", "answer": 10 } });
     History::real().without(skipped).breaks("feed");

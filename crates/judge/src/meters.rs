@@ -58,7 +58,6 @@ meters! {
     checkpoints, true, "Checkpoints written";
     snapshots_installed, true, "Snapshots taken over from a leader";
     largest_check_bytes, false, "The largest act applied";
-    slowest_check_us, false, "The most processor time that one act has taken, before the log or in the rules; a long reading counts for the least that the same work took again, here or on a peer";
-    longest_reading_us, false, "The same by a single reading, which includes interrupts and the hypervisor";
-    doubted_readings, true, "Readings so long that the same work was timed again";
+    slowest_check_us, false, "The most processor time that one act has taken, before the log or in the rules";
+    longest_reading_us, false, "The same by the thread's clock alone, which goes on while the host has stopped the processor";
 }

@@ -5,6 +5,7 @@
 
 mod cpu;
 mod disk;
+mod stopwatch;
 
 use std::io;
 use std::sync::Arc;
@@ -12,12 +13,13 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use tokio::runtime::Handle;
 
-pub(crate) use self::cpu::Stopwatch;
 pub use self::cpu::{Cpu, Job, Pool};
 pub use self::disk::{
     Changes, Export, Flushed, LogDisk, LogEntry, LogState, Row, Staged, StateDisk, TableNo, Visit,
     Vote,
 };
+pub(crate) use self::stopwatch::Stopwatch;
+pub use self::stopwatch::{PULSE, ThreadTime};
 use crate::peer::{Request, Response};
 use crate::{Boot, ReplicaId};
 

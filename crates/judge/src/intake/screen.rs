@@ -10,7 +10,7 @@ use tollgate_rules::Entry;
 use super::Checked;
 use super::twins::Proving;
 use crate::Replica;
-use crate::host::{Pool, Stopwatch};
+use crate::host::Pool;
 use crate::state::Command;
 
 /// How often a batch waits for a twin. Bad proofs can delay a good one no longer than this.
@@ -80,22 +80,20 @@ impl Replica {
         refusals: Refusals,
     ) -> Result<(Refusals, Option<Checked>), Refusal> {
         let (cluster, signer) = (self.machine.genesis.cluster, batch.signer);
-        let verdicts = self.machine.timed(|| {
-            let mut stopwatch = Stopwatch::start(&*self.host.cpu);
-            let verdicts = batch.verify(cluster).map(|()| {
-                let verdicts = batch.body.acts.iter().zip(&refusals).map(|(act, refusal)| {
-                    let refusal = refusal.clone().or_else(|| act.check(cluster, signer).err());
-                    // These have nothing to check, and reading the clock would be all their cost.
-                    if !matches!(act, Act::Pick { .. } | Act::Challenge { .. }) {
-                        stopwatch.lap();
-                    }
-                    refusal
-                });
-                Refusals::from_iter(verdicts)
+        let mut stopwatch = self.machine.stopwatch();
+        let verdicts = batch.verify(cluster).map(|()| {
+            let verdicts = batch.body.acts.iter().zip(refusals).map(|(act, refusal)| {
+                let refusal = refusal.or_else(|| act.check(cluster, signer).err());
+                // These have nothing to check, and reading the clock would be all their cost.
+                if !matches!(act, Act::Pick { .. } | Act::Challenge { .. }) {
+                    stopwatch.lap();
+                }
+                refusal
             });
-            stopwatch.lap();
-            (verdicts, stopwatch.slowest())
-        })?;
+            Refusals::from_iter(verdicts)
+        });
+        stopwatch.lap();
+        let verdicts = verdicts?;
         let (lane, mut acts) = (batch.body.lane(), batch.body.acts);
         let mut passed = verdicts.iter().map(Option::is_none);
         acts.retain(|_| passed.next().expect("there is a verdict for each act"));

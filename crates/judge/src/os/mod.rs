@@ -4,6 +4,7 @@ mod addresses;
 mod directory;
 mod log;
 mod network;
+mod pulse;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -5,9 +5,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
-use rustix::time::{ClockId, clock_gettime};
 
-use crate::host::{Cpu, Job, Pool};
+use crate::host::{Cpu, Job, Pool, ThreadTime};
 
 /// The cores that this process may use. Past eight, the one thread that applies entries is the
 /// limit, and more threads would only cost memory.
@@ -95,8 +94,7 @@ impl Cpu for Queues {
         Duration::from_micros(50)
     }
 
-    fn thread_time(&self) -> Duration {
-        let time = clock_gettime(ClockId::ThreadCPUTime);
-        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    fn thread_time(&self) -> ThreadTime {
+        super::pulse::thread_time()
     }
 }

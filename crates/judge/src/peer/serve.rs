@@ -67,11 +67,6 @@ impl Replica {
             Asked::Vouch(vouch) => Answer::Report(
                 encode(&self.rejoin.vouch(&borsh::from_slice(&vouch)?).await?).into(),
             ),
-            Asked::Timings(indexes) => {
-                let indexes: Vec<u64> = borsh::from_slice(&indexes)?;
-                let timings = indexes.into_iter().map(|index| self.machine.timing(index));
-                Answer::Timings(encode(&Vec::from_iter(timings)).into())
-            }
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
                 self.commit(Commands(encode(&Command::HashState).into())).await?

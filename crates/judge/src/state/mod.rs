@@ -8,7 +8,6 @@ mod buffer;
 mod checkpoint;
 mod digest;
 mod schedule;
-mod timings;
 
 use std::io;
 use std::sync::Arc;
@@ -26,8 +25,6 @@ use self::checkpoint::{Checkpoint, Hashes};
 use self::digest::Digest;
 pub(crate) use self::schedule::ENTRY_WEIGHT_BYTES;
 use self::schedule::Schedule;
-pub(crate) use self::timings::Timing;
-use self::timings::Timings;
 use crate::feed::Feed;
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogEntry, Pool, Stopwatch};
@@ -64,7 +61,6 @@ pub(crate) struct Machine {
     durable: watch::Sender<Position>,
     schedule: Mutex<Schedule>,
     hashes: watch::Sender<Hashes>,
-    timings: Timings,
     pub digest: Digest,
     pub feed: Feed,
     pub genesis: Genesis,
@@ -91,7 +87,6 @@ impl Machine {
             progress: watch::Sender::new(progress),
             durable: watch::Sender::new(position),
             schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
-            timings: Timings::default(),
             digest: Digest::default(),
             hashes: watch::Sender::default(),
             feed: Feed::new(position.index, progress.now),
@@ -108,6 +103,10 @@ impl Machine {
 
     pub fn checkpoints(&self) -> watch::Receiver<Position> {
         self.durable.subscribe()
+    }
+
+    pub fn stopwatch(&self) -> Stopwatch<'_> {
+        Stopwatch::start(&*self.host.cpu, &self.meters)
     }
 
     fn rules(&self) -> MutexGuard<'_, Rules<Buffer>> {
@@ -151,7 +150,7 @@ impl Machine {
         entry: &LogEntry,
         checkpoints: &mut Vec<Checkpoint>,
     ) -> io::Result<Vec<Effects>> {
-        let mut stopwatch = Stopwatch::start(&*self.host.cpu);
+        let mut stopwatch = self.stopwatch();
         let (mut commands, mut effects, mut hash) = (&entry.commands[..], vec![], false);
         while !commands.is_empty() {
             match self.halt.disk(Command::deserialize(&mut commands))? {
@@ -161,7 +160,6 @@ impl Machine {
                 Command::HashState => hash = true,
             }
         }
-        self.note_timing(entry.position.index, stopwatch.slowest());
         self.meters.log_bytes.add(entry.commands.len() as u64);
 
         let mut rules = self.rules();

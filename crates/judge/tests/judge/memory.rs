@@ -1,10 +1,9 @@
 //! A machine made of memory, whose every part can be made to stall or to fail.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -13,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_judge::host::{
     Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState, Network, Pool, Row,
-    Staged, StateDisk, TableNo, Visit, Vote,
+    Staged, StateDisk, TableNo, ThreadTime, Visit, Vote,
 };
 use tollgate_judge::{Position, Replica, Request, Response};
 use tollgate_wire::ReplicaId;
@@ -171,9 +170,9 @@ impl Staged for Incoming {
 #[derive(Default)]
 pub struct Processor {
     stalled: Mutex<Option<(Pool, Vec<Job>)>>,
-    clock: Mutex<Duration>,
-    /// What the next readings of the clock each add to it. The last goes on for ever.
-    pub steps: Mutex<VecDeque<Duration>>,
+    clock: Mutex<ThreadTime>,
+    /// What each reading of the clock adds to it.
+    pub step: Mutex<ThreadTime>,
 }
 
 impl Processor {
@@ -195,10 +194,10 @@ impl Cpu for Processor {
         job();
     }
 
-    fn thread_time(&self) -> Duration {
-        let (mut steps, mut clock) = (self.steps.lock(), self.clock.lock());
-        let step = if steps.len() > 1 { steps.pop_front() } else { steps.front().copied() };
-        *clock += step.unwrap_or_default();
+    fn thread_time(&self) -> ThreadTime {
+        let (step, mut clock) = (self.step.lock(), self.clock.lock());
+        clock.billed += step.billed;
+        clock.pulses = step.pulses.map(|pulses| clock.pulses.unwrap_or(0) + pulses);
         *clock
     }
 }

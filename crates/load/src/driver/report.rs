@@ -250,7 +250,7 @@ impl fmt::Display for Report {
         writeln!(f, "whole purchase, ms {}", self.purchase_ms)?;
         writeln!(f, "longest outage     {:.2} s", self.longest_outage_s.0)?;
         writeln!(f, "worst checks       {largest_check_bytes} bytes, {slowest_check_us} us")?;
-        writeln!(f, "  by one reading   {longest_reading_us} us")?;
+        writeln!(f, "  by the clock     {longest_reading_us} us")?;
         if let (Some(cpu_s), Some(mib)) = (self.judge.cpu_s, self.judge.peak_rss_mib) {
             writeln!(f, "worst replica      {cpu_s:.1} s of CPU, {mib:.0} MiB")?;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tollgate_advocate::Workers;
-use tollgate_judge::host::{Cpu, Job, Pool};
+use tollgate_judge::host::{Cpu, Job, Pool, ThreadTime};
 
 use super::{Node, World};
 
@@ -54,8 +54,8 @@ impl Cpu for Processor {
         }
     }
 
-    fn thread_time(&self) -> Duration {
-        Duration::ZERO
+    fn thread_time(&self) -> ThreadTime {
+        ThreadTime::default()
     }
 }
 

@@ -1,0 +1,81 @@
+//! How long checks take.
+//!
+//! In a virtual machine a thread's clock goes on while the host has stopped the processor: for over
+//! a millisecond, now and then, in one store instruction. So the thread also has a *pulse*, a timer
+//! that interrupts it after every [`PULSE`] on that clock. Code that runs is interrupted every
+//! time, be it ours, the allocator's or the kernel's. A stopped processor takes one interrupt when
+//! it goes on, however many it has missed. So what saw `n` pulses ran for less than `n + 1` periods.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::Cpu;
+use crate::meters::Meters;
+
+/// A quarter of what a check may take. Work of over a millisecond then always counts as that, while
+/// an ordinary check with two stops in it does not.
+pub const PULSE: Duration = Duration::from_micros(250);
+
+/// What a thread has used so far.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadTime {
+    /// Its processor clock.
+    pub billed: Duration,
+    /// Its pulses, if the system gives it any. Without them, all that is billed counts.
+    pub pulses: Option<u64>,
+}
+
+impl ThreadTime {
+    fn billed_since(self, earlier: Self) -> Duration {
+        self.billed.saturating_sub(earlier.billed)
+    }
+
+    /// The longest that the thread can have run since `earlier`.
+    pub(crate) fn ran_since(self, earlier: Self) -> Duration {
+        let pulses = self.pulses.zip(earlier.pulses).map(|(now, then)| (now - then) as u32);
+        self.billed_since(earlier).min(pulses.map_or(Duration::MAX, |pulses| PULSE * (pulses + 1)))
+    }
+}
+
+/// Times a series of checks, and keeps the slowest in the meters.
+///
+/// Wall time would count every preemption, and reading the thread's own clock is a system call that
+/// costs more than a pick does. So that clock is read only once [`Cpu::resolution`] of wall time
+/// has passed, and the result is too high by at most as much.
+pub(crate) struct Stopwatch<'a> {
+    cpu: &'a dyn Cpu,
+    meters: &'a Meters,
+    read_at: Instant,
+    reading: ThreadTime,
+}
+
+impl<'a> Stopwatch<'a> {
+    pub fn start(cpu: &'a dyn Cpu, meters: &'a Meters) -> Self {
+        Self { cpu, meters, read_at: Instant::now(), reading: cpu.thread_time() }
+    }
+
+    /// A check has ended.
+    pub fn lap(&mut self) {
+        if let Some(earlier) = self.read() {
+            let (ran, billed) =
+                (self.reading.ran_since(earlier), self.reading.billed_since(earlier));
+            self.meters.slowest_check_us.raise(ran.as_micros() as u64);
+            self.meters.longest_reading_us.raise(billed.as_micros() as u64);
+        }
+    }
+
+    /// Leaves out the time since the last lap, which was not spent on a check.
+    pub fn skip(&mut self) {
+        self.read();
+    }
+
+    /// Takes a reading if one is due, and gives back the one before.
+    fn read(&mut self) -> Option<ThreadTime> {
+        let now = Instant::now();
+        (now - self.read_at >= self.cpu.resolution()).then(|| {
+            self.read_at = now;
+            std::mem::replace(&mut self.reading, self.cpu.thread_time())
+        })
+    }
+}
