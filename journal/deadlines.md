@@ -27,7 +27,7 @@ fails. With an allowance for each move, `stalling_buys_one_allowance_...` fails.
 **The work of delivering a move.** It has to be what an overloaded judge guarantees, not what an idle
 one gives. With one batch in flight and a 100 ms tick, a 1 KB dissection is worth 50 ms: a silent
 cheater with 8,000 challenged answers would get 400 s on top of its window. Both factors were cut.
-Ticks are capped at 40 ms and four batches are guaranteed, so the same dissection is worth 5 ms, and
+Ticks are capped at 40 ms and four batches of 4 KiB were then guaranteed ([now more](client-batching.md)), so the same dissection is worth 5 ms, and
 a narrow one less. The cost is 50 tick entries a second, and 16 KiB of queue for each bonded party.
 This was worked out, not measured.
 

@@ -1,8 +1,8 @@
 //! What a party can send in place of a move, none of which may change anything.
 
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, ClusterId, Identity, Interval, MAX_BATCH_BYTES, NodeIndex, Root,
-    StepIndex, encode,
+    Act, AnswerNo, Batch, ClusterId, Identity, Interval, MAX_ACT_BYTES, NodeIndex, Root, StepIndex,
+    encode,
 };
 
 use crate::Dice;
@@ -23,7 +23,7 @@ pub(crate) fn garbage(sender: &Identity, cluster: ClusterId, due: &Act) -> [Vec<
         dice.bytes::<200>().to_vec(),
         cut_short,
         forged,
-        signed(prove(NodeIndex(0), StepIndex(0), &[0; MAX_BATCH_BYTES])),
+        signed(prove(NodeIndex(0), StepIndex(0), &[0; MAX_ACT_BYTES])),
         signed_for(ClusterId(dice.bytes()), vec![due.clone()]),
         signed(botched(due)),
         signed(replayed(answer, due)),

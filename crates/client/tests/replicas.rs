@@ -4,7 +4,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tollgate_client::Client;
 use tollgate_judge::LocalJudge;
-use tollgate_protocol::{Credits, PartyKey, Refusal, Settings, Terms};
+use tollgate_protocol::{Batch, Credits, PartyKey, Refusal, Settings, Terms};
 use tollgate_wire::{MAX_REQUEST_BYTES, new_identity};
 
 async fn judge() -> (LocalJudge, Client, tempfile::TempDir) {
@@ -37,7 +37,7 @@ async fn every_act_takes_effect_once_though_two_leaders_die_under_them() {
 async fn raw_bytes_of_any_size_get_a_refusal_and_leave_the_connection_whole() {
     let (_judge, client, _dir) = judge().await;
     assert!(matches!(client.submit(vec![]).await, Err(Refusal::Malformed(_))));
-    for bytes in [5000, MAX_REQUEST_BYTES / 2, 2 * MAX_REQUEST_BYTES] {
+    for bytes in [Batch::MAX_SIGNED_BYTES + 1, MAX_REQUEST_BYTES / 2, 2 * MAX_REQUEST_BYTES] {
         assert_eq!(client.submit(vec![0; bytes]).await, Err(Refusal::Oversized));
     }
     let stranger = client.party(new_identity());

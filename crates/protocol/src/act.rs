@@ -9,14 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AnswerNo, ClusterId, Contradiction, Credits, Interval, Manifest, NodeIndex, PartyKey, Piece,
-    Refusal, Root, Signable, Signed, StepIndex, Tariff, Terms, encoded_len,
+    Refusal, Root, StepIndex, Tariff, Terms,
 };
 
-/// The most that the acts of one batch, and so any one check, may take up.
-pub const MAX_BATCH_BYTES: usize = 4096;
-
-/// How many batches of moves and challenges a bonded party may always have in flight.
-pub const GUARANTEED_BATCHES: usize = 4;
+/// The most that one act, and so any one check, may take up.
+pub const MAX_ACT_BYTES: usize = 4096;
 
 /// One thing for the judge to check and do.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -162,53 +159,5 @@ impl Act {
             Self::Amend { terms, .. } => terms.check(),
             _ => Ok(()),
         }
-    }
-}
-
-/// Acts under one signature. They are done in order, and each is done or refused by itself.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Batch {
-    /// At least one, and at most [`MAX_BATCH_BYTES`] of them.
-    pub acts: Vec<Act>,
-}
-
-impl Signable for Batch {
-    const PURPOSE: &'static str = "tollgate 1 batch";
-}
-
-impl Batch {
-    /// The longest that a signed batch can be: its acts, their count, a key and a signature.
-    pub const MAX_SIGNED_BYTES: usize = MAX_BATCH_BYTES + 4 + 32 + 64;
-
-    /// Decodes a signed batch, without yet believing the signature.
-    pub fn decode(bytes: &[u8]) -> Result<Signed<Self>, Refusal> {
-        if bytes.len() > Self::MAX_SIGNED_BYTES {
-            return Err(Refusal::Oversized);
-        }
-        match borsh::from_slice::<Signed<Self>>(bytes) {
-            Ok(batch) if !batch.body.acts.is_empty() => Ok(batch),
-            _ => Err(Refusal::malformed("these bytes are not a signed batch of acts")),
-        }
-    }
-
-    /// Decodes a signed batch and checks its signature.
-    pub fn open(cluster: ClusterId, bytes: &[u8]) -> Result<Signed<Self>, Refusal> {
-        let batch = Self::decode(bytes)?;
-        batch.verify(cluster).map(|()| batch)
-    }
-
-    /// How many of `acts`, from the first on, fit in one batch.
-    pub fn fitting<'a>(acts: impl IntoIterator<Item = &'a Act>) -> usize {
-        let mut bytes = 0;
-        let fits = |act: &&Act| {
-            bytes += encoded_len(act);
-            bytes <= MAX_BATCH_BYTES
-        };
-        acts.into_iter().take_while(fits).count()
-    }
-
-    /// The lane of its least urgent act, so that nothing jumps a queue behind a move.
-    pub fn lane(&self) -> Lane {
-        self.acts.iter().map(Act::lane).max().unwrap_or(Lane::Other)
     }
 }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Act, AnswerId, AnswerNo, CHUNK_TOKENS, Chunk, ClusterId, Credits, Lengths, LogTime,
-    MAX_BATCH_BYTES, Order, PartyKey, Refusal, Root, Signable, Signed, Stream, Token, encoded_len,
+    MAX_ACT_BYTES, Order, PartyKey, Refusal, Root, Signable, Signed, Stream, Token, encoded_len,
 };
 
 /// A server's statement that running an order ends in the state `root`.
@@ -28,11 +28,11 @@ impl Claim {
         Lengths { prompt: self.order.body.task.prompt_len, output: self.output_len }
     }
 
-    /// The acts that file this claim, each small enough for one batch. They may arrive in any
+    /// The acts that file this claim, each small enough for one check. They may arrive in any
     /// order, and whichever completes the claim is answered with the receipt.
     pub fn pieces(&self, prompt: &[Token], output: &[Token]) -> Vec<Act> {
         let blank = Piece { claim: self.clone(), chunks: vec![] };
-        let room = MAX_BATCH_BYTES - encoded_len(&Act::Claim(Box::new(blank.clone())));
+        let room = MAX_ACT_BYTES - encoded_len(&Act::Claim(Box::new(blank.clone())));
         let (mut pieces, mut used) = (vec![], 0);
         let mut piece = blank.clone();
         let chunks = [Chunk::cut(Stream::Prompt, prompt), Chunk::cut(Stream::Output, output)];

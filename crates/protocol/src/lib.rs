@@ -6,6 +6,7 @@
 //! clock and draws no random numbers.
 
 mod act;
+mod batch;
 mod claim;
 mod course;
 mod event;
@@ -20,7 +21,8 @@ mod signed;
 mod tokens;
 mod units;
 
-pub use act::{Act, Batch, GUARANTEED_BATCHES, Lane, MAX_BATCH_BYTES, Offer};
+pub use act::{Act, Lane, MAX_ACT_BYTES, Offer};
+pub use batch::{Batch, GUARANTEED_BATCHES};
 pub use claim::{Claim, Contradiction, Excerpt, Piece, Receipt};
 pub use course::{Course, Interval};
 pub use event::{Event, Topics, Transcript};

@@ -44,8 +44,8 @@ pub enum Refusal {
     /// No state could make it acceptable.
     #[error("malformed: {0}")]
     Malformed(String),
-    /// The batch is over its limit.
-    #[error("the batch holds more than 4 KiB of acts; split it")]
+    /// The batch, or one of its acts, is over its limit.
+    #[error("an act is over 4 KiB, or the batch over 32 KiB at 64 bytes or more an act; split it")]
     Oversized,
     /// A signature is wrong, or was made for another cluster.
     #[error("a signature does not hold; check the key, and that it was made for this cluster")]

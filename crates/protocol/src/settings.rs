@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Credits, GUARANTEED_BATCHES, MAX_BATCH_BYTES, PartyKey, Refusal, Work};
+use crate::{Batch, ClusterId, Credits, GUARANTEED_BATCHES, PartyKey, Refusal, Work};
 
 /// What all five replicas must agree on before the first entry.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// The widest dissection that fits in a batch.
+    /// The widest dissection that fits in an act.
     pub const MAX_ARITY: u8 = 120;
 
     /// Checks that games can be played under these settings.
@@ -76,7 +76,7 @@ impl Settings {
     /// admits only the guaranteed batches. Each then waits behind one tick, and its successor can
     /// miss the next.
     pub fn delivery(&self, bytes: usize) -> Work {
-        let per_batch = MAX_BATCH_BYTES / bytes.clamp(1, MAX_BATCH_BYTES);
+        let per_batch = Batch::ROOM / Batch::room_for(bytes).min(Batch::ROOM);
         let trip_us = self.max_tick_ms.saturating_mul(2 * 1000);
         Work(trip_us.div_ceil((per_batch * GUARANTEED_BATCHES) as u64))
     }

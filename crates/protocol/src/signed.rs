@@ -7,6 +7,9 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 
 use crate::{ClusterId, PartyKey, Refusal, encode};
 
+/// What follows the body of a signed thing: a key and a signature.
+pub(crate) const SEAL_BYTES: usize = 32 + 64;
+
 /// Something that parties sign.
 pub trait Signable: BorshSerialize {
     /// Differs for every type, so that a signature over one can never pass for another.

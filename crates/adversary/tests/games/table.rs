@@ -6,7 +6,7 @@ use tollgate_adversary::{Arena, Cheat, Chronicle, Duellist, Forgery, Play, Plot,
 use tollgate_model::Model;
 use tollgate_player::{Honest, Strategy, Trace, manifest};
 use tollgate_protocol::{
-    By, Course, Interval, MAX_BATCH_BYTES, NodeIndex, Refusal, Root, Sampling, Settings, Side,
+    By, Course, Interval, MAX_ACT_BYTES, NodeIndex, Refusal, Root, Sampling, Settings, Side,
     StepIndex, Task, Token, Transcript, Verdict,
 };
 use tollgate_vm::tokens_root;
@@ -104,7 +104,7 @@ impl Table {
     pub fn play(&mut self, sale: &mut Sale, challenger: &mut Duellist) -> Chronicle {
         let game = self.arena.duel(&sale.transcript, &mut sale.server, challenger).unwrap();
         assert!(game.rounds.len() <= self.course().round_bound(sale.transcript.lengths()).into());
-        assert!(self.arena.checks.largest_bytes <= MAX_BATCH_BYTES);
+        assert!(self.arena.checks.largest_bytes <= MAX_ACT_BYTES);
         game
     }
 

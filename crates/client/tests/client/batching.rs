@@ -3,6 +3,10 @@ use tollgate_protocol::*;
 
 use crate::stage::{ROUND_TRIP, Stage, pick, send_all};
 
+fn picks_per_batch() -> usize {
+    Batch::ROOM / Batch::room_for(encoded_len(&pick(0)))
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_act_on_an_idle_lane_waits_for_nothing_and_those_behind_it_share_a_batch() {
     let (stage, party) = Stage::open().await;
@@ -25,8 +29,7 @@ async fn a_flood_goes_in_full_batches_with_many_in_flight() {
     let (stage, party) = Stage::open().await;
     assert_eq!(send_all(&party, (0..20_000).map(pick)).await.len(), 20_000);
     let seen = stage.seen.lock().unwrap();
-    let per_batch = MAX_BATCH_BYTES / encoded_len(&pick(0));
-    assert_eq!(seen.batches.len(), 20_000usize.div_ceil(per_batch));
+    assert_eq!(seen.batches.len(), 20_000usize.div_ceil(picks_per_batch()));
     assert!(seen.most_in_flight > GUARANTEED_BATCHES);
 }
 
@@ -39,7 +42,7 @@ async fn a_busy_judge_gets_every_act_once_at_the_guaranteed_rate() {
     heard.sort_by_key(Act::answer);
     assert_eq!(heard, Vec::from_iter((0..20_000).map(pick)));
     assert!(party.client().stats().busy(Lane::Moves) > 0);
-    let batches = 20_000usize.div_ceil(MAX_BATCH_BYTES / encoded_len(&pick(0)));
+    let batches = 20_000usize.div_ceil(picks_per_batch());
     assert!(started.elapsed() <= ROUND_TRIP * (1 + batches.div_ceil(GUARANTEED_BATCHES)) as u32);
 }
 

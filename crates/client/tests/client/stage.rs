@@ -37,7 +37,8 @@ pub struct Seen {
     pub feeds: Vec<ReplicaId>,
     pub queries: usize,
     pub most_in_flight: usize,
-    in_flight: usize,
+    /// By lane, as the judge counts them.
+    in_flight: [usize; 4],
 }
 
 #[derive(Clone, Default)]
@@ -98,22 +99,23 @@ impl Replica {
     }
 
     async fn answer(self, Submission { id, batch }: Submission) -> Ack {
-        let acts = Batch::open(CLUSTER, &batch).unwrap().body.acts;
+        let batch = Batch::open(CLUSTER, &batch).unwrap().body;
+        let (lane, acts) = (batch.lane() as usize, batch.acts);
         let outcomes = Response::Outcomes(vec![Ok(Done::Accepted); acts.len()]);
         let room = self.stage.script.borrow().room;
         {
             let mut seen = self.stage.seen.lock().unwrap();
             seen.batches.push((self.id, acts));
-            if room.is_some_and(|room| seen.in_flight >= room) {
+            if room.is_some_and(|room| seen.in_flight[lane] >= room) {
                 let busy = Refusal::Busy { retry_after_ms: 1000 };
                 return Ack { id, response: Response::Refused(busy) };
             }
-            seen.in_flight += 1;
-            seen.most_in_flight = seen.most_in_flight.max(seen.in_flight);
+            seen.in_flight[lane] += 1;
+            seen.most_in_flight = seen.most_in_flight.max(seen.in_flight[lane]);
         }
         sleep(ROUND_TRIP).await;
         self.when(|it| !it.frozen.contains(&it.leader)).await;
-        self.stage.seen.lock().unwrap().in_flight -= 1;
+        self.stage.seen.lock().unwrap().in_flight[lane] -= 1;
         Ack { id, response: outcomes }
     }
 }

@@ -1,7 +1,6 @@
 //! What a party's calls are charged. Each figure stands for a buffer that the caller can fill.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use axum::http::{Request, Response};
 use bytes::Bytes;
@@ -21,7 +20,7 @@ use tower::ServiceExt;
 
 use super::{Charge, Door, Guest, Owner};
 use crate::Replica;
-use crate::intake::SESSION_BATCHES;
+use crate::intake::Sender;
 
 /// A call's task, and its two buffers as they start.
 const CALL_BYTES: usize = 20 << 10;
@@ -29,10 +28,8 @@ const CALL_BYTES: usize = 20 << 10;
 const COPIES: usize = 3;
 /// What a waiting frame costs beyond its bytes.
 const FRAME_BYTES: usize = 256;
-/// A batch of picks, decoded, with an outcome for each.
-const BATCH_BYTES: usize = 40 << 10;
 /// All that one party has in flight.
-const BACKLOG_BYTES: usize = 1 << 20;
+const BACKLOG_BYTES: usize = 2 << 20;
 /// What HTTP/2 holds for a stream that is not read: its window, and as much again if the frames
 /// are tiny.
 const UNREAD_BYTES: usize = 8 << 20;
@@ -167,27 +164,21 @@ impl Judge for Visit {
         self.replica.pulses()
     }
 
-    /// Only a session's own places are charged for. The shared ones have a bound of their own.
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let session = Arc::new((AtomicUsize::new(0), self.guest.charge(0)));
-        let count = move |change: isize| {
-            let (unanswered, places) = &*session;
-            let now = unanswered.load(Ordering::Relaxed).saturating_add_signed(change);
-            unanswered.store(now, Ordering::Relaxed);
-            places.set(now.min(SESSION_BATCHES) * BATCH_BYTES);
-        };
-        let (arrive, bonded) = (count.clone(), Arc::new(OnceLock::new()));
-        let acks = self.replica.session(submissions.inspect(move |_| arrive(1)), bonded.clone());
-        let mut stranger = Some(self.guest.clone());
-        let leave = move |_: &Ack| {
-            count(-1);
-            if let Some(&party) = bonded.get()
+        let sender = Arc::<Sender>::default();
+        let mut acks = self.replica.session(submissions, sender.clone()).boxed();
+        let (held, mut stranger) = (self.guest.charge(0), Some(self.guest.clone()));
+        // A session takes in batches, and lets go of them, only while it is polled.
+        self.replica.until_stopped(stream::poll_fn(move |context| {
+            let ack = acks.poll_next_unpin(context);
+            held.set(sender.held_bytes());
+            if let Some(party) = sender.bonded()
                 && let Some(guest) = stranger.take()
             {
                 guest.identify(Owner::Party(party));
             }
-        };
-        self.replica.until_stopped(acks.inspect(leave))
+            ack
+        }))
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {

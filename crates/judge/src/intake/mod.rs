@@ -35,12 +35,22 @@ use crate::state::Effects;
 
 /// How many of a session's batches may wait for a signature check at once.
 const SESSION_CHECKS: usize = 8;
-/// How many unanswered batches a session may have, whatever the others do.
-pub(crate) const SESSION_BATCHES: usize = 16;
-/// How many more all sessions may have between them.
-const SHARED_BATCHES: usize = 8192;
+/// The memory that a session's unanswered batches may hold, whatever the others do: room for the
+/// guaranteed ones, and as many of claims.
+const SESSION_BYTES: usize = 512 << 10;
+/// How much more all sessions may hold between them.
+const SHARED_BYTES: usize = 128 << 20;
 /// So few are signed sooner than another thread is woken to do it.
 const RECEIPTS_IN_PLACE: usize = 2;
+
+/// The most memory that a batch of `bytes` holds until it is answered: its task, its acts as they came
+/// and as they go to the log, and for each of them a place and an outcome.
+fn held_for(bytes: usize) -> usize {
+    const SMALLEST_ACT_BYTES: usize = 9;
+    let bytes = bytes.min(Batch::MAX_SIGNED_BYTES);
+    let acts = (bytes / SMALLEST_ACT_BYTES).min(Batch::ROOM / Batch::room_for(0));
+    2048 + 2 * bytes + 112 * acts
+}
 
 /// Acts that have passed every check that needs no state, ready to be copied into an entry.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -85,7 +95,7 @@ pub(crate) enum Fate {
 pub(crate) struct Intake {
     forwarder: Forwarder,
     twins: Twins,
-    shared_batches: Arc<Semaphore>,
+    shared_room: Arc<Semaphore>,
 }
 
 impl Intake {
@@ -93,8 +103,32 @@ impl Intake {
         Self {
             forwarder,
             twins: Twins::default(),
-            shared_batches: Arc::new(Semaphore::new(SHARED_BATCHES)),
+            shared_room: Arc::new(Semaphore::new(SHARED_BYTES)),
         }
+    }
+}
+
+/// What the door wants to know of a session.
+pub(crate) struct Sender {
+    room: Arc<Semaphore>,
+    bonded: OnceLock<PartyKey>,
+}
+
+impl Default for Sender {
+    fn default() -> Self {
+        Self { room: Arc::new(Semaphore::new(SESSION_BYTES)), bonded: OnceLock::new() }
+    }
+}
+
+impl Sender {
+    /// The memory that it holds of its own. The shared room has a bound of its own.
+    pub fn held_bytes(&self) -> usize {
+        SESSION_BYTES - self.room.available_permits()
+    }
+
+    /// The first bonded party to have signed one of its batches.
+    pub fn bonded(&self) -> Option<PartyKey> {
+        self.bonded.get().copied()
     }
 }
 
@@ -102,9 +136,8 @@ impl Intake {
 #[derive(Clone)]
 struct Session {
     replica: Replica,
-    batches: Arc<Semaphore>,
+    sender: Arc<Sender>,
     checks: Arc<Semaphore>,
-    bonded: Arc<OnceLock<PartyKey>>,
 }
 
 impl Session {
@@ -113,15 +146,16 @@ impl Session {
     /// It goes on in a task of its own. Were it driven by the stream of acknowledgements, a party
     /// that stopped reading those would hold a ticket, and so the clock, for ever.
     async fn start(self, submission: Submission) -> impl Future<Output = Ack> {
-        let Self { replica, batches, checks, bonded } = self;
+        let (Self { replica, sender, checks }, Submission { id, batch }) = (self, submission);
+        let bytes = held_for(batch.len()) as u32;
         let place = tokio::select! {
             biased;
-            place = batches.acquire_owned() => place,
-            place = replica.intake.shared_batches.clone().acquire_owned() => place,
+            place = sender.room.clone().acquire_many_owned(bytes) => place,
+            place = replica.intake.shared_room.clone().acquire_many_owned(bytes) => place,
         };
         let turn = checks.acquire_owned().await.expect("it is never closed");
-        let Submission { id, batch } = submission;
-        let answering = tokio::spawn(async move { replica.answer(batch, turn, &bonded).await });
+        let answering =
+            tokio::spawn(async move { replica.answer(batch, turn, &sender.bonded).await });
         async move {
             let response = answering.await.unwrap_or(Response::Elsewhere { leader: None });
             drop(place);
@@ -131,19 +165,14 @@ impl Session {
 }
 
 impl Replica {
-    /// One acknowledgement for each submission, in any order. `bonded` learns of the first bonded
-    /// party to have signed one.
+    /// One acknowledgement for each submission, in any order.
     pub(crate) fn session<S: Stream<Item = Submission>>(
         &self,
         submissions: S,
-        bonded: Arc<OnceLock<PartyKey>>,
+        sender: Arc<Sender>,
     ) -> impl Stream<Item = Ack> + use<S> {
-        let session = Session {
-            replica: self.clone(),
-            batches: Arc::new(Semaphore::new(SESSION_BATCHES)),
-            checks: Arc::new(Semaphore::new(SESSION_CHECKS)),
-            bonded,
-        };
+        let checks = Arc::new(Semaphore::new(SESSION_CHECKS));
+        let session = Session { replica: self.clone(), sender, checks };
         submissions
             .then(move |submission| session.clone().start(submission))
             .buffer_unordered(usize::MAX)

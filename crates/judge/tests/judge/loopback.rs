@@ -99,7 +99,7 @@ async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     assert!(matches!(refusal(vec![]).await, Refusal::Malformed(_)));
     assert!(matches!(refusal(vec![0xff; 4000]).await, Refusal::Malformed(_)));
     assert!(matches!(refusal(signed(cluster, &[])).await, Refusal::Malformed(_)));
-    assert_eq!(refusal(vec![0; 5000]).await, Refusal::Oversized);
+    assert_eq!(refusal(vec![0; Batch::MAX_SIGNED_BYTES + 1]).await, Refusal::Oversized);
     assert_eq!(refusal(signed(ClusterId([0; 32]), &acts)).await, Refusal::BadSignature);
 
     let forged = bench.stall.claim(server.key(), 1).pieces(&OUTPUT, &PROMPT);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use tollgate_protocol::MAX_BATCH_BYTES;
+use tollgate_protocol::MAX_ACT_BYTES;
 
 use super::Run;
 use super::audit::{Findings, HONEST_FORFEIT, WRONG_VERDICT};
@@ -167,7 +167,7 @@ fn note_violations(tally: &mut Tally, judge: &JudgeReport, unfinished_purchases:
     if unfinished_purchases > 0 {
         violations.add("unfinished", format!("{unfinished_purchases} purchases never ended"));
     }
-    if judge.largest_check_bytes > MAX_BATCH_BYTES as u64 {
+    if judge.largest_check_bytes > MAX_ACT_BYTES as u64 {
         violations.add("check", format!("one took up {} bytes", judge.largest_check_bytes));
     }
     if judge.slowest_check_us > SLOWEST_CHECK_US {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use tollgate_judge::{Boot, Peers, Vouch};
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, ClusterId, Credits, Done, Identity, Outcome, Query, Refusal, Scope,
-    encode,
+    Act, AnswerNo, Batch, ClusterId, Credits, Done, Identity, MAX_ACT_BYTES, NodeIndex, Outcome,
+    Query, Refusal, Scope, StepIndex, encode,
 };
 use tollgate_wire::{
     Cluster, Dial, Founding, Judge, MAX_REQUEST_BYTES, ReplicaSecrets, Response, Submission,
@@ -65,10 +65,11 @@ async fn bad_input_gets_a_typed_refusal_from_leader_and_follower_and_changes_not
             assert!(matches!(refused(bytes.to_vec()).await, Refusal::Malformed(_)));
         }
         assert!(matches!(refused(signed(id, &operator, vec![])).await, Refusal::Malformed(_)));
-        assert_eq!(
-            refused(signed(id, &operator, (6..200).flat_map(issue).collect())).await,
-            Refusal::Oversized
-        );
+        let (answer, node, step) = (AnswerNo(0), NodeIndex(0), StepIndex(0));
+        let long = Act::Prove { answer, node, step, proof: [0; MAX_ACT_BYTES].into() };
+        for acts in [(0..513).flat_map(issue).collect(), vec![long]] {
+            assert_eq!(refused(signed(id, &operator, acts)).await, Refusal::Oversized);
+        }
         assert_eq!(refused(vec![0; MAX_REQUEST_BYTES / 2]).await, Refusal::Oversized);
         assert_eq!(submit(&judge, &vec![0; 2 * MAX_REQUEST_BYTES]).await, None);
 
