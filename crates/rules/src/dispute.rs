@@ -1,41 +1,34 @@
 //! All the games on one answer.
 //!
-//! The intervals that games have reached form a tree, whose nodes are called spots. A dissection
-//! belongs to a spot, so the server makes it once for all who come there. A game is no more than a
-//! challenger's place in the tree, with its own bond and its own deadline: nothing that one
-//! challenger does can move or lose another's game.
+//! A game is no more than a challenger's place in the tree of spots, with its own bond and its own
+//! deadline: nothing that one challenger does can move or lose another's game.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 use std::num::NonZeroU64;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{By, Credits, Interval, LogTime, Root, Status, Work};
+use tollgate_protocol::{By, Credits, Interval, LogTime, Refusal, Status};
 
 use crate::answer::Answer;
 use crate::clock::{Allowance, Debt};
 use crate::ledger::AccountNo;
-use crate::pages::Pages;
+use crate::roll::{Item, Roll, Weight};
+use crate::spot::{Queue, Spot, SpotNo};
+use crate::store::{ROW_OVERHEAD_BYTES, Store, Table};
 
 #[derive(BorshSerialize, BorshDeserialize)]
-#[borsh(init = reindex)]
 pub(crate) struct Dispute {
     pub answer: Answer,
     /// The server's, for this answer alone.
     pub allowance: Allowance,
-    pub spots: Pages<Spot>,
-    #[borsh(skip)]
-    pub by_interval: BTreeMap<Interval, SpotNo>,
+    pub spots: Roll<Spot>,
     /// Lost games stay, so that a replayed challenge cannot start one again.
-    pub games: BTreeMap<AccountNo, Game>,
+    pub games: Roll<Game>,
     pub open_games: u32,
     /// One for each version of the terms under which games have started.
     pub wagers: Vec<Wager>,
-    /// Every move that is owed, by deadline.
-    #[borsh(skip)]
-    pub deadlines: BTreeSet<(LogTime, Debtor)>,
-    /// Spots that have changed under the games waiting there.
+    /// Spots that have changed under the games queued there.
     pub stirred: Vec<SpotNo>,
     /// What is left to undo, once the answer is settled.
     pub unwinding: Option<Unwinding>,
@@ -43,58 +36,31 @@ pub(crate) struct Dispute {
     pub alarm: Option<LogTime>,
     #[borsh(skip)]
     pub unsaved: bool,
+    #[borsh(skip)]
+    pub saved_in: Option<Table>,
 }
 
-/// A spot's place in the order in which games first reached them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SpotNo(pub u32);
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Spot {
-    pub interval: Interval,
-    /// The state at the start of the interval. Every challenger here has accepted it.
-    pub agreed: Root,
-    /// The server's state at its end. Every challenger here has rejected it.
-    pub disputed: Root,
-    pub state: SpotState,
-    pub parent: Option<SpotNo>,
-    /// The segments that have been picked, and where each leads.
-    pub children: Vec<(u8, SpotNo)>,
-    /// How many picks lead here.
-    pub round: u8,
-    /// The work of a challenger's move from here.
-    pub work: Work,
-    /// Whose move made the spot.
-    pub first: AccountNo,
-    /// How many games have ever arrived.
-    pub arrivals: u32,
-    /// How many open games are here now.
-    pub present: u32,
-    /// The challengers to tell when `state` changes. Some may have left since.
-    pub waiting: Vec<AccountNo>,
-}
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum SpotState {
-    /// The server owes a dissection.
-    Demanded(Debt),
-    /// Challengers owe a pick.
-    Dissected,
-    /// One step is left, and challengers owe its proof.
-    Unproven,
-    /// The step has been proven to do what the server said. Whoever comes here loses.
-    Upheld,
-}
-
-/// A storm has millions of these, so it holds nothing that its spot or its wager can tell.
+/// A storm has millions of these, so it holds nothing that its spot or its wager can tell. It is
+/// changed by putting a copy back.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Game {
+    pub challenger: AccountNo,
     pub spot: SpotNo,
     /// In log time, while the challenger's clock is running for a move.
     deadline: Option<NonZeroU64>,
-    pub lost: Option<By>,
+    pub standing: Standing,
+    /// The game before it in its queue, if there is one.
+    behind: AccountNo,
     wager: u16,
     pub fees_paid: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Standing {
+    Playing,
+    /// In a spot's queue. It may move before it is told to, but joins no other until then.
+    Queued,
+    Lost(By),
 }
 
 /// What a challenge puts at risk: see [`Quote`](crate::Quote).
@@ -106,31 +72,40 @@ pub(crate) struct Wager {
     pub reserve: Credits,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Debtor {
-    Server(SpotNo),
-    Challenger(AccountNo),
-}
-
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Unwinding {
     /// The spots on the way to the server's defeat.
     pub winning_path: Vec<SpotNo>,
     /// The reward for each game that is at one of them.
     pub share: Credits,
-    /// The last game that has had its bond back.
-    pub games_done: Option<AccountNo>,
+    /// Every challenger before this one has had its bond back.
+    pub games_from: AccountNo,
     /// How many spots have been cleared away. They come after the games.
     pub spots_done: u32,
 }
 
-impl SpotNo {
-    /// The whole run.
-    pub const TOP: Self = Self(0);
+impl Game {
+    pub fn lost(self) -> Option<By> {
+        match self.standing {
+            Standing::Lost(by) => Some(by),
+            _ => None,
+        }
+    }
+
+    pub fn start_clock(&mut self, deadline: LogTime) {
+        self.deadline = Some(NonZeroU64::new(deadline.0).expect("a window has some length"));
+    }
 }
 
-impl Game {
-    pub fn deadline(self) -> Option<LogTime> {
+impl Item for Game {
+    const TAG: u8 = b'g';
+    const PER_PAGE: usize = 128;
+
+    fn key(&self) -> u32 {
+        self.challenger.0
+    }
+
+    fn deadline(&self) -> Option<LogTime> {
         self.deadline.map(|deadline| LogTime(deadline.get()))
     }
 }
@@ -138,32 +113,18 @@ impl Game {
 impl Dispute {
     pub fn new(answer: Answer) -> Self {
         Self {
-            answer,
             allowance: Allowance::default(),
-            spots: Pages::default(),
-            by_interval: BTreeMap::new(),
-            games: BTreeMap::new(),
+            spots: Roll::new(answer.no),
+            games: Roll::new(answer.no),
+            answer,
             open_games: 0,
             wagers: Vec::new(),
-            deadlines: BTreeSet::new(),
             stirred: Vec::new(),
             unwinding: None,
             alarm: None,
-            unsaved: true,
+            unsaved: false,
+            saved_in: None,
         }
-    }
-
-    /// Makes again what is not saved.
-    fn reindex(&mut self) {
-        let spots = || (0..self.spots.len()).map(|no| (SpotNo(no), &self.spots[no]));
-        let demands = spots().filter_map(|(no, spot)| match spot.state {
-            SpotState::Demanded(debt) => Some((debt.deadline, Debtor::Server(no))),
-            _ => None,
-        });
-        let games = self.games.iter();
-        let owed = games.filter_map(|(&no, game)| Some((game.deadline()?, Debtor::Challenger(no))));
-        self.deadlines = demands.chain(owed).collect();
-        self.by_interval = spots().map(|(no, spot)| (spot.interval, no)).collect();
     }
 
     /// An open game keeps its answer pending, even past the window.
@@ -171,12 +132,50 @@ impl Dispute {
         if self.open_games > 0 { Status::Pending } else { self.answer.undisputed_status(now) }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.games.len() == 0
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.alarm.is_some()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.unwinding.as_ref().is_some_and(|left| left.spots_done == self.spots.len())
     }
 
-    pub fn game(&mut self, challenger: AccountNo) -> &mut Game {
-        self.games.get_mut(&challenger).expect("a game is never forgotten")
+    pub fn weight(&self) -> Weight {
+        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES;
+        let own = Weight { held_bytes, unsaved_bytes: if self.unsaved { held_bytes } else { 0 } };
+        own + self.spots.weight() + self.games.weight()
+    }
+
+    /// A challenger's game, having fetched its spot too.
+    pub fn game(&self, store: &impl Store, challenger: AccountNo) -> Result<Game, Refusal> {
+        let game = *self.games.fetch(store, challenger.0)?;
+        self.spots.fetch(store, game.spot.0).map(|_| game)
+    }
+
+    /// The spot at `interval`, if any game has reached it.
+    pub fn locate(&self, store: &impl Store, interval: Interval) -> Result<SpotNo, Refusal> {
+        let mut spot = self.spots.fetch(store, SpotNo::TOP.0)?;
+        while spot.interval != interval {
+            spot = self.spots.fetch(store, spot.toward(interval).ok_or(Refusal::OutOfTurn)?.0)?;
+        }
+        Ok(spot.no)
+    }
+
+    /// `spot` and the spots above it, up to the whole run.
+    pub fn path(&self, store: &impl Store, spot: SpotNo) -> impl Iterator<Item = &Spot> {
+        let fetch = |spot: SpotNo| self.spots.fetch(store, spot.0).ok();
+        iter::successors(fetch(spot), move |spot| fetch(spot.parent?))
+    }
+
+    /// Whether the way to `spot` went through `segment` in `round`.
+    pub fn was_picked(&self, store: &impl Store, spot: SpotNo, round: u8, segment: u8) -> bool {
+        let from = self.path(store, spot).find(|from| from.round == round);
+        let to = from.and_then(|from| from.child(segment));
+        self.path(store, spot).any(|passed| Some(passed.no) == to)
     }
 
     /// The wager for a new game, if that has been worked out. A dispute that has seen the terms
@@ -187,14 +186,20 @@ impl Dispute {
     }
 
     /// Starts a game at the top, with its first fee paid.
-    pub fn enter(&mut self, challenger: AccountNo, wager: Wager) {
+    pub fn enter(&mut self, challenger: AccountNo, wager: Wager) -> Game {
         if self.current_wager(wager.terms_version).is_none() {
             self.wagers.push(wager);
         }
-        let wager = (self.wagers.len() - 1) as u16;
-        let game = Game { spot: SpotNo::TOP, deadline: None, lost: None, wager, fees_paid: 1 };
-        self.games.insert(challenger, game);
         self.open_games += 1;
+        Game {
+            challenger,
+            spot: SpotNo::TOP,
+            deadline: None,
+            standing: Standing::Playing,
+            behind: AccountNo::default(),
+            wager: (self.wagers.len() - 1) as u16,
+            fees_paid: 1,
+        }
     }
 
     /// What a game has at risk. Its reserve is what is left of the fees that were set aside.
@@ -208,38 +213,28 @@ impl Dispute {
         game.deadline().map(|deadline| Debt { deadline, work: self[game.spot].work })
     }
 
-    /// A challenger comes to owe the move at its spot.
-    pub fn start_clock(&mut self, challenger: AccountNo, deadline: LogTime) {
-        let after_zero = NonZeroU64::new(deadline.0).expect("a response window has some length");
-        self.game(challenger).deadline = Some(after_zero);
-        self.deadlines.insert((deadline, Debtor::Challenger(challenger)));
-    }
-
-    /// `spot` and the spots above it, up to the whole run.
-    pub fn path(&self, spot: SpotNo) -> impl Iterator<Item = SpotNo> {
-        iter::successors(Some(spot), |&spot| self[spot].parent)
-    }
-
-    /// Where picking `segment` at `spot` has led before.
-    pub fn child(&self, spot: SpotNo, segment: u8) -> Option<SpotNo> {
-        self[spot].children.iter().find(|(picked, _)| *picked == segment).map(|&(_, child)| child)
-    }
-
-    /// Whether the way to `spot` went through `segment` in `round`.
-    pub fn was_picked(&self, spot: SpotNo, round: u8, segment: u8) -> bool {
-        let from = self.path(spot).find(|&from| self[from].round == round);
-        let to = from.and_then(|from| self.child(from, segment));
-        self.path(spot).any(|passed| Some(passed) == to)
-    }
-
     /// Takes a game off its spot, and gives back the move that it owed there.
-    pub fn leave(&mut self, challenger: AccountNo) -> Option<Debt> {
-        let game = self.game(challenger);
-        let left = std::mem::replace(game, Game { deadline: None, ..*game });
-        self[left.spot].present -= 1;
-        self.debt(left).inspect(|debt| {
-            _ = self.deadlines.remove(&(debt.deadline, Debtor::Challenger(challenger)))
-        })
+    pub fn leave(&mut self, game: &mut Game) -> Option<Debt> {
+        let debt = self.debt(*game);
+        self[game.spot].present -= 1;
+        game.deadline = None;
+        debt
+    }
+
+    /// Has a game told when its spot changes.
+    pub fn enqueue(&mut self, game: &mut Game) {
+        let queue = &mut self[game.spot].queue;
+        (game.standing, game.behind) = (Standing::Queued, queue.last);
+        *queue = Queue { last: game.challenger, len: queue.len + 1 };
+    }
+
+    /// Takes a game out of the queue at `spot`, unless that is empty.
+    pub fn dequeue(&mut self, store: &impl Store, spot: SpotNo) -> Result<Option<Game>, Refusal> {
+        let Queue { last, len } = self.spots.fetch(store, spot.0)?.queue;
+        let Some(len) = len.checked_sub(1) else { return Ok(None) };
+        let game = self.game(store, last)?;
+        self[spot].queue = Queue { last: game.behind, len };
+        Ok(Some(game))
     }
 
     /// The key of the row with a spot's dissection or proof.

@@ -12,37 +12,27 @@ use tollgate_protocol::{
 use tollgate_vm::{entry_root, halted_root};
 
 use crate::court::Court;
-use crate::dispute::{Debtor, Dispute, Spot, SpotNo, SpotState, Wager};
+use crate::dispute::{Dispute, Game, Standing, Wager};
 use crate::ledger::AccountNo;
+use crate::roll::Item;
+use crate::spot::{Branch, Queue, Spot, SpotNo, SpotState};
 use crate::store::{Rows, Store, Table};
 use crate::tick::Budget;
 use crate::{Quote, Rules, quote};
 
 impl<S: Store> Rules<S> {
-    pub(crate) fn challenge(
-        &mut self,
-        signer: Option<AccountNo>,
-        no: AnswerNo,
-    ) -> Result<Done, Refusal> {
-        if let Some(dispute) = self.disputes.get_mut(&no) {
-            return self.court.play(dispute, |court, dispute| court.challenge(dispute, signer));
-        }
-        let mut dispute = Box::new(Dispute::new(self.court.answer(no)?));
-        let done = self.court.play(&mut dispute, |court, new| court.challenge(new, signer))?;
-        self.disputes.insert(no, dispute);
-        Ok(done)
-    }
-
     /// Makes a move in the dispute over answer `no`.
     pub(crate) fn play<T>(
         &mut self,
         no: AnswerNo,
         make: impl FnOnce(&mut Court<S>, &mut Dispute) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        match self.disputes.get_mut(&no) {
-            Some(dispute) => self.court.play(dispute, make),
-            None => pending(self.status(no)?).and(Err(Refusal::OutOfTurn)),
-        }
+        self.shelf.change(&mut self.court, no, |court, dispute| {
+            pending(dispute.status(court.head.now))?;
+            let made = make(court, dispute)?;
+            court.attend(dispute, &mut Budget::for_act(dispute));
+            Ok(made)
+        })
     }
 }
 
@@ -51,24 +41,15 @@ pub(crate) fn pending(status: Status) -> Result<(), Refusal> {
 }
 
 impl<S: Store> Court<S> {
-    fn play<T>(
-        &mut self,
-        dispute: &mut Dispute,
-        make: impl FnOnce(&mut Self, &mut Dispute) -> Result<T, Refusal>,
-    ) -> Result<T, Refusal> {
-        pending(dispute.status(self.head.now))?;
-        let made = make(self, dispute)?;
-        self.attend(dispute, &mut Budget::for_act());
-        Ok(made)
-    }
-
-    fn challenge(
+    pub fn challenge(
         &mut self,
         dispute: &mut Dispute,
         signer: Option<AccountNo>,
     ) -> Result<Done, Refusal> {
-        if let Some(game) = signer.and_then(|signer| dispute.games.get(&signer)) {
-            return Err(if game.lost.is_some() { Refusal::GameOver } else { Refusal::Repeated });
+        if let Some(signer) = signer
+            && let Some(game) = dispute.games.find(&self.store, signer.0)?
+        {
+            return Err(if game.lost().is_some() { Refusal::GameOver } else { Refusal::Repeated });
         }
         let answer = &dispute.answer;
         if self.head.now >= answer.window_closes_at {
@@ -83,18 +64,19 @@ impl<S: Store> Court<S> {
             Wager { terms_version, bond, fee, reserve }
         });
         self.ledger.covering(signer, Fund::Stake, wager.bond + wager.reserve)?;
+        dispute.spots.find(&self.store, SpotNo::TOP.0)?;
 
         self.ledger.lock(challenger, wager.bond + wager.reserve);
         self.ledger.burn(challenger, wager.fee);
-        if dispute.games.is_empty() {
+        if dispute.is_empty() {
             let whole = self.course(answer.model).whole(answer.lengths);
             let ends = (answer.start_root, answer.root);
             self.reach(dispute, None, whole, ends, challenger);
         }
-        dispute.enter(challenger, wager);
+        let game = dispute.enter(challenger, wager);
         self.head.counts.games += 1;
         self.head.counts.open_games += 1;
-        Ok(self.arrive(dispute, challenger, SpotNo::TOP))
+        Ok(self.arrive(dispute, game))
     }
 
     pub fn dissect(
@@ -105,8 +87,10 @@ impl<S: Store> Court<S> {
         roots: &Arc<[Root]>,
     ) -> Result<(), Refusal> {
         let (now, server) = (self.head.now, dispute.answer.server);
-        let spot = dispute.by_interval.get(&interval).filter(|_| signer == Some(server));
-        let spot = *spot.ok_or(Refusal::OutOfTurn)?;
+        if signer != Some(server) {
+            return Err(Refusal::OutOfTurn);
+        }
+        let spot = dispute.locate(&self.store, interval)?;
         let debt = match dispute[spot].state {
             SpotState::Demanded(debt) if now > debt.deadline => return Err(Refusal::Late),
             SpotState::Demanded(debt) => debt,
@@ -121,8 +105,9 @@ impl<S: Store> Court<S> {
 
         self.ledger[server].clock.discharge(&self.genesis.settings, now, debt);
         dispute.allowance.spend(&self.genesis.settings, now, debt.deadline);
-        dispute.deadlines.remove(&(debt.deadline, Debtor::Server(spot)));
         dispute[spot].state = SpotState::Dissected;
+        // Or a server's duties would be looked for on every page where it has ever had one.
+        dispute.spots.tighten(spot.0);
         dispute.stirred.push(spot);
         self.store.write(Table::Dissections, &dispute.key(spot), roots);
         let (answer, roots) = (dispute.answer.no, roots.clone());
@@ -138,27 +123,27 @@ impl<S: Store> Court<S> {
         segment: u8,
     ) -> Result<Done, Refusal> {
         let challenger = signer.ok_or(Refusal::OutOfTurn)?;
-        let game = dispute.games.get(&challenger).ok_or(Refusal::OutOfTurn)?;
+        let mut game = dispute.game(&self.store, challenger)?;
         let from = game.spot;
-        if game.lost.is_some() {
+        if game.lost().is_some() {
             return Err(Refusal::GameOver);
         }
         if round != dispute[from].round || !matches!(dispute[from].state, SpotState::Dissected) {
-            let was_made = dispute.was_picked(from, round, segment);
+            let was_made = dispute.was_picked(&self.store, from, round, segment);
             return Err(if was_made { Refusal::Repeated } else { Refusal::OutOfTurn });
         }
         if game.deadline().is_some_and(|deadline| self.head.now > deadline) {
             return Err(Refusal::Late);
         }
-        let to = match dispute.child(from, segment) {
-            Some(to) => to,
-            None => self.descend(dispute, from, segment, challenger)?,
+        let to = match dispute[from].child(segment) {
+            Some(to) => dispute.spots.fetch(&self.store, to.0)?.no,
+            None => self.descend(dispute, &mut game, segment)?,
         };
-        if let Some(debt) = dispute.leave(challenger) {
+        if let Some(debt) = dispute.leave(&mut game) {
             self.ledger[challenger].clock.discharge(&self.genesis.settings, self.head.now, debt);
         }
-        dispute.game(challenger).spot = to;
-        Ok(self.arrive(dispute, challenger, to))
+        game.spot = to;
+        Ok(self.arrive(dispute, game))
     }
 
     /// The outcome is objective and a bad proof changes nothing, so it does not matter who sent it.
@@ -169,8 +154,7 @@ impl<S: Store> Court<S> {
         step: StepIndex,
         proof: &Arc<[u8]>,
     ) -> Result<(), Refusal> {
-        let spot = dispute.by_interval.get(&Interval::of_step(node, step));
-        let spot = *spot.ok_or(Refusal::OutOfTurn)?;
+        let spot = dispute.locate(&self.store, Interval::of_step(node, step))?;
         if matches!(dispute[spot].state, SpotState::Upheld) {
             return Err(Refusal::Repeated);
         }
@@ -191,11 +175,10 @@ impl<S: Store> Court<S> {
     fn descend(
         &mut self,
         dispute: &mut Dispute,
-        from: SpotNo,
+        game: &mut Game,
         segment: u8,
-        challenger: AccountNo,
     ) -> Result<SpotNo, Refusal> {
-        let parent = &dispute[from];
+        let (from, parent) = (game.spot, &dispute[game.spot]);
         let interval = self.course(dispute.answer.model).segment(parent.interval, segment);
         let interval = interval.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
         let roots = self.roots(dispute, from).ok_or(Refusal::OutOfTurn)?;
@@ -209,10 +192,15 @@ impl<S: Store> Court<S> {
             }
             _ => (agreed, disputed),
         };
-        let to = self.reach(dispute, Some(from), interval, ends, challenger);
-        dispute[from].children.push((segment, to));
+        dispute.spots.find(&self.store, dispute.spots.len())?;
+
+        let to = self.reach(dispute, Some(from), interval, ends, game.challenger);
+        // Most spots have one, and a storm has most of a million spots.
+        dispute[from].branches.reserve_exact(1);
+        dispute[from].branches.push(Branch { segment, interval, to });
         if interval.lone_step().is_none() {
-            self.charge_fee(dispute, challenger);
+            game.fees_paid += 1;
+            self.ledger.burn(game.challenger, dispute.wager(*game).fee);
         }
         Ok(to)
     }
@@ -237,57 +225,55 @@ impl<S: Store> Court<S> {
             let debt = server.clock.owe(settings, self.head.now, server_work, dispute.allowance);
             let (answer, server, deadline) = (answer.no, server.key, debt.deadline);
             self.events.push(Event::Demanded { answer, server, interval, deadline });
-            dispute.deadlines.insert((deadline, Debtor::Server(spot)));
             SpotState::Demanded(debt)
         };
-        dispute.by_interval.insert(interval, spot);
-        dispute.spots.push(Spot {
+        dispute.spots.put(Spot {
+            no: spot,
             interval,
             agreed,
             disputed,
             state,
             parent,
-            children: Vec::new(),
+            branches: Vec::new(),
             round: parent.map_or(0, |parent| dispute[parent].round + 1),
             work,
             first,
             arrivals: 0,
             present: 0,
-            waiting: Vec::new(),
+            queue: Queue::default(),
         });
         spot
     }
 
-    fn arrive(&mut self, dispute: &mut Dispute, challenger: AccountNo, spot: SpotNo) -> Done {
-        let ahead = dispute[spot].arrivals;
-        dispute[spot].arrivals += 1;
-        dispute[spot].present += 1;
-        self.prompt(dispute, challenger, spot);
+    fn arrive(&mut self, dispute: &mut Dispute, game: Game) -> Done {
+        let spot = &mut dispute[game.spot];
+        let ahead = spot.arrivals;
+        spot.arrivals += 1;
+        spot.present += 1;
+        match game.standing {
+            Standing::Queued => dispute.games.put(game),
+            _ => self.prompt(dispute, game),
+        }
         Done::Arrived { ahead }
     }
 
-    /// Brings a game up to date with the spot that it is at.
-    pub fn prompt(&mut self, dispute: &mut Dispute, challenger: AccountNo, spot: SpotNo) {
-        let state = dispute[spot].state;
+    /// Brings a game that is in no queue up to date with the spot that it is at.
+    pub fn prompt(&mut self, dispute: &mut Dispute, mut game: Game) {
+        let Spot { state, work, .. } = dispute[game.spot];
+        game.standing = Standing::Playing;
         if matches!(state, SpotState::Demanded(_) | SpotState::Unproven) {
-            dispute[spot].waiting.push(challenger);
+            dispute.enqueue(&mut game);
         }
         match state {
             SpotState::Demanded(_) => {}
             SpotState::Dissected | SpotState::Unproven => {
-                let (clock, work) = (&mut self.ledger[challenger].clock, dispute[spot].work);
+                let clock = &mut self.ledger[game.challenger].clock;
                 let debt = clock.owe(&self.genesis.settings, self.head.now, work, clock.allowance);
-                dispute.start_clock(challenger, debt.deadline);
+                game.start_clock(debt.deadline);
             }
-            SpotState::Upheld => self.dismiss(dispute, challenger, By::Step),
+            SpotState::Upheld => return self.dismiss(dispute, game, By::Step),
         }
-    }
-
-    fn charge_fee(&mut self, dispute: &mut Dispute, challenger: AccountNo) {
-        let game = dispute.game(challenger);
-        game.fees_paid += 1;
-        let game = *game;
-        self.ledger.burn(challenger, dispute.wager(game).fee);
+        dispute.games.put(game);
     }
 
     /// The server's roots at a spot that it has dissected, which are kept until the answer is settled.

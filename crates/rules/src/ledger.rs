@@ -61,17 +61,21 @@ impl Ledger {
 
     pub fn save(&mut self, store: &mut impl Store) {
         store.write(Table::Singles, b"supply", &(self.issued, self.burned));
-        self.save_accounts(store, usize::MAX);
+        self.save_accounts(store, 0);
     }
 
-    /// Writes up to `most` of the accounts that have changed, and says whether none is left.
-    pub fn save_accounts(&mut self, store: &mut impl Store, most: usize) -> bool {
+    pub fn unsaved_accounts(&self) -> usize {
+        self.unsaved.len()
+    }
+
+    /// Writes accounts that have changed, until no more than `left` have.
+    pub fn save_accounts(&mut self, store: &mut impl Store, left: usize) {
+        let most = self.unsaved.len().saturating_sub(left);
         for no in std::iter::from_fn(|| self.unsaved.pop_first()).take(most) {
             let account = &mut self.accounts[no.0];
             account.unsaved = false;
             store.write(Table::Accounts, &no.0.to_be_bytes(), account);
         }
-        self.unsaved.is_empty()
     }
 
     pub fn find(&self, key: PartyKey) -> Option<AccountNo> {

@@ -5,6 +5,7 @@
 //!
 //! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `verdict` (it is
 //! settled) and `tick` (time passes). `clock` has the deadlines, `quote` and `ledger` the money.
+//! `shelf` and `roll` only keep disputes, and decide nothing.
 //!
 //! Two habits hold throughout. An act is checked in full before anything is changed, so a refusal
 //! changes nothing. And no call does work in proportion to the number of games: what fans out is
@@ -22,24 +23,26 @@ mod ledger;
 mod pages;
 mod query;
 mod quote;
+mod roll;
+mod shelf;
+mod spot;
 mod store;
 mod tick;
 mod verdict;
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Act, AnswerNo, Done, Event, Genesis, LogTime, PartyKey, Refusal, Status};
+use tollgate_protocol::{Act, Done, Event, Genesis, LogTime, PartyKey, Refusal};
 
 use crate::court::Court;
 pub use crate::court::FORMAT;
-use crate::dispute::Dispute;
 pub use crate::quote::Quote;
-use crate::store::Rows;
-pub use crate::store::{MemoryStore, Store, Table};
+use crate::shelf::Shelf;
+pub use crate::store::{MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
 
-/// An account is a row of its own, and so takes as long to save as this many games.
-const ACCOUNT_GAMES: usize = 8;
+/// An account is small, but takes as long to save as this much of a dispute.
+const ACCOUNT_BYTES: usize = 512;
+/// The most of one dispute that is saved at once in order to make room.
+const SHED_PORTION_BYTES: usize = 4 << 20;
 
 /// What the judge's log is made of.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,50 +69,47 @@ pub struct ForeignStore;
 /// The whole state of the judge.
 pub struct Rules<S> {
     court: Court<S>,
-    /// Every dispute whose answer is unsettled, and those that have closed since the last save.
-    /// Nothing may depend on whether a closed one is still here: replicas save at different times.
-    disputes: BTreeMap<AnswerNo, Box<Dispute>>,
+    shelf: Shelf,
 }
 
 impl<S: Store> Rules<S> {
     /// The state as of the store's last [`save`](Self::save), or the first state if it is empty.
     pub fn open(store: S, genesis: &Genesis) -> Result<Self, ForeignStore> {
         let mut court = Court::open(store, genesis)?;
-        let mut disputes = BTreeMap::new();
-        court.store.each(Table::Disputes, |dispute: Dispute| {
-            court.agenda.extend(dispute.alarm.map(|alarm| (alarm, dispute.answer.no)));
-            disputes.insert(dispute.answer.no, Box::new(dispute));
-        });
-        Ok(Self { court, disputes })
+        Ok(Self { shelf: Shelf::open(&mut court), court })
     }
 
     /// Writes what has changed in memory. The store's rows are then the whole state, and are the
     /// same on every replica that has applied the same entries, whenever else it saved.
     pub fn save(&mut self) {
-        self.save_ahead(usize::MAX);
+        self.save_ahead(0);
         self.court.save();
-        for (no, dispute) in &mut self.disputes {
-            if std::mem::take(&mut dispute.unsaved) {
-                self.court.store.write(Table::Disputes, &no.0.to_be_bytes(), dispute);
-            }
-        }
     }
 
-    /// Does a part of the next save early, and says whether only open disputes are left for it. The
-    /// part is about `most` games of closed disputes, or their worth in accounts. Like a save, it
-    /// changes nothing that can be seen.
-    pub fn save_ahead(&mut self, most: usize) -> bool {
-        let mut done = 0;
-        for (no, dispute) in self.disputes.extract_if(.., |_, dispute| dispute.is_closed()) {
-            let key = no.0.to_be_bytes();
-            self.court.store.delete(Table::Disputes, &key);
-            self.court.store.write(Table::Stories, &key, &dispute);
-            done += dispute.games.len() + dispute.spots.len() as usize;
-            if done >= most {
-                return false;
-            }
-        }
-        self.court.ledger.save_accounts(&mut self.court.store, (most - done) / ACCOUNT_GAMES)
+    /// Roughly what a save would write. It takes time in proportion.
+    pub fn unsaved_bytes(&self) -> usize {
+        self.shelf.weight().unsaved_bytes + ACCOUNT_BYTES * self.court.ledger.unsaved_accounts()
+    }
+
+    /// Does a part of the next save early, until no more than `left_bytes` are unsaved. Like a save,
+    /// it changes nothing that can be seen.
+    pub fn save_ahead(&mut self, left_bytes: usize) {
+        let Court { store, ledger, .. } = &mut self.court;
+        // Accounts go last: the few that are in a storm change with every entry.
+        self.shelf
+            .save(store, left_bytes.saturating_sub(ACCOUNT_BYTES * ledger.unsaved_accounts()));
+        ledger.save_accounts(store, left_bytes / ACCOUNT_BYTES);
+    }
+
+    /// Roughly the memory that disputes take.
+    pub fn held_bytes(&self) -> usize {
+        self.shelf.weight().held_bytes
+    }
+
+    /// Leaves disputes to the store until they take no more than `most_bytes`, which for a very large
+    /// one takes several calls. That too changes nothing that can be seen.
+    pub fn shed(&mut self, most_bytes: usize) {
+        self.shelf.shed(&mut self.court.store, most_bytes, SHED_PORTION_BYTES);
     }
 
     /// Checks one act and does it. It must have passed [`Act::check`], and `signer`'s signature.
@@ -117,7 +117,9 @@ impl<S: Store> Rules<S> {
         let party = self.court.ledger.signer(signer);
         match act {
             Act::Claim(piece) => return self.court.claim(party, piece),
-            Act::Challenge { answer } => return self.challenge(party, *answer),
+            Act::Challenge { answer } => {
+                return self.play(*answer, |court, d| court.challenge(d, party));
+            }
             Act::Pick { answer, round, segment } => {
                 return self.play(*answer, |court, d| court.pick(d, party, *round, *segment));
             }
@@ -164,12 +166,5 @@ impl<S: Store> Rules<S> {
     /// The store, for making what it has buffered durable after a [`save`](Self::save).
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.court.store
-    }
-
-    fn status(&self, no: AnswerNo) -> Result<Status, Refusal> {
-        match self.disputes.get(&no) {
-            Some(dispute) => Ok(dispute.status(self.now())),
-            None => Ok(self.court.answer(no)?.undisputed_status(self.now())),
-        }
     }
 }

@@ -1,15 +1,12 @@
 //! A list that grows without ever moving more than a page of it.
 //!
-//! A vector of 300,000 accounts, or of a besieged answer's 10,000 spots, takes over a millisecond to
-//! double, and whichever check made it do so would be charged for that.
+//! A vector of 300,000 accounts takes over a millisecond to double, and whichever check made it do so
+//! would be charged for that.
 
 use std::ops::{Index, IndexMut};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 const PAGE_ITEMS: usize = 32;
 
-#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Pages<T>(Vec<Vec<T>>);
 
 impl<T> Pages<T> {

@@ -6,8 +6,10 @@ use tollgate_protocol::{
 };
 
 use crate::Rules;
-use crate::dispute::{Debtor, Dispute, Game, SpotNo, SpotState};
+use crate::dispute::{Dispute, Game};
 use crate::ledger::AccountNo;
+use crate::roll::Item;
+use crate::spot::{Spot, SpotState};
 use crate::store::{Rows, Store, Table};
 
 /// What one page may cost, in units of about one row read or 100 bytes sent.
@@ -69,57 +71,51 @@ impl<S: Store> Rules<S> {
             AnswerRef::Id(id) => court.purchased(id).filter(|answer| answer.id == id)?,
             AnswerRef::No(no) => court.answer(no).ok()?,
         };
-        let games = self.with_dispute(answer.no, |dispute| {
-            let games = dispute.games.range(account_from(games_from)..);
-            let games = games.map(|(&no, game)| (no.0.into(), (no, game)));
-            page(games, |(no, game)| (1, [self.game(dispute, no, game)]))
+        let disputed = self.shelf.read(&court.store, answer.no, |dispute| {
+            let games = dispute.games.iter_from(&court.store, account_from(games_from).0);
+            let games = games.map(|&game| (game.challenger.0.into(), game));
+            (dispute.status(self.now()), page(games, |game| (1, self.game(dispute, game))))
         });
+        let no_games = Page { items: Vec::new(), next: None };
+        let (status, games) = disputed.unwrap_or((answer.undisputed_status(self.now()), no_games));
         Some(AnswerView {
             receipt: answer.receipt(),
-            status: self.status(answer.no).ok()?,
+            status,
             user: court.ledger[answer.user].key,
             server: court.ledger[answer.server].key,
             model: court.manifest(answer.model).root(),
             lengths: answer.lengths,
             collateral: answer.collateral,
             now: self.now(),
-            games: games.unwrap_or(Page { items: Vec::new(), next: None }),
+            games,
         })
     }
 
-    fn game(&self, dispute: &Dispute, challenger: AccountNo, game: &Game) -> GameView {
-        let verdict = match (game.lost, dispute.answer.settled) {
+    fn game(&self, dispute: &Dispute, game: Game) -> Option<GameView> {
+        let verdict = match (game.lost(), dispute.answer.settled) {
             (Some(by), _) => Some(Verdict { winner: Side::Server, by }),
             (None, Status::Overturned(by)) => Some(Verdict { winner: Side::Challenger, by }),
             (None, _) => None,
         };
-        let (challenger, spot) = (self.court.ledger[challenger].key, &dispute[game.spot]);
-        GameView { challenger, rounds: spot.round, interval: spot.interval, verdict }
+        let spot = dispute.spots.fetch(&self.court.store, game.spot.0).ok()?;
+        let challenger = self.court.ledger[game.challenger].key;
+        Some(GameView { challenger, rounds: spot.round, interval: spot.interval, verdict })
     }
 
     fn story(&self, no: AnswerNo, challenger: PartyKey) -> Option<Story> {
-        let challenger = self.court.ledger.find(challenger)?;
-        self.with_dispute(no, |dispute| {
-            let game = dispute.games.get(&challenger)?;
-            let spots = dispute.path(game.spot).map(|spot| &dispute[spot]);
-            let mut rounds: Vec<_> = spots
-                .map(|s| StoryRound {
-                    interval: s.interval,
-                    agreed: s.agreed,
-                    disputed: s.disputed,
-                })
-                .collect();
+        let (store, challenger) = (&self.court.store, self.court.ledger.find(challenger)?);
+        self.shelf.read(store, no, |dispute| {
+            let game = dispute.game(store, challenger).ok()?;
+            let round = |&Spot { interval, agreed, disputed, .. }| StoryRound {
+                interval,
+                agreed,
+                disputed,
+            };
+            let mut rounds: Vec<_> = dispute.path(store, game.spot).map(round).collect();
             rounds.reverse();
-            let proof = self.court.store.read(Table::Proofs, &dispute.key(game.spot));
-            Some(Story { game: self.game(dispute, challenger, game), rounds, proof })
+            let proof = store.read(Table::Proofs, &dispute.key(game.spot));
+            Some(Story { game: self.game(dispute, game)?, rounds, proof })
         })?
-    }
-
-    fn with_dispute<T>(&self, no: AnswerNo, read: impl FnOnce(&Dispute) -> T) -> Option<T> {
-        match self.disputes.get(&no) {
-            Some(dispute) => Some(read(dispute)),
-            None => Some(read(&self.court.store.read(Table::Stories, &no.0.to_be_bytes())?)),
-        }
     }
 
     fn transcripts(&self, scope: &Scope) -> Page<Transcript> {
@@ -135,7 +131,7 @@ impl<S: Store> Rules<S> {
             Scope::From(from) => {
                 // Behind the pruning cursor, only answers that are still in dispute have tokens.
                 let kept = court.head.pruning_cursor.max(*from);
-                let disputed = self.disputes.range(*from..kept).map(|(no, _)| no.0);
+                let disputed = self.shelf.live(*from..kept).map(|no| no.0);
                 let numbers = disputed.chain(kept.0..court.head.counts.claimed);
                 page(numbers.map(|no| (no, AnswerNo(no))), read)
             }
@@ -145,35 +141,38 @@ impl<S: Store> Rules<S> {
     fn duties(&self, party: PartyKey, scope: &Scope) -> Page<Duty> {
         let party = self.court.ledger.find(party);
         let read = |no| {
-            let open = self.disputes.get(&no).filter(|dispute| dispute.open_games > 0);
-            let duties = open.zip(party).map(|(dispute, party)| self.duties_in(dispute, party));
-            let duties = duties.unwrap_or_default();
+            let party = party.filter(|_| self.shelf.is_live(no));
+            let read =
+                |party| self.shelf.read(&self.court.store, no, |it| self.duties_in(it, party));
+            let (passed_over, duties) = party.and_then(read).unwrap_or_default();
             let roots = duties.iter().filter(|duty| matches!(duty.turn, Turn::Pick(_))).count();
-            // A server's moves are found by looking through its challengers' too.
-            let defended = open.filter(|dispute| Some(dispute.answer.server) == party);
-            let passed_over = defended.map_or(0, |dispute| dispute.deadlines.len());
-            (1 + duties.len() + 8 * roots + passed_over / 64, duties)
+            (1 + duties.len() + 8 * roots + passed_over / Spot::PER_PAGE, duties)
         };
         match scope {
             Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),
-            Scope::From(from) => page(self.disputes.range(from..).map(|(&no, _)| (no.0, no)), read),
+            Scope::From(from) => page(self.shelf.live(*from..).map(|no| (no.0, no)), read),
         }
     }
 
-    fn duties_in(&self, dispute: &Dispute, party: AccountNo) -> Vec<Duty> {
-        let duty = |spot: SpotNo, turn, deadline| {
-            let (interval, round) = (dispute[spot].interval, dispute[spot].round);
-            Duty { answer: dispute.answer.no, interval, round, turn, deadline }
+    /// Also says among how many spots they were looked for.
+    fn duties_in(&self, dispute: &Dispute, party: AccountNo) -> (usize, Vec<Duty>) {
+        let duty = |&Spot { interval, round, .. }, turn, deadline| Duty {
+            answer: dispute.answer.no,
+            interval,
+            round,
+            turn,
+            deadline,
         };
-        let mut duties = Vec::new();
-        if party == dispute.answer.server {
-            for &(deadline, debtor) in &dispute.deadlines {
-                if let Debtor::Server(spot) = debtor {
-                    duties.push(duty(spot, Turn::Dissect, Some(deadline)));
-                }
-            }
+        let (store, mut passed_over, mut duties) = (&self.court.store, 0, Vec::new());
+        if party == dispute.answer.server && dispute.open_games > 0 {
+            let owed = dispute.spots.iter_owing(store).filter(|spot| spot.deadline().is_some());
+            duties.extend(owed.map(|spot| duty(spot, Turn::Dissect, spot.deadline())));
+            passed_over = dispute.spots.len() as usize;
         }
-        if let Some(game) = dispute.games.get(&party).filter(|game| game.lost.is_none()) {
+        if dispute.open_games > 0
+            && let Ok(game) = dispute.game(store, party)
+            && game.lost().is_none()
+        {
             let turn = match dispute[game.spot].state {
                 SpotState::Demanded(_) | SpotState::Upheld => Turn::Wait,
                 SpotState::Dissected => {
@@ -181,9 +180,9 @@ impl<S: Store> Rules<S> {
                 }
                 SpotState::Unproven => Turn::Prove,
             };
-            duties.push(duty(game.spot, turn, game.deadline()));
+            duties.push(duty(&dispute[game.spot], turn, game.deadline()));
         }
-        duties
+        (passed_over, duties)
     }
 }
 

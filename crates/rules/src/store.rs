@@ -7,6 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_protocol::encode;
 
+/// What a row costs in memory beyond its key and value: two allocations and a place in a tree.
+pub const ROW_OVERHEAD_BYTES: usize = 128;
+
 /// A set of rows, ordered by key. Numbers in keys are big-endian, so that most tables are written
 /// in ascending order.
 #[derive(
@@ -23,10 +26,12 @@ pub enum Table {
     Purchases,
     /// Each answer's task and tokens, by number, until they are pruned.
     Tokens,
-    /// Unsettled answers' games, by answer.
+    /// Disputes that have a game open or chores left, by answer.
     Disputes,
-    /// Settled answers' games, by answer.
+    /// All other disputes, by answer.
     Stories,
+    /// The games and spots of both, by answer and page.
+    Pages,
     /// Unsettled answers' dissections, by answer and spot.
     Dissections,
     /// Step proofs that decided a game, by answer and spot.
@@ -35,7 +40,7 @@ pub enum Table {
 
 impl Table {
     /// Every table, in order.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Singles,
         Self::Accounts,
         Self::Answers,
@@ -43,6 +48,7 @@ impl Table {
         Self::Tokens,
         Self::Disputes,
         Self::Stories,
+        Self::Pages,
         Self::Dissections,
         Self::Proofs,
     ];

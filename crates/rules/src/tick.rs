@@ -1,11 +1,11 @@
 //! What happens because time has passed, in portions of bounded size.
 
-use tollgate_protocol::{By, LogTime, Status};
+use tollgate_protocol::{By, LogTime, Refusal, Status};
 
 use crate::Rules;
 use crate::answer::Answer;
 use crate::court::Court;
-use crate::dispute::{Debtor, Dispute, Unwinding};
+use crate::dispute::{Dispute, Unwinding};
 use crate::store::{Store, Table};
 
 /// The work left to one call, in units of what one game's chore takes: a few hundred nanoseconds.
@@ -15,9 +15,10 @@ impl Budget {
     /// A chore that reads or writes an answer's row.
     const ROW: u32 = 16;
 
-    /// Enough that an ordinary dispute never leaves a chore for later.
-    pub fn for_act() -> Self {
-        Self(128)
+    /// Enough that an ordinary dispute never leaves a chore for later. In a large one, each chore
+    /// may have to read pages of its own, whatever this replica happens to have in memory.
+    pub fn for_act(dispute: &Dispute) -> Self {
+        Self(if dispute.games.pages() + dispute.spots.pages() <= 8 { 128 } else { 4 })
     }
 
     /// A tick has one of these for each of its kinds of work, so that none can starve another.
@@ -66,10 +67,12 @@ impl<S: Store> Rules<S> {
     fn ring_next(&mut self, budget: &mut Budget) -> bool {
         let due = self.court.agenda.first().filter(|(alarm, _)| *alarm <= self.now());
         let Some(&(_, no)) = due else { return false };
-        let dispute = self.disputes.get_mut(&no).expect("a closed dispute has no alarm");
-        self.court.set_alarm(dispute, None);
-        self.court.attend(dispute, budget);
-        true
+        let rung = self.shelf.change(&mut self.court, no, |court, dispute| {
+            court.set_alarm(dispute, None);
+            court.attend(dispute, budget);
+            Ok(())
+        });
+        rung.is_ok()
     }
 
     /// Windows close in log order, so payment is a cursor. An answer that it passes with a game
@@ -81,10 +84,14 @@ impl<S: Store> Rules<S> {
         let Some(mut answer) = answer else { return false };
         court.head.payment_cursor = no.next();
         if answer.settled == Status::Pending {
-            match self.disputes.get_mut(&no) {
-                Some(dispute) => court.set_alarm(dispute, Some(now)),
-                None => court.pay(&mut answer),
+            if self.shelf.read(&court.store, no, |_| ()).is_some() {
+                let ring = |court: &mut Court<S>, dispute: &mut _| {
+                    court.set_alarm(dispute, Some(now));
+                    Ok(())
+                };
+                return self.shelf.change(court, no, ring).is_ok();
             }
+            court.pay(&mut answer);
         }
         true
     }
@@ -95,67 +102,64 @@ impl<S: Store> Court<S> {
     pub fn attend(&mut self, dispute: &mut Dispute, budget: &mut Budget) {
         dispute.unsaved = true;
         while budget.0 > 0 {
-            let Some(units) = self.do_chore(dispute) else { break };
+            let Ok(Some(units)) = self.do_chore(dispute) else { break };
             budget.spend(units);
         }
-        let next = if budget.0 == 0 {
-            Some(self.head.now)
-        } else {
-            dispute.deadlines.first().map(|(deadline, _)| deadline.after(1))
+        let next = match (budget.0, dispute.open_games) {
+            _ if dispute.is_closed() => None,
+            (0, _) => Some(self.head.now),
+            (_, 0) => None,
+            _ => Some(dispute.spots.earliest().min(dispute.games.earliest()).after(1)),
         };
         // An alarm that rings early does no harm, so most moves leave the agenda alone.
-        if dispute.is_closed() {
-            self.set_alarm(dispute, None);
-        } else if next.is_some_and(|next| dispute.alarm.is_none_or(|alarm| next < alarm)) {
+        if next.zip(dispute.alarm).is_none_or(|(next, alarm)| next < alarm) {
             self.set_alarm(dispute, next);
         }
     }
 
     /// Does the most pressing chore, if there is one, and gives its cost.
-    fn do_chore(&mut self, dispute: &mut Dispute) -> Option<u32> {
+    fn do_chore(&mut self, dispute: &mut Dispute) -> Result<Option<u32>, Refusal> {
         let now = self.head.now;
         if dispute.is_closed() {
-            return None;
+            return Ok(None);
         } else if dispute.unwinding.is_some() {
-            self.unwind_one(dispute);
+            self.unwind_one(dispute)?;
         } else if let Some(&spot) = dispute.stirred.last() {
-            match dispute[spot].waiting.pop() {
-                Some(challenger) => {
-                    let game = &dispute.games[&challenger];
-                    if game.spot == spot && game.lost.is_none() {
-                        self.prompt(dispute, challenger, spot);
-                    }
-                }
-                None => {
-                    dispute[spot].waiting = Vec::new();
-                    dispute.stirred.pop();
-                }
+            match dispute.dequeue(&self.store, spot)? {
+                Some(game) if game.lost().is_none() => self.prompt(dispute, game),
+                Some(_) => {}
+                None => _ = dispute.stirred.pop(),
             }
         } else if dispute.status(now) == Status::Final {
             self.pay(&mut dispute.answer);
             self.close(dispute, Unwinding::default());
-            return Some(Budget::ROW);
+            return Ok(Some(Budget::ROW));
+        } else if dispute.spots.earliest().min(dispute.games.earliest()) < now {
+            self.forfeit(dispute)?;
+            let pages = dispute.spots.pages() + dispute.games.pages();
+            return Ok(Some(2 + (pages / 256) as u32));
         } else {
-            let &(deadline, debtor) =
-                dispute.deadlines.first().filter(|(deadline, _)| *deadline < now)?;
-            self.forfeit(dispute, debtor, deadline);
-            return Some(Budget::ROW / 4);
+            return Ok(None);
         }
-        Some(1)
+        Ok(Some(1))
     }
 
-    fn forfeit(&mut self, dispute: &mut Dispute, debtor: Debtor, deadline: LogTime) {
-        let loser = match debtor {
-            Debtor::Challenger(challenger) => {
-                self.dismiss(dispute, challenger, By::Timeout);
-                challenger
-            }
-            Debtor::Server(spot) => {
-                self.overturn_at(dispute, spot, By::Timeout);
-                dispute.answer.server
-            }
+    /// Ends the game whose move is longest overdue, or finds that the move had been made.
+    fn forfeit(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
+        let deadline = dispute.spots.earliest().min(dispute.games.earliest());
+        let loser = if deadline == dispute.spots.earliest() {
+            let Some(spot) = dispute.spots.first_due(&self.store)? else { return Ok(()) };
+            let spot = spot.no;
+            self.overturn_at(dispute, spot, By::Timeout);
+            dispute.answer.server
+        } else {
+            let Some(&game) = dispute.games.first_due(&self.store)? else { return Ok(()) };
+            dispute.spots.fetch(&self.store, game.spot.0)?;
+            self.dismiss(dispute, game, By::Timeout);
+            game.challenger
         };
         self.ledger[loser].clock.allowance.spend(&self.genesis.settings, self.head.now, deadline);
+        Ok(())
     }
 
     fn set_alarm(&mut self, dispute: &mut Dispute, alarm: Option<LogTime>) {

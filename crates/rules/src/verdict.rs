@@ -1,51 +1,51 @@
 //! How games end and answers are settled, and who gets what.
 
-use std::ops::Bound;
-
 use tollgate_protocol::{By, Contradiction, Credits, Event, Refusal, Status};
 
 use crate::Rules;
 use crate::answer::Answer;
 use crate::court::Court;
-use crate::dispute::{Dispute, SpotNo, SpotState, Unwinding, Wager};
+use crate::dispute::{Dispute, Game, Standing, Unwinding, Wager};
 use crate::game::pending;
 use crate::ledger::AccountNo;
+use crate::spot::{SpotNo, SpotState};
 use crate::store::{Rows, Store, Table};
 use crate::tick::Budget;
 
 impl<S: Store> Rules<S> {
     /// No game was needed, so the reward goes to the user, who kept the evidence.
     pub(crate) fn contradict(&mut self, evidence: &Contradiction) -> Result<(), Refusal> {
-        let (court, excerpt) = (&self.court, &evidence.excerpt);
-        pending(self.status(evidence.answer)?)?;
-        let mut answer = court.answer(evidence.answer)?;
-        let is_about_it =
-            (excerpt.signer, excerpt.body.id) == (court.ledger[answer.server].key, answer.id);
-        if !is_about_it || !evidence.holds(answer.output_root, answer.lengths.output) {
-            return Err(Refusal::NoContradiction);
-        }
+        self.shelf.change(&mut self.court, evidence.answer, |court, dispute| {
+            pending(dispute.status(court.head.now))?;
+            let (answer, excerpt) = (&mut dispute.answer, &evidence.excerpt);
+            let is_about_it =
+                (excerpt.signer, excerpt.body.id) == (court.ledger[answer.server].key, answer.id);
+            if !is_about_it || !evidence.holds(answer.output_root, answer.lengths.output) {
+                return Err(Refusal::NoContradiction);
+            }
 
-        let court = &mut self.court;
-        let reward = court.overturn(&mut answer, By::Contradiction);
-        court.ledger.award(answer.server, answer.user, reward);
-        if let Some(dispute) = self.disputes.get_mut(&answer.no) {
-            dispute.answer = answer;
-            court.close(dispute, Unwinding::default());
-            court.attend(dispute, &mut Budget::for_act());
-        }
-        Ok(())
+            let reward = court.overturn(answer, By::Contradiction);
+            court.ledger.award(answer.server, answer.user, reward);
+            if !dispute.is_empty() {
+                court.close(dispute, Unwinding::default());
+                court.attend(dispute, &mut Budget::for_act(dispute));
+            }
+            Ok(())
+        })
     }
 }
 
 impl<S: Store> Court<S> {
     /// A challenger loses. That shields nothing: other games go on, and new ones may start.
-    pub fn dismiss(&mut self, dispute: &mut Dispute, challenger: AccountNo, by: By) {
-        if let Some(debt) = dispute.leave(challenger) {
+    pub fn dismiss(&mut self, dispute: &mut Dispute, mut game: Game, by: By) {
+        let (answer, server, challenger) =
+            (dispute.answer.no, dispute.answer.server, game.challenger);
+        if let Some(debt) = dispute.leave(&mut game) {
             self.ledger[challenger].clock.waive(debt);
         }
-        let (answer, server) = (dispute.answer.no, dispute.answer.server);
-        let Wager { bond, reserve, .. } = dispute.wager(dispute.games[&challenger]);
-        dispute.game(challenger).lost = Some(by);
+        game.standing = Standing::Lost(by);
+        dispute.games.put(game);
+        let Wager { bond, reserve, .. } = dispute.wager(game);
         let burned = bond.percent(self.head.terms.burn_percent);
         self.ledger.burn(challenger, burned);
         self.ledger.award(challenger, server, bond - burned);
@@ -66,12 +66,14 @@ impl<S: Store> Court<S> {
     pub fn overturn_at(&mut self, dispute: &mut Dispute, spot: SpotNo, by: By) {
         let server = dispute.answer.server;
         let mut reward = self.overturn(&mut dispute.answer, by);
-        let winning_path: Vec<_> = dispute.path(spot).collect();
-        let mut winners = 0;
-        for spot in winning_path.iter().map(|&spot| &dispute[spot]) {
+        let (mut winning_path, mut winners) = (Vec::new(), 0);
+        for spot in dispute.path(&self.store, spot) {
+            winning_path.push(spot.no);
             winners += u64::from(spot.present);
-            let game = dispute.games[&spot.first];
-            if game.lost.is_none() && spot.interval.lone_step().is_none() {
+            if let Ok(&game) = dispute.games.fetch(&self.store, spot.first.0)
+                && game.lost().is_none()
+                && spot.interval.lone_step().is_none()
+            {
                 let fee = dispute.wager(game).fee.min(reward);
                 self.ledger.reward(server, spot.first, fee);
                 reward -= fee;
@@ -121,28 +123,30 @@ impl<S: Store> Court<S> {
     }
 
     /// Undoes one game, or else one spot, of a dispute that is closing.
-    pub fn unwind_one(&mut self, dispute: &mut Dispute) {
+    pub fn unwind_one(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
         let server = dispute.answer.server;
         let left = dispute.unwinding.as_mut().expect("the answer is settled");
-        let from = left.games_done.map_or(Bound::Unbounded, Bound::Excluded);
-        if let Some((&challenger, &game)) = dispute.games.range((from, Bound::Unbounded)).next() {
-            left.games_done = Some(challenger);
+        if let Some(&game) = dispute.games.iter_from(&self.store, left.games_from.0).next() {
+            let challenger = game.challenger;
+            left.games_from = AccountNo(challenger.0 + 1);
             let share = left.winning_path.contains(&game.spot).then_some(left.share);
-            if game.lost.is_none() {
+            if game.lost().is_none() {
+                dispute.spots.fetch(&self.store, game.spot.0)?;
                 let Wager { bond, reserve, .. } = dispute.wager(game);
                 dispute.debt(game).inspect(|&debt| self.ledger[challenger].clock.waive(debt));
                 self.ledger.unlock(challenger, bond + reserve);
                 self.ledger[challenger].record.challenges_won += 1;
                 share.inspect(|&share| self.ledger.reward(server, challenger, share));
             }
-            return;
+            return Ok(());
         }
-        let spot = SpotNo(left.spots_done);
+        let spot = dispute.spots.fetch(&self.store, left.spots_done)?;
         left.spots_done += 1;
-        match dispute[spot].state {
+        match spot.state {
             SpotState::Demanded(debt) => self.ledger[server].clock.waive(debt),
-            SpotState::Dissected => self.store.delete(Table::Dissections, &dispute.key(spot)),
+            SpotState::Dissected => self.store.delete(Table::Dissections, &dispute.key(spot.no)),
             SpotState::Unproven | SpotState::Upheld => {}
         }
+        Ok(())
     }
 }

@@ -5,14 +5,11 @@ use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollgate_rules::{Store, Table};
+use tollgate_rules::{ROW_OVERHEAD_BYTES, Store, Table};
 
 use super::TABLES;
 use crate::halt::Halt;
 use crate::host::{Changes, StateDisk, TableNo};
-
-/// What a buffered row costs beyond its key and value: two allocations and a place in a tree.
-const ROW_OVERHEAD_BYTES: usize = 128;
 
 pub struct Buffer {
     disk: Arc<dyn StateDisk>,

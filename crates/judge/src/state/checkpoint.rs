@@ -18,9 +18,9 @@ const KEPT_HASHES: usize = 8;
 /// How many rows are hashed in one job, so that checkpoints get a turn in between.
 const HASHED_AT_ONCE: usize = 4096;
 
-/// How much is saved ahead after one entry: about a millisecond's worth. A checkpoint that is due
-/// waits for this to be done, or it would stop the rules for every account and closed dispute.
-const SAVED_AT_ONCE: usize = 4096;
+/// The memory for disputes. Beyond it they are read from the store as they are needed. It holds
+/// some four million games that keep together, or 200,000 that each go their own way.
+const DISPUTE_BYTES: usize = 288 << 20;
 
 /// The writes since the last checkpoint, which leave the rows equal to the state at `position`.
 pub struct Checkpoint {
@@ -39,11 +39,12 @@ impl Machine {
         let Reply::Overview(Overview { counts, now, .. }) = rules.query(&Query::Overview) else {
             unreachable!("a reply is of its query's kind");
         };
+        rules.shed(DISPUTE_BYTES);
         let mut schedule = self.schedule.lock();
         schedule.handle_entry(entry.commands.len(), counts.open_games, now);
-        let buffered_bytes = rules.store().fresh_bytes();
-        let is_ready = schedule.is_due(buffered_bytes) && rules.save_ahead(SAVED_AT_ONCE);
-        if !(hash || is_ready || schedule.is_overdue(buffered_bytes)) {
+        let left_bytes = schedule.poll_save(rules.store().fresh_bytes(), rules.unsaved_bytes());
+        left_bytes.inspect(|&left_bytes| rules.save_ahead(left_bytes));
+        if !hash && left_bytes != Some(0) {
             return None;
         }
         schedule.handle_checkpoint();

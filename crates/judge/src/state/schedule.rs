@@ -15,10 +15,14 @@ const USUAL_BYTES: u64 = 8 << 20;
 /// but not five that follow the same entry.
 const STAGGER_BYTES: u64 = USUAL_BYTES / 16;
 
-/// Saving stops the rules while it rewrites every live game, which the next round makes stale
-/// again. So each open game puts it off by about the log that a whole game takes, up to a limit.
+/// A checkpoint rewrites the games that have changed, and the next round makes them stale again. So
+/// each open game puts it off by about the log that a whole game takes, up to a limit. Memory must
+/// hold that limit three times: one checkpoint's rows, the store's copy of them, and the next's.
 const GAME_BYTES: u64 = 512;
-const MOST_BYTES: u64 = 192 << 20;
+const MOST_BYTES: u64 = 96 << 20;
+/// A checkpoint that is due is saved over many entries, or it would stop the rules for every account
+/// and dispute. After each, this much less is unsaved than before it: about a millisecond's worth.
+const SAVED_AT_ONCE_BYTES: usize = 512 << 10;
 /// Games go on counting for this long, or the checkpoint would fall on a storm's last verdicts.
 const AFTERMATH_MS: u64 = 2000;
 
@@ -30,13 +34,16 @@ pub struct Schedule {
     peak_games: u64,
     /// When at least half as many were last open.
     peak_at: LogTime,
+    /// While a checkpoint is being saved, how much of it the last entry left.
+    left_bytes: Option<usize>,
 }
 
 impl Schedule {
     pub fn new(id: ReplicaId, log_retention_bytes: u64) -> Self {
         let usual_bytes = USUAL_BYTES - id * STAGGER_BYTES;
         let most_bytes = MOST_BYTES.min(log_retention_bytes / 2);
-        Self { usual_bytes, most_bytes, log_bytes: 0, peak_games: 0, peak_at: LogTime(0) }
+        let (log_bytes, peak_games, peak_at, left_bytes) = Default::default();
+        Self { usual_bytes, most_bytes, log_bytes, peak_games, peak_at, left_bytes }
     }
 
     /// Takes an entry that has been applied, and the games that it has left open.
@@ -50,20 +57,17 @@ impl Schedule {
         }
     }
 
-    pub fn is_due(&self, buffered_bytes: usize) -> bool {
-        // The last eighth is for saving ahead.
-        let allowed =
-            (self.usual_bytes + GAME_BYTES * self.peak_games).min(self.most_bytes / 8 * 7);
-        self.log_bytes.max(buffered_bytes as u64) >= allowed
-    }
-
-    /// Whether a checkpoint can be put off no longer, whatever it costs.
-    pub fn is_overdue(&self, buffered_bytes: usize) -> bool {
-        self.log_bytes.max(buffered_bytes as u64) >= self.most_bytes
+    /// If a checkpoint is due, how much may be left unsaved for now. It is made once that is nothing.
+    pub fn poll_save(&mut self, buffered_bytes: usize, unsaved_bytes: usize) -> Option<usize> {
+        let allowed = (self.usual_bytes + GAME_BYTES * self.peak_games).min(self.most_bytes);
+        let is_due = self.log_bytes.max((buffered_bytes + unsaved_bytes) as u64) >= allowed;
+        let left_bytes = self.left_bytes.or(is_due.then_some(unsaved_bytes))?.min(unsaved_bytes);
+        self.left_bytes = Some(left_bytes.saturating_sub(SAVED_AT_ONCE_BYTES));
+        self.left_bytes
     }
 
     pub fn handle_checkpoint(&mut self) {
-        self.log_bytes = 0;
+        (self.log_bytes, self.left_bytes) = (0, None);
     }
 }
 
@@ -73,12 +77,26 @@ mod tests {
 
     #[test]
     fn a_storm_puts_a_checkpoint_off_until_it_is_over_but_not_without_limit() {
-        let mut schedule = Schedule::new(0, u64::MAX);
-        schedule.handle_entry(100 << 20, 400_000, LogTime(0));
-        schedule.handle_entry(0, 0, LogTime(AFTERMATH_MS));
-        assert!(!schedule.is_due(0));
-        assert!(schedule.is_due(MOST_BYTES as usize));
-        schedule.handle_entry(0, 0, LogTime(AFTERMATH_MS + 1));
-        assert!(schedule.is_due(0));
+        let in_aftermath = |now| {
+            let mut schedule = Schedule::new(0, u64::MAX);
+            schedule.handle_entry(80 << 20, 400_000, LogTime(0));
+            schedule.handle_entry(0, 0, LogTime(now));
+            schedule
+        };
+        assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(0, 0), None);
+        assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(MOST_BYTES as usize, 0), Some(0));
+        assert_eq!(in_aftermath(AFTERMATH_MS + 1).poll_save(0, 0), Some(0));
+    }
+
+    #[test]
+    fn a_checkpoint_is_saved_in_portions_and_ends_however_much_each_entry_changes() {
+        let (mut schedule, changed_bytes) = (Schedule::new(0, u64::MAX), 4 * SAVED_AT_ONCE_BYTES);
+        let mut unsaved_bytes = MOST_BYTES as usize;
+        while unsaved_bytes > 0 {
+            let left_bytes = schedule.poll_save(0, unsaved_bytes + changed_bytes).unwrap();
+            assert!(unsaved_bytes.abs_diff(left_bytes) <= changed_bytes);
+            assert!(left_bytes < unsaved_bytes || unsaved_bytes == MOST_BYTES as usize);
+            unsaved_bytes = left_bytes;
+        }
     }
 }

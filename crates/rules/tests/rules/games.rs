@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    Act, By, Course, Event, Interval, NodeIndex, Query, Refusal, Reply, Root, Scope, Settings,
-    Side, Status, StepIndex, Verdict,
+    Act, By, Course, Event, Interval, NodeIndex, Query, Refusal, Reply, Root, Settings, Side,
+    Status, StepIndex, Verdict,
 };
 use tollgate_vm::{entry_root, halted_root};
 
@@ -84,17 +84,6 @@ fn one_dissection_serves_every_game_and_the_first_win_ends_them_all() {
 }
 
 /// Attack 18. Anyone may ask, for nothing, and may name one answer any number of times.
-#[test]
-fn a_page_of_a_servers_duties_ends_early_if_it_has_to_look_through_a_crowd() {
-    let mut room = Courtroom::with(SETTINGS, 3003);
-    let answer = room.sell(&Run::honest());
-    (3..3003).for_each(|party| room.challenge(Party(party), answer));
-    room.make_move(SERVER, answer, &Run::honest());
-    room.wait(0);
-    let page = ask!(room, Duties { party: SERVER.key(), scope: Scope::Only(vec![answer; 2000]) });
-    assert!(page.next.is_some_and(|read| read < 50), "{:?}", page.next);
-}
-
 /// Attack 9.
 #[test]
 fn an_accomplice_who_loses_first_shields_nothing() {

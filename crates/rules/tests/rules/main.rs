@@ -4,6 +4,7 @@
 mod claims;
 mod clocks;
 mod courtroom;
+mod crowds;
 mod damage;
 mod games;
 mod money;

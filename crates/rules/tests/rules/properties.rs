@@ -147,15 +147,15 @@ proptest! {
     }
 
     #[test]
-    fn saving_ahead_in_portions_changes_nothing(steps in vec((step(), 0..20usize), 0..250)) {
+    fn saving_ahead_and_shedding_change_nothing(steps in vec((step(), any::<[u16; 2]>()), 0..250)) {
         let (mut steady, mut eager) = (World::new(), World::new());
-        for (step, portion) in &steps {
+        for (step, [left_bytes, most_bytes]) in &steps {
             steady.take(step);
             eager.take(step);
-            eager.room.rules.save_ahead(*portion);
+            eager.room.rules.save_ahead(usize::from(left_bytes / 8));
+            eager.room.rules.shed(usize::from(most_bytes / 8));
             prop_assert_eq!(steady.room.rules.events(), eager.room.rules.events());
         }
-        prop_assert!((0..1000).any(|_| eager.room.rules.save_ahead(8)));
         prop_assert!(steady.room.rows() == eager.room.rows());
     }
 }

@@ -1,0 +1,276 @@
+//! A dispute's games, or its spots: a sorted list whose pages are rows.
+//!
+//! Anyone with a stake can add to a dispute, so it has no largest size. A page has, and is read and
+//! written alone. So a move costs the same few pages whether or not its dispute was in memory.
+
+use std::cell::{Cell, OnceCell};
+use std::ops::{Add, Index, IndexMut, Sub};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{AnswerNo, LogTime, Refusal};
+
+use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table};
+
+/// The deadline of whatever has none.
+const NEVER: LogTime = LogTime(u64::MAX);
+
+pub(crate) trait Item: BorshSerialize + BorshDeserialize {
+    /// Tells its pages' rows from those of the dispute's other roll.
+    const TAG: u8;
+    /// A few kilobytes' worth.
+    const PER_PAGE: usize;
+
+    fn key(&self) -> u32;
+
+    /// Of the move that it stands for, if one is owed.
+    fn deadline(&self) -> Option<LogTime>;
+}
+
+/// Only an item that has been [fetched](Self::fetch) can be indexed. A page that a failed disk hides
+/// gets a refusal, which is never sent: see [`Store::has_failed`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Roll<T> {
+    answer: AnswerNo,
+    /// There is always one, and the first starts at 0.
+    pages: Vec<Page<T>>,
+    len: u32,
+    /// The least of its pages'.
+    earliest: LogTime,
+    #[borsh(skip)]
+    held_bytes: Cell<usize>,
+    #[borsh(skip)]
+    unsaved_bytes: usize,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Page<T> {
+    /// It has the keys from this one up to the next page's.
+    from: u32,
+    /// No later than any deadline on it. To keep it exact would cost every move a search.
+    earliest: LogTime,
+    #[borsh(skip, bound(deserialize = ""))]
+    items: OnceCell<Vec<T>>,
+    /// What it counts for in the roll's figure. Zero if its row is up to date.
+    #[borsh(skip)]
+    unsaved_bytes: usize,
+}
+
+/// Roughly what something takes in memory, and what a save would add to the store.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Weight {
+    pub held_bytes: usize,
+    pub unsaved_bytes: usize,
+}
+
+impl<T: Item> Roll<T> {
+    pub fn new(answer: AnswerNo) -> Self {
+        let (pages, held_bytes) = (vec![Page::new(0, Vec::new())], Cell::new(0));
+        Self { answer, pages, len: 0, earliest: NEVER, held_bytes, unsaved_bytes: 0 }
+    }
+
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    pub fn pages(&self) -> usize {
+        self.pages.len()
+    }
+
+    /// No later than any of its deadlines.
+    pub fn earliest(&self) -> LogTime {
+        self.earliest
+    }
+
+    pub fn weight(&self) -> Weight {
+        let held_bytes = self.held_bytes.get() + size_of_val(&self.pages[..]);
+        Weight { held_bytes, unsaved_bytes: self.unsaved_bytes }
+    }
+
+    pub fn find(&self, store: &impl Store, key: u32) -> Result<Option<&T>, Refusal> {
+        let page = self.page_of(key);
+        let items = self.load(store, page)?;
+        Ok(self.pages[page].search(key).ok().map(|place| &items[place]))
+    }
+
+    pub fn fetch(&self, store: &impl Store, key: u32) -> Result<&T, Refusal> {
+        self.find(store, key)?.ok_or(Refusal::OutOfTurn)
+    }
+
+    /// The items from `key` on, in order.
+    pub fn iter_from(&self, store: &impl Store, key: u32) -> impl Iterator<Item = &T> {
+        let pages = (self.page_of(key)..self.pages()).map_while(|page| self.load(store, page).ok());
+        pages.flat_map(move |items| &items[items.partition_point(|item| item.key() < key)..])
+    }
+
+    /// The items of every page on which a move may be owed.
+    pub fn iter_owing(&self, store: &impl Store) -> impl Iterator<Item = &T> {
+        let pages = (0..self.pages()).filter(|&page| self.pages[page].earliest < NEVER);
+        pages.map_while(|page| self.load(store, page).ok()).flatten()
+    }
+
+    /// Adds or replaces an item whose key has been looked for. Only this may bring a deadline.
+    pub fn put(&mut self, item: T) {
+        let (mut page, key) = (self.page_of(item.key()), item.key());
+        let mut found = self.pages[page].search(key);
+        if let Err(place) = found
+            && self.pages[page].items().len() == T::PER_PAGE
+        {
+            self.split(page, place, key);
+            page = self.page_of(key);
+            found = self.pages[page].search(key);
+        }
+        let deadline = item.deadline().unwrap_or(NEVER);
+        self.earliest = self.earliest.min(deadline);
+        self.pages[page].earliest = self.pages[page].earliest.min(deadline);
+        let items = self.pages[page].items_mut();
+        match found {
+            Ok(place) => items[place] = item,
+            Err(place) => {
+                // To double would leave a third of a storm's memory empty.
+                if items.len() == items.capacity() {
+                    items.reserve_exact(items.len() / 2 + 4);
+                }
+                items.insert(place, item);
+                self.len += 1;
+                *self.held_bytes.get_mut() += size_of::<T>();
+            }
+        }
+        self.touch(page);
+    }
+
+    /// The item that is due at [`earliest`](Self::earliest), or else none, and that is now later.
+    pub fn first_due(&mut self, store: &impl Store) -> Result<Option<&T>, Refusal> {
+        let page = self.pages.iter().position(|page| page.earliest == self.earliest);
+        let page = page.expect("the least of the pages' is one of them");
+        let is_due = |item: &T| item.deadline() == Some(self.earliest);
+        if let Some(place) = self.load(store, page)?.iter().position(is_due) {
+            return Ok(Some(&self.pages[page].items()[place]));
+        }
+        self.tighten(self.pages[page].from);
+        Ok(None)
+    }
+
+    /// Makes the bound on deadlines exact for the page that has `key`.
+    pub fn tighten(&mut self, key: u32) {
+        let page = self.page_of(key);
+        let exact = earliest(self.pages[page].items());
+        if std::mem::replace(&mut self.pages[page].earliest, exact) == self.earliest {
+            self.earliest = self.pages.iter().map(|page| page.earliest).min().unwrap_or(NEVER);
+        }
+    }
+
+    /// Writes pages that have changed, until `bytes` have been written. Gives what is left of that.
+    pub fn save(&mut self, store: &mut impl Store, mut bytes: usize) -> usize {
+        for page in self.pages.iter_mut().filter(|page| page.unsaved_bytes > 0) {
+            if bytes == 0 {
+                break;
+            }
+            store.write(Table::Pages, &page.key(self.answer), &page.items());
+            bytes = bytes.saturating_sub(page.unsaved_bytes);
+            self.unsaved_bytes -= std::mem::take(&mut page.unsaved_bytes);
+        }
+        bytes
+    }
+
+    fn page_of(&self, key: u32) -> usize {
+        self.pages.partition_point(|page| page.from <= key) - 1
+    }
+
+    fn load(&self, store: &impl Store, page: usize) -> Result<&[T], Refusal> {
+        let page = &self.pages[page];
+        if let Some(items) = page.items.get() {
+            return Ok(items);
+        }
+        let items: Option<Vec<T>> = store.read_kept(Table::Pages, &page.key(self.answer));
+        let items = items.ok_or(Refusal::OutOfTurn)?;
+        self.held_bytes.update(|bytes| bytes + size_of_val(&items[..]));
+        Ok(page.items.get_or_init(|| items))
+    }
+
+    /// Makes room for `key` at `place` in a full page. Keys that only grow leave full pages behind.
+    fn split(&mut self, page: usize, place: usize, key: u32) {
+        let is_last = page + 1 == self.pages() && place == T::PER_PAGE;
+        let kept = if is_last { T::PER_PAGE } else { T::PER_PAGE / 2 };
+        let moved = self.pages[page].items_mut().split_off(kept);
+        self.pages.insert(page + 1, Page::new(moved.first().map_or(key, T::key), moved));
+        self.touch(page);
+        self.touch(page + 1);
+    }
+
+    fn touch(&mut self, page: usize) {
+        let page = &mut self.pages[page];
+        let bytes = ROW_OVERHEAD_BYTES + size_of_val(page.items());
+        self.unsaved_bytes += bytes;
+        self.unsaved_bytes -= std::mem::replace(&mut page.unsaved_bytes, bytes);
+    }
+}
+
+impl<T: Item> Page<T> {
+    fn new(from: u32, items: Vec<T>) -> Self {
+        Self { from, earliest: earliest(&items), items: items.into(), unsaved_bytes: 0 }
+    }
+
+    fn key(&self, answer: AnswerNo) -> [u8; 13] {
+        let mut key = [T::TAG; 13];
+        key[..8].copy_from_slice(&answer.0.to_be_bytes());
+        key[9..].copy_from_slice(&self.from.to_be_bytes());
+        key
+    }
+
+    fn items(&self) -> &[T] {
+        self.items.get().expect("the page has been fetched")
+    }
+
+    fn items_mut(&mut self) -> &mut Vec<T> {
+        self.items.get_mut().expect("the page has been fetched")
+    }
+
+    fn search(&self, key: u32) -> Result<usize, usize> {
+        // Spots are numbered without holes.
+        let guess = (key - self.from) as usize;
+        match self.items().get(guess) {
+            Some(item) if item.key() == key => Ok(guess),
+            _ => self.items().binary_search_by_key(&key, T::key),
+        }
+    }
+}
+
+fn earliest(items: &[impl Item]) -> LogTime {
+    items.iter().filter_map(Item::deadline).min().unwrap_or(NEVER)
+}
+
+impl<T: Item> Index<u32> for Roll<T> {
+    type Output = T;
+
+    fn index(&self, key: u32) -> &T {
+        let page = &self.pages[self.page_of(key)];
+        &page.items()[page.search(key).expect("the item has been fetched")]
+    }
+}
+
+impl<T: Item> IndexMut<u32> for Roll<T> {
+    fn index_mut(&mut self, key: u32) -> &mut T {
+        let page = self.page_of(key);
+        self.touch(page);
+        let place = self.pages[page].search(key).expect("the item has been fetched");
+        &mut self.pages[page].items_mut()[place]
+    }
+}
+
+impl Add for Weight {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let held_bytes = self.held_bytes + other.held_bytes;
+        Self { held_bytes, unsaved_bytes: self.unsaved_bytes + other.unsaved_bytes }
+    }
+}
+
+impl Sub for Weight {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        let held_bytes = self.held_bytes - other.held_bytes;
+        Self { held_bytes, unsaved_bytes: self.unsaved_bytes - other.unsaved_bytes }
+    }
+}

@@ -1,0 +1,112 @@
+//! The intervals that games have reached form a tree, whose nodes are called spots. A dissection
+//! belongs to a spot, so the server makes it once for all who come there.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{Interval, LogTime, Root, Work};
+
+use crate::clock::Debt;
+use crate::ledger::AccountNo;
+use crate::roll::Item;
+
+/// A spot's place in the order in which games first reached them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SpotNo(pub u32);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Spot {
+    pub no: SpotNo,
+    pub interval: Interval,
+    /// The state at the start of the interval. Every challenger here has accepted it.
+    pub agreed: Root,
+    /// The server's state at its end. Every challenger here has rejected it.
+    pub disputed: Root,
+    pub state: SpotState,
+    pub parent: Option<SpotNo>,
+    pub branches: Vec<Branch>,
+    /// How many picks lead here.
+    pub round: u8,
+    /// The work of a challenger's move from here.
+    pub work: Work,
+    /// Whose move made the spot.
+    pub first: AccountNo,
+    /// How many games have ever arrived.
+    pub arrivals: u32,
+    /// How many open games are here now.
+    pub present: u32,
+    /// The games to tell when `state` changes. Some may have left since.
+    pub queue: Queue,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum SpotState {
+    /// The server owes a dissection.
+    Demanded(Debt),
+    /// Challengers owe a pick.
+    Dissected,
+    /// One step is left, and challengers owe its proof.
+    Unproven,
+    /// The step has been proven to do what the server said. Whoever comes here loses.
+    Upheld,
+}
+
+/// A segment that has been picked, and where it leads.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Branch {
+    pub segment: u8,
+    pub interval: Interval,
+    pub to: SpotNo,
+}
+
+/// Each game names the one before it, so that a spot is no larger for having a crowd.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Queue {
+    pub last: AccountNo,
+    pub len: u32,
+}
+
+impl SpotNo {
+    /// The whole run.
+    pub const TOP: Self = Self(0);
+}
+
+impl Spot {
+    /// Where picking `segment` here has led before.
+    pub fn child(&self, segment: u8) -> Option<SpotNo> {
+        self.branches.iter().find(|branch| branch.segment == segment).map(|branch| branch.to)
+    }
+
+    /// The next spot on the way from here to `goal`, if any game has gone that way.
+    pub fn toward(&self, goal: Interval) -> Option<SpotNo> {
+        let branch = self.branches.iter().find(|branch| starts_within(goal, branch.interval));
+        branch.map(|branch| branch.to)
+    }
+}
+
+fn starts_within(inner: Interval, outer: Interval) -> bool {
+    use Interval::{Nodes, Steps};
+    match (inner, outer) {
+        (Nodes { start: node, .. } | Steps { node, .. }, Nodes { start, end }) => {
+            (start..end).contains(&node)
+        }
+        (Steps { node: inner, start: step, .. }, Steps { node, start, end }) => {
+            inner == node && (start..end).contains(&step)
+        }
+        (Nodes { .. }, Steps { .. }) => false,
+    }
+}
+
+impl Item for Spot {
+    const TAG: u8 = b's';
+    const PER_PAGE: usize = 32;
+
+    fn key(&self) -> u32 {
+        self.no.0
+    }
+
+    fn deadline(&self) -> Option<LogTime> {
+        match self.state {
+            SpotState::Demanded(debt) => Some(debt.deadline),
+            _ => None,
+        }
+    }
+}
