@@ -113,7 +113,7 @@ async fn prosecute(
                 if let Event::Dissected { answer, .. } = event {
                     games[answer.0 as usize].dissected += 1;
                     moves.extend(games[answer.0 as usize].next_pick(answer));
-                } else {
+                } else if matches!(event, Event::Settled { .. }) {
                     verdicts.push(started.elapsed());
                 }
             },
