@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Deref, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -110,7 +110,49 @@ pub struct Row {
 }
 
 /// For each table, the rows to write and (with no value) those to delete.
-pub type Changes = Vec<BTreeMap<Vec<u8>, Option<Bytes>>>;
+pub type Changes = Vec<BTreeMap<Key, Option<Bytes>>>;
+
+/// A row's key, in the order of its bytes. It is held in place and compared as two numbers: a move
+/// searches for a few rows, and following a pointer at each comparison was most of what that cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Key {
+    padded: [[u8; 16]; 2],
+    len: u8,
+}
+
+impl Key {
+    /// # Panics
+    /// If there are more than 32 bytes. No table has such keys.
+    pub fn new(bytes: &[u8]) -> Self {
+        let mut padded = [[0; 16]; 2];
+        padded.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+        Self { padded, len: bytes.len() as u8 }
+    }
+
+    fn rank(&self) -> ([u128; 2], u8) {
+        (self.padded.map(u128::from_be_bytes), self.len)
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.padded.as_flattened()[..self.len.into()]
+    }
+}
+
+impl Ord for Key {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.rank().cmp(&other.rank())
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 /// Is shown keys and values until it breaks.
 pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;

@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 
 pub use self::cpu::{Cpu, Job, Pool};
 pub use self::disk::{
-    Changes, Export, Flushed, LogDisk, LogEntry, LogState, Row, Staged, StateDisk, TableNo, Visit,
+    Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Staged, StateDisk, TableNo, Visit,
     Vote,
 };
 pub(crate) use self::stopwatch::Stopwatch;

@@ -10,7 +10,7 @@ use tollgate_rules::{MemoryStore, Store, Table};
 use super::{FileLog, FileState};
 use crate::Position;
 use crate::halt::Halt;
-use crate::host::{Changes, LogDisk, LogEntry, Row, StateDisk};
+use crate::host::{Changes, Key, LogDisk, LogEntry, Row, StateDisk};
 use crate::state::Buffer;
 
 fn at(index: u64) -> Position {
@@ -22,7 +22,7 @@ fn row(key: &'static str) -> Row {
 }
 
 fn writing(row: Row) -> Changes {
-    vec![[(row.key.to_vec(), Some(row.value))].into()]
+    vec![[(Key::new(&row.key), Some(row.value))].into()]
 }
 
 fn contents(state: &FileState) -> (Position, Vec<Row>) {

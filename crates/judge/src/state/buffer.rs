@@ -9,7 +9,7 @@ use tollgate_rules::{ROW_OVERHEAD_BYTES, Store, Table};
 
 use super::TABLES;
 use crate::halt::Halt;
-use crate::host::{Changes, StateDisk, TableNo};
+use crate::host::{Changes, Key, StateDisk, TableNo};
 
 pub struct Buffer {
     disk: Arc<dyn StateDisk>,
@@ -44,7 +44,7 @@ impl Buffer {
     }
 
     /// Newest first.
-    fn layers(&self, table: Table) -> impl Iterator<Item = &BTreeMap<Vec<u8>, Option<Bytes>>> {
+    fn layers(&self, table: Table) -> impl Iterator<Item = &BTreeMap<Key, Option<Bytes>>> {
         let frozen = self.frozen.iter().rev().map(|changes| &**changes);
         [&self.fresh].into_iter().chain(frozen).map(move |changes| &changes[table as usize])
     }
@@ -53,7 +53,7 @@ impl Buffer {
     fn next_write(&self, table: Table, from: Bound<&[u8]>) -> Option<(&[u8], Option<&[u8]>)> {
         let firsts = self
             .layers(table)
-            .filter_map(|rows| rows.range::<[u8], _>((from, Bound::Unbounded)).next());
+            .filter_map(|rows| rows.range((from.map(Key::new), Bound::Unbounded)).next());
         firsts.min_by_key(|(key, _)| *key).map(|(key, value)| (&key[..], value.as_deref()))
     }
 
@@ -62,7 +62,7 @@ impl Buffer {
             ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)
         };
         self.fresh_bytes += size(&value);
-        if let Some(old) = self.fresh[table as usize].insert(key.to_vec(), value) {
+        if let Some(old) = self.fresh[table as usize].insert(Key::new(key), value) {
             self.fresh_bytes -= size(&old);
         }
     }
@@ -75,7 +75,7 @@ fn no_changes() -> Changes {
 /// A read that fails finds nothing, and stops the replica before anything can come of that.
 impl Store for Buffer {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
-        match self.layers(table).find_map(|rows| rows.get(key)) {
+        match self.layers(table).find_map(|rows| rows.get(&Key::new(key))) {
             Some(written) => written.clone(),
             None => self.halt.disk(self.disk.get(table as TableNo, key)).ok()?,
         }

@@ -132,8 +132,8 @@ impl StateDisk for State {
         for (table, rows) in (0..).zip(changes) {
             for (key, value) in rows.clone() {
                 match value {
-                    Some(value) => contents.1.insert((table, key.into()), value),
-                    None => contents.1.remove(&(table, key.into())),
+                    Some(value) => contents.1.insert((table, key.to_vec().into()), value),
+                    None => contents.1.remove(&(table, key.to_vec().into())),
                 };
             }
         }
