@@ -15,8 +15,8 @@ use tokio::runtime::Handle;
 
 pub use self::cpu::{Cpu, Job, Pool};
 pub use self::disk::{
-    Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Staged, StateDisk, TableNo, Visit,
-    Vote,
+    Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Staged, StateDisk, TableNo,
+    Visit, Vote,
 };
 pub(crate) use self::stopwatch::Stopwatch;
 pub use self::stopwatch::{PULSE, ThreadTime};

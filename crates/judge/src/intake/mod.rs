@@ -205,10 +205,10 @@ impl Replica {
         turn: OwnedSemaphorePermit,
         bonded: &OnceLock<PartyKey>,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
-        let leading = self.leader()? == self.id;
-        let ticket = (leading && is_timed(batch.body.lane())).then(|| self.sequencer.ticket());
+        let (leading, lane) = (self.leader()? == self.id, batch.body.lane());
+        let ticket = (leading && is_timed(lane)).then(|| self.sequencer.ticket());
         let Screened { refusals, rest, proving: _proving } =
-            match self.screen(batch, turn).await.ok()? {
+            match self.screen(batch, lane, turn).await.ok()? {
                 Ok(screened) => screened,
                 Err(refusal) => return Some(Err(refusal)),
             };
@@ -220,14 +220,11 @@ impl Replica {
             Some(rest) => self.intake.forwarder.forward(rest).await,
             None => Fate::Applied(vec![]),
         };
-        let mut applied = match fate {
-            Fate::Applied(effects) => self.seal(effects).await?.into_iter(),
-            Fate::Busy { retry_after_ms } => return Some(Err(Refusal::Busy { retry_after_ms })),
-            Fate::Unknown => return None,
-        };
-        let outcomes =
-            refusals.into_iter().map(|refusal| refusal.map(Err).or_else(|| applied.next()));
-        outcomes.collect::<Option<_>>().map(Ok)
+        match fate {
+            Fate::Applied(effects) => Some(Ok(refusals.among(self.seal(effects).await?))),
+            Fate::Busy { retry_after_ms } => Some(Err(Refusal::Busy { retry_after_ms })),
+            Fate::Unknown => None,
+        }
     }
 
     /// Signs the receipts.

@@ -4,20 +4,36 @@
 use std::io;
 
 use tokio::sync::OwnedSemaphorePermit;
-use tollgate_protocol::{Act, Batch, Refusal, Signed, encode};
+use tollgate_protocol::{Act, Batch, Lane, Outcome, Refusal, Signed, encode};
 use tollgate_rules::Entry;
 
 use super::Checked;
 use super::twins::Proving;
 use crate::Replica;
 use crate::host::Pool;
-use crate::state::Command;
+use crate::state::{Command, Machine};
 
 /// How often a batch waits for a twin. Bad proofs can delay a good one no longer than this.
 const TWIN_WAITS: usize = 3;
 
-/// For each act of a batch, its refusal if the log need not hear of it.
-type Refusals = Vec<Option<Refusal>>;
+/// The acts of a batch that the log need not hear of, by their places in it.
+pub struct Refusals(Vec<(usize, Refusal)>);
+
+impl Refusals {
+    /// The outcomes of the whole batch, given those of its other acts.
+    pub fn among(self, others: Vec<Outcome>) -> Vec<Outcome> {
+        if self.0.is_empty() {
+            return others;
+        }
+        let (mut all, mut others) = (vec![], others.into_iter());
+        for (place, refusal) in self.0 {
+            all.extend(others.by_ref().take(place - all.len()));
+            all.push(Err(refusal));
+        }
+        all.extend(others);
+        all
+    }
+}
 
 pub struct Screened {
     pub refusals: Refusals,
@@ -31,12 +47,13 @@ impl Replica {
     pub(super) async fn screen(
         &self,
         batch: Signed<Batch>,
+        lane: Lane,
         mut turn: OwnedSemaphorePermit,
     ) -> io::Result<Result<Screened, Refusal>> {
-        let mut proving = None;
+        let (digest, acts, mut proving) = (&self.machine.digest, &batch.body.acts, None);
         for _ in 0..TWIN_WAITS {
-            let live = batch.body.acts.iter().filter(|act| self.machine.digest.moot(act).is_none());
-            match self.intake.twins.enter(batch.body.lane(), live) {
+            let proofs = acts.iter().filter(|act| matches!(act, Act::Prove { .. }));
+            match self.intake.twins.enter(lane, proofs.filter(|act| digest.moot(act).is_none())) {
                 Ok(entered) => {
                     proving = entered;
                     break;
@@ -50,17 +67,14 @@ impl Replica {
                 }
             }
         }
-        // Asked after the twins, since one may have been applied and gone just before that.
-        let refusals: Refusals =
-            batch.body.acts.iter().map(|act| self.machine.digest.moot(act)).collect();
-        let moot = refusals.iter().flatten().count();
-        self.machine.meters.moot_acts.add(moot as u64);
-        if moot == refusals.len() {
-            // A verdict is no secret, so there is no call to look at the signature.
-            return Ok(Ok(Screened { refusals, rest: None, proving }));
+        // A verdict is no secret, so if it answers every act there is no call to see the signature.
+        let moot = acts.iter().enumerate().map(|(place, act)| Some((place, digest.moot(act)?)));
+        if let Some(moot) = moot.collect() {
+            self.machine.meters.moot_acts.add(acts.len() as u64);
+            return Ok(Ok(Screened { refusals: Refusals(moot), rest: None, proving }));
         }
         let (signer, replica) = (batch.signer, self.clone());
-        let checked = self.host.cpu.run(Pool::Signatures, move || replica.check(batch, refusals));
+        let checked = self.host.cpu.run(Pool::Signatures, move || replica.check(batch, lane));
         let (refusals, mut rest) = match checked.await? {
             Ok(checked) => checked,
             Err(refusal) => return Ok(Err(refusal)),
@@ -73,36 +87,38 @@ impl Replica {
         Ok(Ok(Screened { refusals, rest, proving }))
     }
 
-    /// Checks the signature, and each act that has not been refused yet.
+    /// Checks the signature, and then each act.
     fn check(
         &self,
         batch: Signed<Batch>,
-        refusals: Refusals,
+        lane: Lane,
     ) -> Result<(Refusals, Option<Checked>), Refusal> {
-        let (cluster, signer) = (self.machine.genesis.cluster, batch.signer);
+        let Machine { digest, meters, genesis, .. } = &*self.machine;
         let mut stopwatch = self.machine.stopwatch();
-        let verdicts = batch.verify(cluster).map(|()| {
-            let verdicts = batch.body.acts.iter().zip(refusals).map(|(act, refusal)| {
-                let refusal = refusal.or_else(|| act.check(cluster, signer).err());
-                // These have nothing to check, and reading the clock would be all their cost.
-                if !matches!(act, Act::Pick { .. } | Act::Challenge { .. }) {
-                    stopwatch.lap();
-                }
-                refusal
-            });
-            Refusals::from_iter(verdicts)
+        let verified = batch.verify(genesis.cluster);
+        stopwatch.lap();
+        verified?;
+
+        let Signed { body: Batch { mut acts }, signer, .. } = batch;
+        let (mut refusals, mut places) = (vec![], 0..);
+        acts.retain(|act| {
+            let moot = digest.moot(act).inspect(|_| meters.moot_acts.add(1));
+            let refusal = moot.or_else(|| act.check(genesis.cluster, signer).err());
+            // Moves have nothing to check here, and reading the clock would be all their cost.
+            if !matches!(act, Act::Challenge { .. }) && act.lane() != Lane::Moves {
+                stopwatch.lap();
+            }
+            let is_passed = refusal.is_none();
+            refusals.extend(places.next().zip(refusal));
+            is_passed
         });
         stopwatch.lap();
-        let verdicts = verdicts?;
-        let (lane, mut acts) = (batch.body.lane(), batch.body.acts);
-        let mut passed = verdicts.iter().map(Option::is_none);
-        acts.retain(|_| passed.next().expect("there is a verdict for each act"));
         let rest = (!acts.is_empty()).then(|| Checked {
             sharer: None,
             lane,
             acts: acts.len(),
             command: encode(&Command::Rules(Entry::Acts { signer, acts })),
         });
-        Ok((verdicts, rest))
+        Ok((Refusals(refusals), rest))
     }
 }
