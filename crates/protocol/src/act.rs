@@ -3,13 +3,14 @@
 //! Each act names the state that it leads to, never an increment, so doing it twice is the same as
 //! doing it once. Retries and replays are therefore harmless, and nobody keeps a nonce.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerNo, ClusterId, Contradiction, Credits, Interval, Manifest, NodeIndex, PartyKey, Piece,
-    Refusal, Root, StepIndex, Tariff, Terms,
+    AnswerNo, Batch, ClusterId, Contradiction, Credits, Interval, Manifest, NodeIndex, PartyKey,
+    Piece, Refusal, Root, StepIndex, Tariff, Terms,
 };
 
 /// The most that one act, and so any one check, may take up.
@@ -32,6 +33,7 @@ pub enum Act {
         /// An interval that a game has reached.
         interval: Interval,
         /// One for each of the [`cuts`](crate::Course::cuts).
+        #[borsh(serialize_with = "write_roots", deserialize_with = "read_roots")]
         roots: Arc<[Root]>,
     },
     /// A challenger chooses the first segment whose end it rejects.
@@ -90,6 +92,22 @@ pub enum Act {
         /// The new terms.
         terms: Box<Terms>,
     },
+}
+
+/// As Borsh would, but in one copy and not one for each root: they are most of a storm's bytes.
+fn write_roots(roots: &[Root], writer: &mut impl io::Write) -> io::Result<()> {
+    u32::try_from(roots.len()).map_err(io::Error::other)?.serialize(writer)?;
+    writer.write_all(bytemuck::cast_slice(roots))
+}
+
+fn read_roots(reader: &mut impl io::Read) -> io::Result<Arc<[Root]>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > Batch::ROOM / size_of::<Root>() {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let mut roots = Arc::from_iter(std::iter::repeat_n(Root::from([0; 32]), count));
+    reader.read_exact(bytemuck::cast_slice_mut(Arc::make_mut(&mut roots)))?;
+    Ok(roots)
 }
 
 /// A server's listing, by which gateways find it.

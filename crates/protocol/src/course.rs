@@ -159,8 +159,15 @@ impl<'a> Course<'a> {
         // The fewest segments that finish in the fewest rounds: at arity 32, 80 positions are cut
         // 9 by 9 and not 32 by 3, which takes the same two rounds and half the roots.
         let rounds = self.rounds(units);
-        let enough = |segments: &u32| segments.saturating_pow(rounds) >= units;
-        let segments = (1..self.arity).find(enough).unwrap_or(self.arity);
+        let (mut too_few, mut segments) = (0, self.arity);
+        while segments - too_few > 1 {
+            let middle = too_few.midpoint(segments);
+            if middle.saturating_pow(rounds) >= units {
+                segments = middle
+            } else {
+                too_few = middle
+            }
+        }
         Ruler { start, unit, units, segments }
     }
 
