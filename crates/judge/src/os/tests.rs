@@ -91,7 +91,7 @@ fn an_export_does_not_see_later_checkpoints() {
     let state = FileState::open(directory.path()).unwrap();
     state.checkpoint(&writing(row("a")), at(1)).unwrap();
     let export = state.export().unwrap();
-    state.checkpoint(&vec![[(b"a".to_vec(), None)].into()], at(2)).unwrap();
+    state.checkpoint(&vec![[(Key::new(b"a"), None)].into()], at(2)).unwrap();
     state.checkpoint(&writing(row("b")), at(3)).unwrap();
     assert_eq!(
         (export.position, export.rows.map(Result::unwrap).collect()),
