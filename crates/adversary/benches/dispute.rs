@@ -74,10 +74,11 @@ fn play(
     spent: &mut [Spent; 2],
 ) -> Result<u32, Box<dyn Error>> {
     let parties = [arena.enlist("server"), arena.enlist("challenger")];
-    let mut traces =
-        [cheat as &dyn Strategy, &Honest(model.clone())].map(|it| replay(it, transcript));
     let (answer, mut rounds) = (transcript.answer, 0);
     let course = Course::new(model.graph(), arena.genesis.settings.arity);
+    let whole = course.whole(transcript.lengths());
+    let mut traces =
+        [cheat as &dyn Strategy, &Honest(model.clone())].map(|it| replay(it, transcript, whole));
     arena.act(&parties[1], Act::Challenge { answer })?;
     let next = |arena: &Arena| {
         (0..2).find_map(|n| Some((n, arena.duties(parties[n].key(), answer).pop()?)))
@@ -107,8 +108,12 @@ fn play(
     Ok(rounds)
 }
 
-fn replay(strategy: &dyn Strategy, transcript: &Transcript) -> (Box<dyn Trace>, Duration) {
+fn replay(
+    strategy: &dyn Strategy,
+    transcript: &Transcript,
+    whole: Interval,
+) -> (Box<dyn Trace>, Duration) {
     let (start, mut trace) = (thread_time(), strategy.trace(transcript));
-    while trace.advance() {}
+    while trace.advance(whole) {}
     (trace, thread_time() - start)
 }

@@ -110,7 +110,7 @@ impl Workshop {
 
     fn respond(&self, job: &mut Job) -> Option<Act> {
         let mut trace = job.trace.take().unwrap_or_else(|| self.strategy.trace(&job.transcript));
-        while trace.advance() {
+        while trace.advance(job.duty.interval) {
             if job.is_abandoned() {
                 return None;
             }

@@ -12,8 +12,8 @@ const CHUNK_END: u8 = 1 << 1;
 const ROOT: u8 = 1 << 3;
 const KEYED_HASH: u8 = 1 << 4;
 
-/// Inputs handed over in one call: a multiple of every SIMD width, and small enough for the stack.
-const BATCH: usize = 64;
+/// Inputs handed over in one call: a multiple of every SIMD width.
+const BATCH: usize = 16;
 
 /// A kind of thing that is hashed. Each has its own key, so that none can pass for another.
 #[derive(Clone, Copy, Debug)]
@@ -39,20 +39,23 @@ impl Domain {
     pub fn hash_each<const N: usize>(&self, inputs: &[[u8; N]]) -> Vec<Root> {
         const { assert!(N.is_multiple_of(blake3::BLOCK_LEN) && N <= blake3::CHUNK_LEN) };
         let (platform, key) = (Platform::detect(), words_from_le_bytes_32(&self.0));
-        let mut roots = vec![Root::zeroed(); inputs.len()];
-        for (inputs, roots) in inputs.chunks(BATCH).zip(roots.chunks_mut(BATCH)) {
-            let mut lanes = [&inputs[0]; BATCH];
+        let mut roots = Vec::with_capacity(inputs.len());
+        for inputs in inputs.chunks(BATCH) {
+            // Seven inputs would go as four and three ones, each of which takes as long as eight.
+            let width = platform.simd_degree().min(inputs.len().next_power_of_two());
+            let (mut lanes, mut hashes) = ([&inputs[0]; BATCH], [Root::zeroed(); BATCH]);
             lanes.iter_mut().zip(inputs).for_each(|(lane, input)| *lane = input);
             platform.hash_many(
-                &lanes[..inputs.len()],
+                &lanes[..inputs.len().next_multiple_of(width)],
                 &key,
                 0,
                 IncrementCounter::No,
                 KEYED_HASH,
                 CHUNK_START,
                 CHUNK_END | ROOT,
-                bytemuck::cast_slice_mut(roots),
+                bytemuck::cast_slice_mut(&mut hashes),
             );
+            roots.extend_from_slice(&hashes[..inputs.len()]);
         }
         roots
     }

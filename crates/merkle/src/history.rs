@@ -6,6 +6,9 @@
 
 use crate::{LEAF, LEAF_BYTES, Leaf, PARENT, Root, Tree, empty, leaf_at};
 
+/// Most of a version is as it was, so leaves are first compared this many at a time.
+const COMPARED_LEAVES: usize = 8;
+
 /// Versions of a tree that consists of a fixed prefix, a changing tail, and zeros.
 #[derive(Debug)]
 pub struct History<'a> {
@@ -28,10 +31,15 @@ struct Change {
     index: usize,
 }
 
-/// The nodes of one level that lie over the tail, from an even index on.
-struct Level {
-    first: usize,
+/// One history on its way up, from the leaves to the roots.
+struct Ascent<'h> {
+    history: &'h History<'h>,
+    /// The nodes of this level that change, and what each changes to.
+    changes: Vec<Change>,
+    hashes: Vec<Root>,
+    /// The level below, as the last version leaves it: the nodes over the tail, from index `first`.
     nodes: Vec<Root>,
+    first: usize,
 }
 
 impl<'a> History<'a> {
@@ -55,8 +63,10 @@ impl<'a> History<'a> {
         assert!(self.start + len <= 1 << self.depth, "the tail overflows the tree");
         self.tail.resize(len, [0; LEAF_BYTES]);
         let (whole, _) = tail.as_chunks::<LEAF_BYTES>();
-        for (at, leaf) in whole.iter().enumerate() {
-            self.write(at, leaf);
+        for (first, leaves) in (0..).step_by(COMPARED_LEAVES).zip(whole.chunks(COMPARED_LEAVES)) {
+            if self.changes.is_empty() || self.tail[first..][..leaves.len()] != *leaves {
+                (first..).zip(leaves).for_each(|(at, leaf)| self.write(at, leaf));
+            }
         }
         for at in whole.len()..len {
             self.write(at, &leaf_at(tail, at));
@@ -66,21 +76,38 @@ impl<'a> History<'a> {
 
     /// The root of each version.
     pub fn roots(&self) -> Vec<Root> {
-        self.hash(|_, _| ())
+        let [roots] = Self::roots_of_each([self]);
+        roots
+    }
+
+    /// [`History::roots`] of each. Most change little, and would leave lanes idle by themselves.
+    pub fn roots_of_each<const N: usize>(histories: [&Self; N]) -> [Vec<Root>; N] {
+        let (mut ascents, mut pairs) = (histories.map(Ascent::new), Vec::new());
+        for height in 0..histories.iter().map(|history| history.depth).max().unwrap_or(0) {
+            let is_below_root = |ascent: &&mut Ascent| height < ascent.history.depth;
+            pairs.clear();
+            ascents.iter_mut().filter(is_below_root).for_each(|it| it.replay(height, &mut pairs));
+            let mut hashes = PARENT.hash_each::<64>(bytemuck::cast_slice(&pairs)).into_iter();
+            ascents.iter_mut().filter(is_below_root).for_each(|it| it.rise(&mut hashes));
+        }
+        ascents.map(Ascent::roots)
     }
 
     /// The siblings of leaf `index` in the last version, as [`crate::climb`] takes them. Only
     /// the path of a leaf within the prefix reads the `prefix`'s bytes.
     pub fn path(&self, prefix: &[u8], index: usize) -> Vec<Root> {
-        let mut path = Vec::with_capacity(self.depth.into());
-        self.hash(|height, level| {
+        let (mut ascent, mut pairs) = (Ascent::new(self), Vec::new());
+        let sibling = |height| {
+            pairs.clear();
+            ascent.replay(height, &mut pairs);
+            ascent.rise(&mut PARENT.hash_each::<64>(bytemuck::cast_slice(&pairs)).into_iter());
             let sibling = (index >> height) ^ 1;
-            path.push(match sibling.checked_sub(level.first) {
-                Some(at) => level.nodes.get(at).copied().unwrap_or_else(|| empty(height)),
+            match sibling.checked_sub(ascent.first) {
+                Some(at) => ascent.nodes.get(at).copied().unwrap_or_else(|| empty(height)),
                 None => self.prefix_node(prefix, height, sibling),
-            });
-        });
-        path
+            }
+        };
+        (0..self.depth).map(sibling).collect()
     }
 
     /// The tail's first leaf is always hashed once, so that every node which lies over both
@@ -96,53 +123,58 @@ impl<'a> History<'a> {
     fn prefix_node(&self, bytes: &[u8], height: u8, index: usize) -> Root {
         self.prefix.expect("only a prefix lies left of the tail").node(bytes, height, index)
     }
-
-    /// Hashes every version, and shows `inspect` each level as the last version leaves it.
-    fn hash(&self, mut inspect: impl FnMut(u8, &Level)) -> Vec<Root> {
-        let mut changes = self.changes.clone();
-        let mut hashes = LEAF.hash_each(&self.written);
-        let mut level = Level { first: 0, nodes: Vec::new() };
-        let mut pairs = Vec::with_capacity(changes.len());
-        for height in 0..self.depth {
-            self.reset(&mut level, height);
-            pairs.clear();
-            level.replay(&mut changes, &hashes, &mut pairs);
-            hashes = PARENT.hash_each::<64>(bytemuck::cast_slice(&pairs));
-            inspect(height, &level);
-        }
-        // A version that changed nothing has the root of the one before it.
-        let mut roots = Vec::with_capacity(self.versions);
-        let ends = changes.iter().skip(1).map(|change| change.version).chain([self.versions]);
-        hashes.into_iter().zip(ends).for_each(|(root, end)| roots.resize(end, root));
-        roots
-    }
-
-    /// Makes `level` what it was before the first version.
-    fn reset(&self, level: &mut Level, height: u8) {
-        let (start, end) = (self.start >> height, (self.start + self.tail.len()) >> height);
-        level.first = start & !1;
-        level.nodes.clear();
-        level.nodes.resize((end | 1) + 1 - level.first, empty(height));
-        if start != level.first {
-            level.nodes[0] = self.prefix_node(&[], height, level.first);
-        }
-    }
 }
 
-impl Level {
-    /// Applies `changes` in order, and replaces them with those that they cause one level up.
-    /// `pairs` receives the children of each of those, as they were in its version.
-    fn replay(&mut self, changes: &mut Vec<Change>, hashes: &[Root], pairs: &mut Vec<[Root; 2]>) {
-        for (change, hash) in hashes.iter().enumerate() {
-            let Change { version, index } = changes[change];
+impl<'h> Ascent<'h> {
+    fn new(history: &'h History<'h>) -> Self {
+        let (changes, hashes) = (history.changes.clone(), LEAF.hash_each(&history.written));
+        Self { history, changes, hashes, nodes: Vec::new(), first: 0 }
+    }
+
+    /// Applies the changes at `height` in order, and replaces them with those that they cause one
+    /// level up. `pairs` receives the children of each of those, as they were in its version.
+    fn replay(&mut self, height: u8, pairs: &mut Vec<[Root; 2]>) {
+        self.reset(height);
+        let mut caused = 0;
+        for (change, hash) in self.hashes.iter().enumerate() {
+            let Change { version, index } = self.changes[change];
             let (at, above) = (index - self.first, Change { version, index: index / 2 });
             self.nodes[at] = *hash;
-            if pairs.len().checked_sub(1).is_some_and(|last| changes[last] == above) {
+            if caused > 0 && self.changes[caused - 1] == above {
                 pairs.pop();
+            } else {
+                self.changes[caused] = above;
+                caused += 1;
             }
-            changes[pairs.len()] = above;
             pairs.push([self.nodes[at & !1], self.nodes[at | 1]]);
         }
-        changes.truncate(pairs.len());
+        self.changes.truncate(caused);
+    }
+
+    /// Takes the hashes of the pairs that it gave.
+    fn rise(&mut self, hashes: &mut impl Iterator<Item = Root>) {
+        self.hashes.clear();
+        self.hashes.extend(hashes.take(self.changes.len()));
+    }
+
+    /// Makes the nodes those at `height` before the first version, from an even index on.
+    fn reset(&mut self, height: u8) {
+        let History { start, ref tail, .. } = *self.history;
+        let (start, end) = (start >> height, (start + tail.len()) >> height);
+        self.first = start & !1;
+        self.nodes.clear();
+        self.nodes.resize((end | 1) + 1 - self.first, empty(height));
+        if start != self.first {
+            self.nodes[0] = self.history.prefix_node(&[], height, self.first);
+        }
+    }
+
+    /// At the top. A version that changed nothing has the root of the one before it.
+    fn roots(self) -> Vec<Root> {
+        let mut roots = Vec::with_capacity(self.history.versions);
+        let later = self.changes.iter().skip(1).map(|change| change.version);
+        let ends = later.chain([self.history.versions]);
+        self.hashes.into_iter().zip(ends).for_each(|(root, end)| roots.resize(end, root));
+        roots
     }
 }

@@ -57,6 +57,11 @@ impl Tree {
         self.floor
     }
 
+    /// What [`Tree::from_floor`] needs to make it again, in half the memory.
+    pub fn into_floor(mut self) -> Vec<Root> {
+        self.levels.swap_remove(0)
+    }
+
     /// The commitment to all the bytes.
     pub fn root(&self) -> Root {
         self.node(&[], self.depth(), 0)

@@ -96,7 +96,8 @@ fn product() {
     let is_product = |node: &NodeIndex| shape.node(*node).kind == NodeKind::AttentionOutput;
     let node = (0..).map(NodeIndex).find(is_product).unwrap();
     let steps = model.graph().steps(node);
-    let mut replay = Replay::of_run(model.clone(), answer(&model, 1, 1));
+    let mut replay =
+        Replay::of_run(&Engine::new(model.clone(), Kernels::best(), 1), answer(&model, 1, 1));
     let time = |_| {
         // This leaves the replay at the node's entry.
         replay.step_roots(node, &[StepIndex(0)]);

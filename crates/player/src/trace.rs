@@ -5,9 +5,10 @@ use tollgate_protocol::{Interval, NodeIndex, Root, StepIndex};
 
 /// The states that one run passes through. It need not store them: it may re-execute.
 pub trait Trace: Send {
-    /// Re-executes a further stretch of the run, and says whether more is left. The other methods
-    /// do whatever is left themselves; this one lets a caller give up halfway.
-    fn advance(&mut self) -> bool;
+    /// Re-executes a further stretch of what a move at `interval` needs, and says whether more may
+    /// be left. The other methods do whatever is left themselves; this one lets a caller give up
+    /// halfway.
+    fn advance(&mut self, interval: Interval) -> bool;
 
     /// The roots at `cuts`, which are ascending node indexes or step indexes inside `interval`.
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root>;
@@ -15,13 +16,19 @@ pub trait Trace: Send {
     /// The proof of what `step` of `node` does.
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8>;
 
+    /// Gives up what memory it can, for the price of re-executing more.
+    fn shed(&mut self);
+
     /// The memory that it holds.
     fn heap_bytes(&self) -> usize;
 }
 
 impl Trace for Replay {
-    fn advance(&mut self) -> bool {
-        Replay::advance(self)
+    fn advance(&mut self, interval: Interval) -> bool {
+        self.prepare(match interval {
+            Interval::Nodes { start, end } => start..end,
+            Interval::Steps { node, .. } => node..node,
+        })
     }
 
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root> {
@@ -36,6 +43,10 @@ impl Trace for Replay {
 
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
         Replay::prove(self, node, step)
+    }
+
+    fn shed(&mut self) {
+        Replay::shed(self);
     }
 
     fn heap_bytes(&self) -> usize {

@@ -144,8 +144,8 @@ impl Seat<'_> {
         load.runs.fetch_sub(1, Ordering::Relaxed);
         load.backlog_us.fetch_sub(reading_us, Ordering::Relaxed);
         if run.is_finished() {
-            let (output, cache_root) = (run.output().to_vec(), engine.commit(&run).cache_root);
-            let trace = Box::new(Replay::of_run(engine.model().clone(), run));
+            let mut trace = Box::new(Replay::of_run(engine, run));
+            let (output, cache_root) = (trace.output().to_vec(), trace.cache_root());
             let _ = job.progress.send(Progress::Tokens(output[reported..].to_vec()));
             let _ = job.progress.send(Progress::Finished(Finished { output, cache_root, trace }));
         }

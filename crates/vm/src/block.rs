@@ -6,7 +6,7 @@
 
 use bytemuck::cast;
 use tollgate_merkle::{LEAF_BYTES, Leaf};
-use wide::{i16x8, i32x4};
+use wide::{i8x16, i16x16, i32x8};
 
 use crate::memory::{Leaves, Trap, load, update};
 use crate::{Instruction, Machine, Register};
@@ -33,10 +33,10 @@ pub(crate) fn mac8(
 
 #[inline(always)]
 fn add_columns(mut sums: [i32; LANES], rows: &[i8; 2 * LANES], x: [i16; 2]) -> [i32; LANES] {
-    let x: i16x8 = cast([x; 4]);
-    for (sums, rows) in sums.as_chunks_mut().0.iter_mut().zip(rows.as_chunks::<8>().0) {
-        *sums =
-            (i32x4::from_array(*sums) + i16x8::from_array(rows.map(i16::from)).dot(x)).to_array();
+    let x: i16x16 = cast([x; 8]);
+    for (sums, &rows) in sums.as_chunks_mut().0.iter_mut().zip(rows.as_chunks::<16>().0) {
+        let products = i16x16::from_i8x16(i8x16::from_array(rows)).dot(x);
+        *sums = (i32x8::from_array(*sums) + products).to_array();
     }
     sums
 }

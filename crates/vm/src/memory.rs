@@ -36,17 +36,19 @@ pub(crate) trait Leaves {
     /// A step writes at most one leaf, and touches none after it.
     fn write(&mut self, place: Place) -> &mut Leaf;
 
-    /// The instruction at `offset` in a leaf of the program, if it is legal.
-    fn instruction(&mut self, place: Place, offset: usize) -> Option<Instruction> {
-        Instruction::decode(value_at(self.read(place), offset))
+    /// The instruction in a word of the program, if it is legal.
+    fn instruction(&mut self, word: usize) -> Option<Instruction> {
+        let offset = word * size_of::<u32>();
+        let place = Place { segment: Segment::Program, leaf: offset / LEAF_BYTES };
+        Instruction::decode(value_at(self.read(place), offset % LEAF_BYTES))
     }
 }
 
 #[inline]
 pub(crate) fn fetch(leaves: &mut impl Leaves, address: u64) -> Result<Instruction, Trap> {
     let offset = address.wrapping_sub(Segment::Program.address(0)) as usize;
-    let (place, offset) = locate::<u32>(leaves.sizes(), (Segment::Program, offset))?;
-    leaves.instruction(place, offset).ok_or(Trap)
+    locate::<u32>(leaves.sizes(), (Segment::Program, offset))?;
+    leaves.instruction(offset / size_of::<u32>()).ok_or(Trap)
 }
 
 #[inline]

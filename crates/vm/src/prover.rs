@@ -14,16 +14,18 @@ pub struct Rom<'a> {
     pub program: &'a Program,
     /// Its weights.
     pub weights: &'a [Leaf],
-    /// The cache of the earlier positions. The machine would let a program change it, but a prover
-    /// runs only its own model's, which does not; it panics if that program does.
-    pub past: &'a [Leaf],
-    /// A tree that starts with `past`, which is some whole nodes of its floor.
+    /// A tree that starts with the cache of the earlier positions.
     pub cache_tree: &'a Tree,
+    /// How many nodes of its floor they fill. The machine would let a program change them, but a
+    /// prover runs only its own model's, which does not; it panics if that program does.
+    pub rows: usize,
+    /// What they hold. It may be left empty for a node that reads none of it.
+    pub past: &'a [Leaf],
 }
 
 impl<'a> Rom<'a> {
     fn timeline(self) -> Timeline<'a> {
-        Timeline::new(self.image, self.cache_tree, self.past.len() >> self.cache_tree.floor())
+        Timeline::new(self.image, self.cache_tree, self.rows)
     }
 }
 
@@ -104,18 +106,26 @@ struct Arrays<'a> {
     sizes: Sizes,
     instructions: &'a [Option<Instruction>],
     rom: [&'a [Leaf]; Segment::ALL.len()],
+    /// The leaf at which each one's RAM begins.
+    starts: [usize; Segment::ALL.len()],
     ram: &'a mut Ram,
 }
 
 impl<'a> Arrays<'a> {
-    fn new(Rom { image, program, weights, past, .. }: Rom<'a>, ram: &'a mut Ram) -> Self {
+    fn new(
+        Rom { image, program, weights, cache_tree, rows, past }: Rom<'a>,
+        ram: &'a mut Ram,
+    ) -> Self {
         let rom = Segment::ALL.map(|segment| match segment {
             Segment::Program => &program.leaves,
             Segment::Weights => weights,
             Segment::Cache => past,
             _ => &[],
         });
-        Self { sizes: Sizes::new(image.depths), instructions: &program.instructions, rom, ram }
+        let mut starts = rom.map(<[_]>::len);
+        starts[Segment::Cache.index()] = rows << cache_tree.floor();
+        let (sizes, instructions) = (Sizes::new(image.depths), &program.instructions);
+        Self { sizes, instructions, rom, starts, ram }
     }
 }
 
@@ -127,14 +137,16 @@ impl Leaves for Arrays<'_> {
 
     #[inline]
     fn read(&mut self, Place { segment, leaf }: Place) -> &Leaf {
-        let (rom, ram) = (self.rom[segment.index()], &self.ram.segments[segment.index()]);
-        rom.get(leaf).or_else(|| ram.get(leaf - rom.len())).unwrap_or(&[0; LEAF_BYTES])
+        match leaf.checked_sub(self.starts[segment.index()]) {
+            Some(at) => self.ram.segments[segment.index()].get(at).unwrap_or(&[0; LEAF_BYTES]),
+            None => &self.rom[segment.index()][leaf],
+        }
     }
 
     #[inline]
     fn write(&mut self, Place { segment, leaf }: Place) -> &mut Leaf {
-        let (rom, ram) = (self.rom[segment.index()], &mut self.ram.segments[segment.index()]);
-        let at = leaf.checked_sub(rom.len()).expect("no routine changes an earlier position");
+        let (start, ram) = (self.starts[segment.index()], &mut self.ram.segments[segment.index()]);
+        let at = leaf.checked_sub(start).expect("no routine changes an earlier position");
         if at >= ram.len() {
             ram.resize(at + 1, [0; LEAF_BYTES]);
         }
@@ -142,8 +154,8 @@ impl Leaves for Arrays<'_> {
     }
 
     #[inline]
-    fn instruction(&mut self, place: Place, offset: usize) -> Option<Instruction> {
-        *self.instructions.get((place.leaf * LEAF_BYTES + offset) / size_of::<u32>())?
+    fn instruction(&mut self, word: usize) -> Option<Instruction> {
+        *self.instructions.get(word)?
     }
 }
 

@@ -72,7 +72,7 @@ impl<'a> Timeline<'a> {
 
     pub(crate) fn memories(&self) -> Vec<MemoryRoots> {
         let [prompt, header, output, cache, scratch] =
-            self.histories.each_ref().map(History::roots);
+            History::roots_of_each(self.histories.each_ref());
         let memory = |at: usize| MemoryRoots {
             model: self.model,
             prompt: prompt[at],

@@ -140,8 +140,8 @@ pub struct Fork {
 }
 
 impl Trace for Fork {
-    fn advance(&mut self) -> bool {
-        self.inner.advance()
+    fn advance(&mut self, interval: Interval) -> bool {
+        self.inner.advance(interval)
     }
 
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root> {
@@ -155,6 +155,10 @@ impl Trace for Fork {
 
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
         self.inner.prove(node, step)
+    }
+
+    fn shed(&mut self) {
+        self.inner.shed();
     }
 
     fn heap_bytes(&self) -> usize {

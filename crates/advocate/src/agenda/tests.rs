@@ -8,7 +8,7 @@ const TRACE_BYTES: usize = 1 << 20;
 struct Ballast;
 
 impl Trace for Ballast {
-    fn advance(&mut self) -> bool {
+    fn advance(&mut self, _: Interval) -> bool {
         false
     }
 
@@ -19,6 +19,8 @@ impl Trace for Ballast {
     fn prove(&mut self, _: NodeIndex, _: StepIndex) -> Vec<u8> {
         unreachable!()
     }
+
+    fn shed(&mut self) {}
 
     fn heap_bytes(&self) -> usize {
         TRACE_BYTES

@@ -54,8 +54,14 @@ impl Stall {
         let mut ram = Ram::default();
         ram.set(Segment::Header, &Header::new(&task).to_leaf());
         ram.set(Segment::Prompt, PROMPT.map(u32::to_le_bytes).as_flattened());
-        let rom =
-            Rom { image: &image, program: &program, weights: &[], past: &[], cache_tree: &nothing };
+        let rom = Rom {
+            image: &image,
+            program: &program,
+            weights: &[],
+            rows: 0,
+            past: &[],
+            cache_tree: &nothing,
+        };
         let first_step =
             Prover { machine: Machine::entering(NodeIndex(0)), ram }.prove(rom, &nothing).into();
 

@@ -139,16 +139,9 @@ impl Cache {
         }
     }
 
-    /// A copy of the first `positions` rows.
-    pub fn prefix(&self, positions: usize) -> Self {
-        let padded = positions.next_multiple_of(PANEL_ROWS);
-        let copy = |head: &Head| Head {
-            keys: head.keys[..head.keys(positions).len()].to_vec(),
-            values: head.values.iter().map(|panel| panel[..padded / 2].to_vec()).collect(),
-        };
-        let mut prefix = Self { heads: self.heads.iter().map(copy).collect(), ..*self };
-        prefix.resize(positions);
-        prefix
+    /// Adds rows of zeros, if it has fewer than `positions`.
+    pub fn extend(&mut self, positions: usize) {
+        self.resize(positions.max(self.positions));
     }
 
     /// The length of one layer's part of a row.

@@ -113,7 +113,7 @@ impl Engine {
         if run.is_finished() || needs_logits && run.sampled_at(position).is_none() {
             return;
         }
-        run.cache.resize(position + 1);
+        run.cache.extend(position + 1);
         if kind == NodeKind::Finish {
             run.finish_position(position);
             *scratch = Scratch::zero(self.model.scratch_layout());
@@ -130,6 +130,16 @@ impl Engine {
             batch.apply(kind, layer, 1);
             batch.store(scratch);
         }
+    }
+
+    /// Makes the cache of `run` reach one batch further toward `rows`, from the tokens that it has.
+    /// Nothing is sampled, so this is as quick as reading a prompt.
+    pub(crate) fn refill(&self, run: &mut Run, rows: usize) {
+        let positions = (run.cache_rows()..rows).take(self.batch_positions());
+        let slot = |position| Slot { run: 0, position, token: run.token(position) };
+        let slots: Vec<_> = positions.map(slot).collect();
+        run.cache.extend(run.cache_rows() + slots.len());
+        Batch::new(self, &mut [run], &slots, 0).forward();
     }
 
     /// Shows `observe` each position of `tokens` in turn, with its logits for the next token.

@@ -157,18 +157,41 @@ impl Run {
 
 /// The run as the specification's memory, for those who dispute it node by node.
 impl Run {
-    /// The run as it was when `position` began, or as it is if it has not got that far.
-    pub fn prefix(&self, position: usize) -> Self {
-        let position = position.min(self.position);
-        let known = (position + 1).clamp(self.prompt().len(), self.tokens.len());
-        Self {
-            task: self.task.clone(),
-            tokens: self.tokens[..known].to_vec(),
-            finished: self.finished && position == self.position,
-            position,
-            claimed: self.claimed.clone(),
-            cache: self.cache.prefix(position),
+    /// Shows `visit` the run as it was when `position` began, for it to apply that position's nodes.
+    /// Later rows stay in the cache, where no node of an earlier position looks.
+    pub(crate) fn revisit<T>(&mut self, position: usize, visit: impl FnOnce(&mut Self) -> T) -> T {
+        if position >= self.position {
+            return visit(self);
         }
+        let known = (position + 1).clamp(self.prompt().len(), self.tokens.len());
+        let (rows, later) = (self.cache.positions(), self.tokens.split_off(known));
+        let end = (self.position, self.finished);
+        self.cache.extend(position + 1);
+        let row = self.cache.row(position);
+        self.cache.set_row(position, &vec![0; row.len()]);
+        (self.position, self.finished) = (position, false);
+
+        let seen = visit(self);
+
+        self.cache.set_row(position, &row);
+        self.cache.resize(rows);
+        self.tokens.truncate(known);
+        self.tokens.extend(later);
+        (self.position, self.finished) = end;
+        seen
+    }
+
+    /// Gives up the cache of a run that will go no further. [`Engine::refill`](super::Engine::refill)
+    /// makes it again.
+    pub(crate) fn shed_cache(&mut self, shape: &Shape) {
+        (self.cache, self.claimed) = (Cache::new(shape), None);
+        self.tokens.shrink_to_fit();
+    }
+
+    /// Sets the row of `position`.
+    pub(crate) fn set_cache_row(&mut self, position: usize, row: &[i16]) {
+        self.cache.extend(position + 1);
+        self.cache.set_row(position, row);
     }
 
     /// How many of the cache's rows have been begun. The rest are zeros.
@@ -181,16 +204,8 @@ impl Run {
         self.cache.row(position)
     }
 
-    /// Overwrites the row of `position`, the last that is begun, and all that follows from tokens.
-    pub(crate) fn overwrite(
-        &mut self,
-        position: usize,
-        row: &[i16],
-        output: &[Token],
-        finished: bool,
-    ) {
-        self.cache.resize(position + 1);
-        self.cache.set_row(position, row);
+    /// Overwrites all that follows from tokens.
+    pub(crate) fn set_output(&mut self, output: &[Token], finished: bool) {
         self.tokens.truncate(self.task.prompt_len as usize);
         self.tokens.extend(output);
         self.finished = finished;

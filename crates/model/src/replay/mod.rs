@@ -4,6 +4,9 @@
 //! scratch is zero between positions, so the memory at the start of any position is a prefix of
 //! what is kept. To look inside a position it runs that one again, natively and node by node; to
 //! look inside a node, in the VM.
+//!
+//! Where memory is short it can shed the cache too, and keep a root for each row. Roots between
+//! positions need no more, and a look inside one needs only the rows before it.
 
 mod edit;
 mod nodes;
@@ -11,6 +14,7 @@ mod position;
 mod record;
 mod steps;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tollgate_merkle::Root;
@@ -19,7 +23,7 @@ use tollgate_vm::{NodeIndex, Task, Token};
 pub use self::edit::{Edit, Word};
 use self::record::Record;
 use self::steps::Checkpoint;
-use crate::{Model, Run, TaskError};
+use crate::{Engine, Model, Run, TaskError};
 
 /// A run that can be examined at any point. It does no work until it is asked.
 pub struct Replay {
@@ -56,9 +60,12 @@ impl Replay {
         Ok(Self { record: Record::new(model, run, positions, None), checkpoint: None })
     }
 
-    /// The whole of `run`, however far it has got. Nothing that it has done is done again.
-    pub fn of_run(model: Arc<Model>, run: Run) -> Self {
-        Self { record: Record::new(model, run, usize::MAX, None), checkpoint: None }
+    /// The whole of `run`, which `engine` finishes and hashes. Nothing is done again.
+    pub fn of_run(engine: &Engine, mut run: Run) -> Self {
+        engine.finish(&mut run);
+        let mut record = Record::new(engine.model().clone(), run, usize::MAX, None);
+        record.stop(engine);
+        Self { record, checkpoint: None }
     }
 
     /// The run of `task` in which `edit` happens and all else is right, up to its own end. A
@@ -80,6 +87,22 @@ impl Replay {
     /// what is left by itself; this one lets a caller give up halfway.
     pub fn advance(&mut self) -> bool {
         self.record.advance()
+    }
+
+    /// [`advance`](Self::advance), and then on through whatever has been shed that questions about
+    /// `nodes` will need.
+    pub fn prepare(&mut self, nodes: Range<NodeIndex>) -> bool {
+        let shape = self.record.model().shape();
+        let position = shape.node(nodes.start).position;
+        let is_inside = nodes.end <= shape.first_node(position + 1);
+        self.advance() || is_inside && self.record.recall(position)
+    }
+
+    /// Gives up most of its memory. No answer changes, but one about the inside of a position then
+    /// takes a prefill of those before it.
+    pub fn shed(&mut self) {
+        self.checkpoint = None;
+        self.record.shed();
     }
 
     /// The tokens that the run produces.

@@ -1,10 +1,9 @@
 //! Phase one of a game: the memory between nodes.
 
 use tollgate_merkle::Root;
-use tollgate_vm::{NodeIndex, Timeline};
+use tollgate_vm::{NodeIndex, Ram, Timeline};
 
 use super::Replay;
-use super::position::Position;
 
 impl Replay {
     /// The root of the memory before each of `nodes`. Past the run's end it is the root at the end.
@@ -14,7 +13,7 @@ impl Replay {
     pub fn node_roots(&mut self, nodes: &[NodeIndex]) -> Vec<Root> {
         assert!(nodes.is_sorted(), "nodes run in order");
         self.complete();
-        let shape = self.record.model().shape();
+        let shape = *self.record.model().shape();
         let nodes: Vec<_> = nodes.iter().map(|&node| self.record.clamp(node)).collect();
         let position = |node: &NodeIndex| shape.node(*node).position;
         // The position that a boundary lies strictly inside, if any.
@@ -31,15 +30,16 @@ impl Replay {
         roots
     }
 
-    fn roots_inside(&self, position: usize, nodes: &[NodeIndex]) -> Vec<Root> {
-        let record = &self.record;
-        let mut timeline = Timeline::new(record.model().image(), record.tree(), position);
-        let mut run = record.run.prefix(position);
-        let mut position = Position::enter(&record.engine, &mut run, record.edit);
-        for &node in nodes {
-            position.advance_to(node);
-            timeline.record(&position.ram());
-        }
-        timeline.roots()
+    fn roots_inside(&mut self, position: usize, nodes: &[NodeIndex]) -> Vec<Root> {
+        let image = *self.record.model().image();
+        self.record.revisit(position, |mut inside, tree| {
+            let (mut timeline, mut ram) = (Timeline::new(&image, tree, position), Ram::default());
+            for &node in nodes {
+                inside.advance_to(node);
+                inside.write(&mut ram);
+                timeline.record(&ram);
+            }
+            timeline.roots()
+        })
     }
 }

@@ -40,6 +40,13 @@ impl<'a> Position<'a> {
 
     /// The memory as the VM has it, with room for all that the position writes.
     pub fn ram(&self) -> Ram {
+        let mut ram = Ram::default();
+        self.write(&mut ram);
+        ram
+    }
+
+    /// [`Self::ram`], into one that is at hand.
+    pub fn write(&self, ram: &mut Ram) {
         let (model, run) = (self.engine.model(), &*self.run);
         let mut header = Header::new(run.task());
         (header.output_len, header.finished) =
@@ -48,13 +55,11 @@ impl<'a> Position<'a> {
             true => run.cache_row(self.index),
             false => vec![0; model.cache_layout().row_bytes / size_of::<i16>()],
         };
-        let mut ram = Ram::default();
         ram.set(Segment::Prompt, cast_slice(run.prompt()));
         ram.set(Segment::Header, &header.to_leaf());
         ram.set(Segment::Output, cast_slice(&[run.output(), &[0]].concat()));
         ram.set(Segment::Cache, cast_slice(&row));
         ram.set(Segment::Scratch, &self.scratch.to_bytes(model.scratch_layout()));
-        ram
     }
 
     /// The engine runs the node in any case, as it keeps the run's count of positions. Only an edit
@@ -68,7 +73,8 @@ impl<'a> Position<'a> {
             edit.apply(model, self.run.prompt().len(), &mut prover.ram);
         } else {
             // No root is asked for, so any tree will do.
-            let tree = Tree::new(&[], 0, 0);
+            let row_depth = model.cache_layout().row_depth();
+            let tree = Tree::new(&[], row_depth, row_depth);
             let stepper = Stepper::new(model, self.run, &tree, node, Some(edit));
             stepper.run(&mut prover, 0..model.graph().steps(node));
         }
@@ -79,8 +85,8 @@ impl<'a> Position<'a> {
         let header = Header::from_leaf(leaf_at(ram.get(Segment::Header), 0));
         let output: Vec<Token> = pod_collect_to_vec(ram.get(Segment::Output));
         let output = &output[..header.output_len as usize];
-        let row = pod_collect_to_vec(ram.get(Segment::Cache));
-        self.run.overwrite(self.index, &row, output, header.finished != 0);
+        self.run.set_cache_row(self.index, &pod_collect_to_vec(ram.get(Segment::Cache)));
+        self.run.set_output(output, header.finished != 0);
         self.scratch =
             Scratch::from_bytes(self.engine.model().scratch_layout(), ram.get(Segment::Scratch));
     }

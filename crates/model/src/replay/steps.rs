@@ -6,10 +6,9 @@ use bytemuck::cast_slice;
 use tollgate_merkle::{Root, Tree};
 use tollgate_vm::{Machine, NodeIndex, Prover, Rom, StepIndex};
 
-use super::position::Position;
 use super::record::Record;
 use super::{Edit, Replay};
-use crate::{Model, Run};
+use crate::{Model, NodeKind, Run};
 
 /// The machine before a step.
 pub struct Checkpoint {
@@ -32,9 +31,9 @@ impl Replay {
             [first, second, ..] => first.0.saturating_sub(second.0 - first.0).saturating_sub(1),
         };
         self.complete();
-        let (step, mut prover) = self.resume(node, at);
-        let stepper = &self.record.stepper(node);
-        stepper.run(&mut prover, step..at);
+        let from = self.resume(node, at);
+        let (stepper, mut prover) = (&self.record.stepper(node), from.prover);
+        stepper.run(&mut prover, from.step..at);
         self.checkpoint = Some(Checkpoint { node, step: at, prover: prover.clone() });
         let legs = steps.iter().map(|step| {
             let leg = std::mem::replace(&mut at, step.0)..step.0;
@@ -46,22 +45,24 @@ impl Replay {
     /// The proof of `step` of `node`, from the root before it.
     pub fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
         self.complete();
-        let (from, mut prover) = self.resume(node, step.0);
+        let Checkpoint { step: from, mut prover, .. } = self.resume(node, step.0);
         let stepper = self.record.stepper(node);
         stepper.run(&mut prover, from..step.0);
         prover.prove(stepper.rom(), self.record.model().weights().tree())
     }
 
-    /// A machine on its way to `step` of `node`, and the steps that it has taken.
-    fn resume(&self, node: NodeIndex, step: u32) -> (u32, Prover) {
-        if let Some(at) = self.checkpoint.as_ref().filter(|at| at.node == node && at.step <= step) {
-            return (at.step, at.prover.clone());
-        }
-        let (record, boundary) = (&self.record, self.record.clamp(node));
-        let mut run = record.run.prefix(record.model().shape().node(boundary).position);
-        let mut position = Position::enter(&record.engine, &mut run, record.edit);
-        position.advance_to(boundary);
-        (0, Prover { machine: Machine::entering(node), ram: position.ram() })
+    /// A machine on its way to `step` of `node`.
+    fn resume(&mut self, node: NodeIndex, step: u32) -> Checkpoint {
+        let at_hand = self.checkpoint.take().filter(|at| at.node == node && at.step <= step);
+        at_hand.unwrap_or_else(|| {
+            let boundary = self.record.clamp(node);
+            let position = self.record.model().shape().node(boundary).position;
+            let ram = self.record.revisit(position, |mut inside, _| {
+                inside.advance_to(boundary);
+                inside.ram()
+            });
+            Checkpoint { node, step: 0, prover: Prover { machine: Machine::entering(node), ram } }
+        })
     }
 }
 
@@ -77,6 +78,7 @@ impl Record {
 pub struct Stepper<'a> {
     model: &'a Model,
     prompt_len: usize,
+    rows: usize,
     past: Vec<i16>,
     cache_tree: &'a Tree,
     edit: Option<Edit>,
@@ -90,9 +92,11 @@ impl<'a> Stepper<'a> {
         node: NodeIndex,
         edit: Option<Edit>,
     ) -> Self {
-        let rows = model.shape().node(node).position.min(run.position());
-        let past = run.committed_rows(rows, model.cache_layout().row_stride / size_of::<i16>());
-        Self { model, prompt_len: run.prompt().len(), past, cache_tree, edit }
+        let (node, stride) = (model.shape().node(node), model.cache_layout().row_stride);
+        let rows = node.position.min(run.position());
+        let rows_read = if node.kind == NodeKind::Attend { rows } else { 0 };
+        let past = run.committed_rows(rows_read, stride / size_of::<i16>());
+        Self { model, prompt_len: run.prompt().len(), rows, past, cache_tree, edit }
     }
 
     /// Takes `prover` through `steps`, and makes the edit if it falls among them.
@@ -113,8 +117,9 @@ impl<'a> Stepper<'a> {
             image: self.model.image(),
             program: self.model.program(),
             weights: self.model.weights().bytes().as_chunks().0,
-            past: cast_slice(&self.past),
             cache_tree: self.cache_tree,
+            rows: self.rows,
+            past: cast_slice(&self.past),
         }
     }
 }

@@ -84,16 +84,13 @@ fn tiny_agrees_with_the_reference_after_every_node() {
     let (engine, shape, tokens) = (cases::engine(&model), model.shape(), prompt(1, 30, 256));
     let task = task(&tokens, Sampling { temperature_q16: 50_000, top_p_q16: 60_000, seed: 7 }, 8);
     let whole = finished(&engine, &task, &tokens);
+    let mut run = Run::new(&model, task.clone(), tokens.clone()).unwrap();
+    let mut scratch = Scratch::zero(model.scratch_layout());
     let mut memory = Memory::start(shape, task, tokens);
-    for position in 0..whole.position() + 2 {
-        let (mut run, mut scratch) =
-            (whole.prefix(position), Scratch::zero(model.scratch_layout()));
-        for index in (shape.first_node(position).0..shape.first_node(position + 1).0).map(NodeIndex)
-        {
-            assert!(run.to_memory(scratch.clone()) == memory, "before {}", shape.node(index));
-            engine.apply(&mut run, &mut scratch, index);
-            reference::apply(model.weights(), &mut memory, index);
-        }
+    for index in (0..shape.first_node(whole.position() + 2).0).map(NodeIndex) {
+        assert!(run.to_memory(scratch.clone()) == memory, "before {}", shape.node(index));
+        engine.apply(&mut run, &mut scratch, index);
+        reference::apply(model.weights(), &mut memory, index);
     }
     assert!(whole.to_memory(Scratch::zero(model.scratch_layout())) == memory);
 }

@@ -99,12 +99,39 @@ proptest! {
         prop_assert_eq!(TINY.image().check_step(claimed[0], &proof), Ok(truth[1]));
         prop_assert_ne!(claimed[1], truth[1]);
     }
+
+    #[test]
+    fn a_replay_gives_the_same_answers_whenever_it_sheds_its_memory(
+        (prompt_len, max_tokens, sampling) in (1_usize..200, 1_u32..20, samplings()),
+        (node, word, xor) in (any::<Index>(), any::<Index>(), 1_u32..),
+        questions in proptest::collection::vec(any::<(Index, Index, bool)>(), 6),
+    ) {
+        let run = answer(prompt_len, sampling, max_tokens);
+        let end = TINY.shape().first_node(run.position()).0 as usize;
+        let node = NodeIndex(node.index(end) as u32);
+        let edit = Edit { node, step: Edit::END, word: *word.get(&TINY.results(node, prompt_len)), xor };
+        let edited = || Replay::edited(TINY.clone(), run.task(), run.prompt(), run.output(), edit).unwrap();
+        let mut shedding = edited();
+        for (node, step, sheds) in questions {
+            let node = NodeIndex(node.index(end + 30) as u32);
+            let step = StepIndex(step.index(TINY.graph().steps(node) as usize) as u32);
+            let ask = |replay: &mut Replay| {
+                let nodes = replay.node_roots(&[node, NodeIndex(node.0 + 1), NodeIndex(node.0 + 99)]);
+                (nodes, replay.step_roots(node, &[step]), replay.prove(node, step), replay.root())
+            };
+            prop_assert_eq!(ask(&mut shedding), ask(&mut edited()));
+            if sheds {
+                shedding.shed();
+            }
+        }
+    }
 }
 
 #[test]
 fn a_root_is_the_same_whatever_is_asked_with_it_or_before_it() {
     let run = answer(3, Sampling::GREEDY, 3);
-    let (mut together, mut alone) = (replay(&run, run.output()), Replay::of_run(TINY.clone(), run));
+    let (mut together, mut alone) =
+        (replay(&run, run.output()), Replay::of_run(&engine(&TINY), run));
     let nodes: Vec<_> = (0..TINY.shape().first_node(6).0).map(NodeIndex).collect();
     for (node, root) in nodes.iter().zip(together.node_roots(&nodes)).rev() {
         assert_eq!(alone.node_roots(&[*node]), [root]);
@@ -146,6 +173,8 @@ fn a_replay_takes_memory_for_its_positions_and_not_for_the_context() {
     let mut replay = replay(&run, run.output());
     replay.step_roots(NodeIndex(2000), &[StepIndex(5)]);
     assert!(replay.bytes() < 2 * 128 * TINY.cache_layout().row_stride, "{}", replay.bytes());
+    replay.shed();
+    assert!(replay.bytes() < 2 * 128 * size_of::<Root>(), "{}", replay.bytes());
 }
 
 #[test]

@@ -42,6 +42,7 @@ impl Past {
             image: model.image(),
             program: model.program(),
             weights,
+            rows: past.len() >> self.tree.floor(),
             past,
             cache_tree: &self.tree,
         }

@@ -113,17 +113,6 @@ fn one_batch_finds_the_first_wrong_token_and_the_replay_ends_right_anyway() {
 }
 
 #[test]
-fn any_prefix_of_a_run_goes_on_to_the_same_root() {
-    let (engine, prompt) = (tiny(), prompt(0, 30, 256));
-    let whole = finished(&engine, &task(&prompt, WARM, 40), &prompt);
-    for position in 0..=whole.position() {
-        let mut run = whole.prefix(position);
-        engine.finish(&mut run);
-        assert!(run == whole, "from position {position}");
-    }
-}
-
-#[test]
 fn callers_that_share_an_engines_threads_do_not_disturb_each_other() {
     let (alone, prompt) = (tiny(), prompt(0, 200, 256));
     let task = task(&prompt, WARM, 20);

@@ -65,6 +65,7 @@ impl Toy {
             image: &self.manifest.image,
             program: &self.program,
             weights: &[],
+            rows: 0,
             past: &[],
             cache_tree: &self.nothing,
         }
