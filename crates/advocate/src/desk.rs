@@ -1,6 +1,7 @@
 //! The advocate's one task: it tells the docket all that happens, and does what the docket asks.
 
 use std::collections::BTreeSet;
+use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -48,6 +49,8 @@ pub(crate) struct Desk<D> {
     setup: Setup,
     docket: D,
     workshop: Arc<Workshop>,
+    /// The time that the workshop was last told.
+    planned_at: LogTime,
     /// It needs no bound: all but orders are replies to what this task has asked for.
     inbox: Inbox<D>,
     queries: JoinSet<()>,
@@ -72,6 +75,7 @@ impl<D: Docket + 'static> Desk<D> {
             setup,
             docket,
             workshop,
+            planned_at: LogTime(0),
             inbox,
             queries: JoinSet::new(),
             query_permits: Arc::new(Semaphore::new(MAX_QUERIES)),
@@ -141,10 +145,8 @@ impl<D: Docket + 'static> Desk<D> {
     }
 
     fn flush(&mut self) {
-        let requests: Vec<_> = std::iter::from_fn(|| self.docket.poll_request()).collect();
-        if !requests.is_empty() {
-            self.serve(requests);
-        }
+        let requests = std::iter::from_fn(|| self.docket.poll_request()).collect();
+        self.serve(requests);
         while let Some((party, acts)) = self.docket.poll_acts() {
             let (party, listener) = &self.parties[party.index()];
             self.setup.courier.send(party, acts, listener);
@@ -154,8 +156,13 @@ impl<D: Docket + 'static> Desk<D> {
     }
 
     fn serve(&mut self, requests: Vec<Request>) {
-        let mut unbriefed = Vec::new();
+        let now = self.client.now();
+        if mem::replace(&mut self.planned_at, now) == now && requests.is_empty() {
+            return;
+        }
+        let (mut unbriefed, mut discarded) = (Vec::new(), Vec::new());
         let errands: Vec<_> = self.workshop.plan(|agenda| {
+            agenda.handle_time(now);
             let plan = |request| match request {
                 Request::Respond(line, duty) => {
                     let answer = duty.answer;
@@ -163,7 +170,7 @@ impl<D: Docket + 'static> Desk<D> {
                     None
                 }
                 Request::Close(answer, _) => {
-                    agenda.abandon(answer);
+                    discarded.extend(agenda.abandon(answer));
                     Some(request)
                 }
                 Request::Reread(..) | Request::Report(..) => Some(request),

@@ -85,7 +85,7 @@ impl<D: Docket + 'static> Advocate<D> {
         let outbox = inbox.clone();
         let deliver =
             move |line, interval, act| _ = outbox.send(Message::Move(line, interval, act));
-        let workshop = Workshop::new(&setup, client.genesis().settings.arity, Box::new(deliver));
+        let workshop = Workshop::new(&setup, &client.genesis().settings, Box::new(deliver));
         let desk = Desk::new(client, parties, setup, docket, workshop.clone(), inbox.clone());
         let open_answers = desk.open_answers();
         let task = tokio::spawn(desk.run(messages)).abort_handle();
@@ -98,7 +98,7 @@ impl<D: Docket + 'static> Advocate<D> {
         self.0.workshop.keep(transcript, trace);
     }
 
-    /// Whether moves are waiting to be worked out. Other work on the same processors should yield.
+    /// Whether moves are being worked out. Other work on the same processors should yield.
     pub fn is_busy(&self) -> bool {
         *self.0.workshop.busy().borrow()
     }

@@ -1,11 +1,15 @@
 //! The workers, which take their jobs straight from the agenda so that none waits for the advocate's
 //! task to hand it one.
+//!
+//! Waking a thread can take longer than a move. So only one is called in at a time, and it calls the
+//! next if it finds more than its own job waiting.
 
+use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::watch;
 use tollgate_player::{Line, Strategy, Trace};
-use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Transcript};
+use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript};
 
 use crate::agenda::{Agenda, Job};
 use crate::{Setup, Stats, Workers};
@@ -26,34 +30,32 @@ struct Floor {
     agenda: Agenda,
     /// Workers that have been spawned and have not yet run out of jobs.
     at_work: usize,
+    /// Whether one of them has yet to start.
+    is_one_coming: bool,
+    /// What `busy` was last told.
+    is_busy: bool,
 }
 
 impl Workshop {
-    pub fn new(setup: &Setup, arity: u8, deliver: Deliver) -> Arc<Self> {
-        let agenda = Agenda::new(setup.workers.count().get(), setup.cache_bytes);
+    pub fn new(setup: &Setup, settings: &Settings, deliver: Deliver) -> Arc<Self> {
+        let (workers, window_ms) = (setup.workers.count().get(), settings.response_window_ms);
+        let agenda = Agenda::new(workers, setup.cache_bytes, setup.manifest.floor, window_ms);
         Arc::new(Self {
             manifest: setup.manifest.clone(),
-            arity,
+            arity: settings.arity,
             strategy: setup.strategy.clone(),
             workers: setup.workers.clone(),
             deliver,
-            floor: Mutex::new(Floor { agenda, at_work: 0 }),
+            floor: Mutex::new(Floor { agenda, at_work: 0, is_one_coming: false, is_busy: false }),
             busy: watch::Sender::new(false),
         })
     }
 
-    /// Changes the agenda, and then calls in as many workers as there are jobs for.
+    /// Changes the agenda, and then calls in a worker if there is a job for one.
     pub fn plan<T>(self: &Arc<Self>, change: impl FnOnce(&mut Agenda) -> T) -> T {
         let mut floor = self.lock();
         let result = change(&mut floor.agenda);
-        let wanted = floor.agenda.ready().min(self.workers.count().get() - floor.at_work);
-        floor.at_work += wanted;
-        self.signal(&floor);
-        drop(floor);
-        for _ in 0..wanted {
-            let workshop = self.clone();
-            self.workers.spawn(Box::new(move || workshop.work()));
-        }
+        self.release(floor);
         result
     }
 
@@ -74,7 +76,7 @@ impl Workshop {
         asked.retain(|&answer| found.iter().all(|found| found.answer != answer));
         self.plan(|agenda| {
             found.into_iter().for_each(|transcript| agenda.supply(Arc::new(transcript)));
-            asked.into_iter().for_each(|answer| agenda.abandon(answer));
+            asked.into_iter().for_each(|answer| drop(agenda.abandon(answer)));
         });
     }
 
@@ -94,10 +96,11 @@ impl Workshop {
         self.lock().agenda.stats()
     }
 
-    fn work(&self) {
+    fn work(self: Arc<Self>) {
         let mut floor = self.lock();
+        floor.is_one_coming = false;
         while let Some(mut job) = floor.agenda.take() {
-            drop(floor);
+            self.release(floor);
             if let Some(act) = self.respond(&mut job) {
                 (self.deliver)(job.line, job.duty.interval, act);
             }
@@ -105,7 +108,23 @@ impl Workshop {
             floor.agenda.finish(job);
         }
         floor.at_work -= 1;
-        self.signal(&floor);
+        self.release(floor);
+    }
+
+    fn release(self: &Arc<Self>, mut floor: MutexGuard<'_, Floor>) {
+        let is_one_free = !floor.is_one_coming && floor.at_work < self.workers.count().get();
+        let is_one_called = is_one_free && floor.agenda.has_job();
+        floor.is_one_coming |= is_one_called;
+        floor.at_work += usize::from(is_one_called);
+        let is_busy = floor.at_work > 0;
+        if mem::replace(&mut floor.is_busy, is_busy) != is_busy {
+            self.busy.send_replace(is_busy);
+        }
+        drop(floor);
+        if is_one_called {
+            let workshop = self.clone();
+            self.workers.spawn(Box::new(move || workshop.work()));
+        }
     }
 
     fn respond(&self, job: &mut Job) -> Option<Act> {
@@ -118,11 +137,6 @@ impl Workshop {
         let course = Course::new(&self.manifest.graph, self.arity);
         let trace = job.trace.insert(trace).as_mut();
         self.strategy.respond(job.line, &job.transcript, course, trace, &job.duty)
-    }
-
-    fn signal(&self, floor: &Floor) {
-        let is_busy = floor.agenda.stats().backlog > 0;
-        self.busy.send_if_modified(|was_busy| std::mem::replace(was_busy, is_busy) != is_busy);
     }
 
     fn lock(&self) -> MutexGuard<'_, Floor> {

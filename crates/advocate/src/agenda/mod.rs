@@ -2,28 +2,37 @@
 //!
 //! Earliest deadline first is what keeps an honest party safe. But a storm's deadlines are in order
 //! of arrival, so by itself that rule would take every answer through its first round before any
-//! through its second, and need all their traces in memory at once. Deadlines are set for one slow
-//! processor. So a quarter of the workers, and at least one, keep strictly to them, and the others
-//! first finish the games that have been begun.
+//! through its second. All their traces would be needed at once, and every game would last as long as
+//! the storm. Deadlines are set for one slow processor. So moves are taken by deadline only as fast as
+//! that one would take them; beyond that, games that have been begun go first, and only so many are
+//! begun at a time.
+
+mod pace;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use rustc_hash::FxHashMap;
 use tollgate_player::{Line, Trace};
-use tollgate_protocol::{AnswerNo, Duty, Interval, LogTime, Transcript};
+use tollgate_protocol::{AnswerNo, Duty, FloorSpeed, Interval, LogTime, Transcript};
 
+use self::pace::Pace;
 use crate::Stats;
-use crate::shelf::{Need, Shelf};
+use crate::shelf::{Form, Need, Shelf};
+
+/// An answer that a worker could take up, after its earliest deadline.
+type Listing = (LogTime, AnswerNo);
 
 pub(crate) struct Agenda {
-    files: BTreeMap<AnswerNo, File>,
-    /// The answers that a worker could take up, by their earliest deadline.
-    ready: BTreeSet<(LogTime, AnswerNo)>,
-    /// Those of them that have been worked on before.
-    begun: BTreeSet<(LogTime, AnswerNo)>,
-    /// How many more workers may go out of deadline order.
-    free_hands: usize,
+    files: FxHashMap<AnswerNo, File>,
+    /// Those that have not been worked on, and those that have.
+    fresh: BTreeSet<Listing>,
+    begun: BTreeSet<Listing>,
+    pace: Pace,
+    workers: usize,
+    /// How many of them are on a move that was not the most urgent. One is always left for that.
+    out_of_order: usize,
     shelf: Shelf,
     stats: Stats,
 }
@@ -32,9 +41,9 @@ pub(crate) struct Agenda {
 struct File {
     transcript: Option<Arc<Transcript>>,
     duties: BTreeMap<(LogTime, Line, Interval), Duty>,
-    /// Its deadline in `ready`, if it is there.
+    /// Its deadline in `fresh` or `begun`, if it is there.
     listed_at: Option<LogTime>,
-    is_begun: bool,
+    begun_at: Option<LogTime>,
     is_in_hand: bool,
     is_abandoned: Arc<AtomicBool>,
 }
@@ -57,24 +66,22 @@ impl Job {
 }
 
 impl Agenda {
-    pub fn new(workers: usize, cache_bytes: usize) -> Self {
-        Self {
-            files: BTreeMap::new(),
-            ready: BTreeSet::new(),
-            begun: BTreeSet::new(),
-            free_hands: workers - workers.div_ceil(4),
-            shelf: Shelf::new(cache_bytes),
-            stats: Stats::default(),
-        }
+    pub fn new(workers: usize, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
+        let (files, fresh, begun, stats) = Default::default();
+        let (pace, shelf) = (Pace::new(floor, window_ms), Shelf::new(cache_bytes));
+        Self { files, fresh, begun, pace, workers, out_of_order: 0, shelf, stats }
     }
 
     pub fn stats(&self) -> Stats {
         Stats { cached_bytes: self.shelf.bytes(), ..self.stats }
     }
 
-    /// How many workers could be given a job now.
-    pub fn ready(&self) -> usize {
-        self.ready.len()
+    pub fn handle_time(&mut self, now: LogTime) {
+        self.pace.handle_time(now, self.most_urgent().is_none());
+    }
+
+    pub fn has_job(&self) -> bool {
+        self.next().is_some()
     }
 
     /// Adds a duty. Says whether the answer's transcript must be fetched, once for each answer.
@@ -111,43 +118,46 @@ impl Agenda {
         }
     }
 
-    /// Forgets an answer, and has any worker that is replaying it stop.
-    pub fn abandon(&mut self, answer: AnswerNo) {
-        self.shelf.take(answer);
-        let Some(file) = self.files.remove(&answer) else { return };
-        file.is_abandoned.store(true, Ordering::Relaxed);
-        self.stats.backlog -= file.duties.len();
-        if let Some(deadline) = file.listed_at {
-            self.ready.remove(&(deadline, answer));
-            self.begun.remove(&(deadline, answer));
+    /// Forgets an answer, and has any worker that is replaying it stop. Its trace is returned, to be
+    /// dropped when no lock is held.
+    pub fn abandon(&mut self, answer: AnswerNo) -> Option<Box<dyn Trace>> {
+        self.unlist(answer);
+        if let Some(file) = self.files.remove(&answer) {
+            file.is_abandoned.store(true, Ordering::Relaxed);
+            file.begun_at.inspect(|&at| self.pace.end(answer, at));
+            self.stats.backlog -= file.duties.len();
         }
+        self.shelf.take(answer).map(|(trace, _)| trace)
     }
 
     pub fn abandon_all(&mut self) {
-        while let Some((&answer, _)) = self.files.first_key_value() {
+        for answer in Vec::from_iter(self.files.keys().copied()) {
             self.abandon(answer);
         }
     }
 
     /// The next job. It must be given back to [`finish`](Self::finish).
     pub fn take(&mut self) -> Option<Job> {
-        let most_urgent = self.ready.first()?;
-        let next = self.begun.first().filter(|_| self.free_hands > 0).unwrap_or(most_urgent);
-        let (answer, is_out_of_order) = (next.1, next != most_urgent);
+        let next @ (_, answer) = self.next()?;
+        let is_out_of_order = Some(next) != self.most_urgent();
+        self.unlist(answer);
         let file = self.files.get_mut(&answer)?;
         let ((_, line, _), duty) = file.duties.pop_first()?;
         let (transcript, is_abandoned) = (file.transcript.clone()?, file.is_abandoned.clone());
-        (file.is_in_hand, file.is_begun) = (true, true);
-        self.relist(answer);
+        file.is_in_hand = true;
+        file.begun_at.get_or_insert_with(|| self.pace.begin(answer));
+        if self.pace.is_due() {
+            self.pace.count(transcript.lengths());
+        }
 
-        let trace = self.shelf.take(answer);
-        self.free_hands -= usize::from(is_out_of_order);
-        self.stats.replays += u64::from(trace.is_none());
+        let (trace, form) = self.shelf.take(answer).unzip();
+        self.out_of_order += usize::from(is_out_of_order);
+        self.stats.replays += u64::from(form != Some(Form::Whole));
         Some(Job { line, duty, transcript, trace, is_out_of_order, is_abandoned })
     }
 
     pub fn finish(&mut self, job: Job) {
-        self.free_hands += usize::from(job.is_out_of_order);
+        self.out_of_order -= usize::from(job.is_out_of_order);
         self.stats.backlog -= 1;
         let answer = job.duty.answer;
         // An abandoned answer may have a new file by now, which is not this job's.
@@ -161,21 +171,38 @@ impl Agenda {
         }
     }
 
-    fn relist(&mut self, answer: AnswerNo) {
-        let Some(file) = self.files.get_mut(&answer) else { return };
-        if let Some(deadline) = file.listed_at.take() {
-            self.ready.remove(&(deadline, answer));
-            self.begun.remove(&(deadline, answer));
+    fn most_urgent(&self) -> Option<Listing> {
+        self.fresh.first().into_iter().chain(self.begun.first()).min().copied()
+    }
+
+    fn next(&self) -> Option<Listing> {
+        let (most_urgent, begun) = (self.most_urgent()?, self.begun.first().copied());
+        if self.pace.is_due() || self.workers == 1 || begun == Some(most_urgent) {
+            return Some(most_urgent);
         }
-        if let Some((&(deadline, ..), _)) = file.duties.first_key_value()
+        let begun = begun.filter(|_| self.out_of_order + 1 < self.workers);
+        begun.or(self.pace.has_room().then_some(most_urgent))
+    }
+
+    fn unlist(&mut self, answer: AnswerNo) {
+        if let Some(file) = self.files.get_mut(&answer)
+            && let Some(deadline) = file.listed_at.take()
+        {
+            let list = if file.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
+            list.remove(&(deadline, answer));
+        }
+    }
+
+    fn relist(&mut self, answer: AnswerNo) {
+        self.unlist(answer);
+        if let Some(file) = self.files.get_mut(&answer)
+            && let Some((&(deadline, ..), _)) = file.duties.first_key_value()
             && file.transcript.is_some()
             && !file.is_in_hand
         {
             file.listed_at = Some(deadline);
-            self.ready.insert((deadline, answer));
-            if file.is_begun {
-                self.begun.insert((deadline, answer));
-            }
+            let list = if file.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
+            list.insert((deadline, answer));
         }
     }
 }

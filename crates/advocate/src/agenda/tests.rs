@@ -1,11 +1,15 @@
 use tollgate_protocol::{AnswerId, NodeIndex, PartyKey, Root, Sampling, StepIndex, Task, Turn};
 
+use super::pace::MOST_IN_PLAY;
 use super::*;
 
 const TRACE_BYTES: usize = 1 << 20;
 
+const WINDOW_MS: u64 = 10_000;
+const MOVE_MS: u64 = 10;
+
 /// The agenda never looks inside a trace.
-struct Ballast;
+struct Ballast(usize);
 
 impl Trace for Ballast {
     fn advance(&mut self, _: Interval) -> bool {
@@ -20,11 +24,23 @@ impl Trace for Ballast {
         unreachable!()
     }
 
-    fn shed(&mut self) {}
+    fn shed(&mut self) {
+        self.0 = TRACE_BYTES / 8;
+    }
 
     fn heap_bytes(&self) -> usize {
-        TRACE_BYTES
+        self.0
     }
+}
+
+fn ballast() -> Box<dyn Trace> {
+    Box::new(Ballast(TRACE_BYTES))
+}
+
+fn agenda(workers: usize, cache_bytes: usize) -> Agenda {
+    let move_ns = MOVE_MS * 1_000_000;
+    let floor = FloorSpeed { prefill_ns: 0, decode_ns: 0, attention_ns: 0, step_ns: 0, move_ns };
+    Agenda::new(workers, cache_bytes, floor, WINDOW_MS)
 }
 
 fn transcript(answer: u64) -> Arc<Transcript> {
@@ -54,13 +70,23 @@ fn owe(agenda: &mut Agenda, answer: u64, deadline: u32) {
 fn work(agenda: &mut Agenda) -> u64 {
     let job = agenda.take().unwrap();
     let answer = job.duty.answer.0;
-    agenda.finish(Job { trace: Some(Box::new(Ballast)), ..job });
+    agenda.finish(Job { trace: Some(ballast()), ..job });
     answer
+}
+
+fn work_while_allowed(agenda: &mut Agenda) -> Vec<u64> {
+    std::iter::from_fn(|| agenda.has_job().then(|| work(agenda))).collect()
+}
+
+/// How many eighths of an answer's trace a job finds.
+fn cached(agenda: &mut Agenda, answer: u64) -> usize {
+    owe(agenda, answer, 20);
+    agenda.take().unwrap().trace.map_or(0, |trace| trace.heap_bytes() * 8 / TRACE_BYTES)
 }
 
 #[test]
 fn a_lone_worker_goes_strictly_by_deadline() {
-    let mut agenda = Agenda::new(1, usize::MAX);
+    let mut agenda = agenda(1, usize::MAX);
     for (answer, deadline) in [(1, 10), (1, 40), (2, 30), (3, 20)] {
         owe(&mut agenda, answer, deadline);
     }
@@ -69,7 +95,7 @@ fn a_lone_worker_goes_strictly_by_deadline() {
 
 #[test]
 fn games_that_have_been_begun_go_first_but_never_take_every_worker() {
-    let mut agenda = Agenda::new(4, usize::MAX);
+    let mut agenda = agenda(4, usize::MAX);
     for answer in 0..5 {
         owe(&mut agenda, answer, 10);
         work(&mut agenda);
@@ -81,39 +107,70 @@ fn games_that_have_been_begun_go_first_but_never_take_every_worker() {
 
 #[test]
 fn an_answer_is_in_one_hand_at_a_time_and_so_is_replayed_once() {
-    let mut agenda = Agenda::new(4, usize::MAX);
+    let mut agenda = agenda(4, usize::MAX);
     owe(&mut agenda, 1, 10);
     owe(&mut agenda, 1, 20);
     let job = agenda.take().unwrap();
     assert!(agenda.take().is_none());
-    agenda.finish(Job { trace: Some(Box::new(Ballast)), ..job });
+    agenda.finish(Job { trace: Some(ballast()), ..job });
     work(&mut agenda);
     assert_eq!((agenda.stats().replays, agenda.stats().moves), (1, 2));
 }
 
 #[test]
 fn a_settled_answer_stops_its_replay_and_leaves_nothing_behind() {
-    let mut agenda = Agenda::new(1, usize::MAX);
+    let mut agenda = agenda(1, usize::MAX);
     owe(&mut agenda, 1, 10);
     owe(&mut agenda, 1, 20);
     let job = agenda.take().unwrap();
     agenda.abandon(AnswerNo(1));
     assert!(job.is_abandoned());
-    agenda.finish(Job { trace: Some(Box::new(Ballast)), ..job });
+    agenda.finish(Job { trace: Some(ballast()), ..job });
     assert!(agenda.take().is_none());
     assert_eq!(agenda.stats(), Stats { replays: 1, ..Stats::default() });
 }
 
 #[test]
+fn only_so_many_games_are_begun_until_one_ends_or_they_have_stalled() {
+    let (mut agenda, most) = (agenda(4, 0), MOST_IN_PLAY as u64);
+    (0..3 * most).for_each(|answer| owe(&mut agenda, answer, 900_000));
+    assert_eq!(work_while_allowed(&mut agenda), Vec::from_iter(0..most));
+    agenda.abandon(AnswerNo(5));
+    assert_eq!(work_while_allowed(&mut agenda), [most]);
+    agenda.handle_time(LogTime(WINDOW_MS / 4));
+    assert_eq!(work_while_allowed(&mut agenda).len(), MOST_IN_PLAY);
+}
+
+#[test]
+fn moves_are_taken_by_deadline_at_floor_speed_however_many_begun_games_want_the_workers() {
+    let (mut agenda, most) = (agenda(4, 0), MOST_IN_PLAY as u64);
+    (0..most).for_each(|answer| owe(&mut agenda, answer, 10));
+    work_while_allowed(&mut agenda);
+    (0..most).for_each(|answer| owe(&mut agenda, answer, 900_000));
+    (most..most + 100).for_each(|answer| owe(&mut agenda, answer, 20_000));
+    // These workers are just as fast as two at the floor.
+    for moves in 1..=100 {
+        agenda.handle_time(LogTime(moves * MOVE_MS));
+        assert_eq!([(); 2].map(|()| work(&mut agenda)), [most + moves - 1, moves - 1]);
+    }
+}
+
+#[test]
 fn traces_kept_on_the_off_chance_never_push_out_those_of_games_in_play() {
     let budget = 5 * TRACE_BYTES / 2;
-    let mut agenda = Agenda::new(1, budget);
+    let mut agenda = agenda(1, budget);
     owe(&mut agenda, 1, 10);
     work(&mut agenda);
-    (2..9).for_each(|answer| agenda.keep(transcript(answer), Box::new(Ballast)));
+    (2..99).for_each(|answer| agenda.keep(transcript(answer), ballast()));
     assert!(agenda.stats().cached_bytes <= budget);
-    for (answer, is_cached) in [(1, true), (8, true), (7, false)] {
-        owe(&mut agenda, answer, 20);
-        assert_eq!(agenda.take().unwrap().trace.is_some(), is_cached);
-    }
+    assert_eq!([1, 98, 2].map(|answer| cached(&mut agenda, answer)), [8, 1, 0]);
+}
+
+#[test]
+fn older_traces_are_shed_before_any_is_dropped_but_leave_room_for_the_newest() {
+    let mut agenda = agenda(1, 9 * TRACE_BYTES);
+    (0..40).for_each(|answer| agenda.keep(transcript(answer), ballast()));
+    assert_eq!([0, 39].map(|answer| cached(&mut agenda, answer)), [1, 8]);
+    (40..999).for_each(|answer| agenda.keep(transcript(answer), ballast()));
+    assert_eq!([900, 960, 998].map(|answer| cached(&mut agenda, answer)), [0, 1, 8]);
 }

@@ -15,6 +15,8 @@ pub(super) struct Case {
     places: Vec<Place>,
     /// In order of party.
     pub seats: Vec<Seat>,
+    /// Those whose challenges go out once the first has been answered.
+    pub seconds: Vec<PartyNo>,
     /// When its latest move was worked out.
     pub decided_at: LogTime,
     /// The latest interval that the server was heard to owe a dissection of.
@@ -77,7 +79,17 @@ pub(super) enum SeatState {
 impl Case {
     /// The index of the party's seat, or else where it would go.
     pub fn seat(&self, party: PartyNo) -> Result<usize, usize> {
+        // When every party has a seat this reads one cache line, where a search reads half a dozen.
+        if self.seats.get(party.index()).is_some_and(|seat| seat.party == party) {
+            return Ok(party.index());
+        }
         self.seats.binary_search_by_key(&party, |seat| seat.party)
+    }
+
+    /// Whether the move at `place` would end the game before all our challenges are in.
+    pub fn would_shut_out(&self, place: PlaceNo) -> bool {
+        matches!(self[place].way_on, WayOn::Proof(_))
+            && self.seats.iter().any(|seat| seat.state == SeatState::Challenging)
     }
 
     /// The places at `interval`, the latest first. There is at most one for each line.

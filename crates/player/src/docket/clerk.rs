@@ -1,9 +1,10 @@
 //! Moves a challengers' case along: from a dissection to a request for the pick, from the pick to
 //! the outbox, and from its acknowledgement to the next place.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use tollgate_protocol::{
     Act, AnswerNo, Course, Duty, Interval, LogTime, Refusal, Root, Settings, Turn,
 };
@@ -139,7 +140,7 @@ impl Clerk {
     /// The next party's moves.
     pub fn poll_moves(
         &mut self,
-        cases: &mut BTreeMap<AnswerNo, Case>,
+        cases: &mut FxHashMap<AnswerNo, Case>,
     ) -> Option<(PartyNo, Vec<Act>)> {
         self.moves.poll(|party, (since, answer), acts| {
             let Some(case) = cases.get_mut(&answer) else { return };

@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::iter;
 
+use rustc_hash::FxHashMap;
 use tollgate_protocol::{
     Act, AnswerNo, Duty, Event, Interval, LogTime, Outcome, PartyKey, Refusal, Scope, Status,
     Topics, Turn,
@@ -15,7 +16,7 @@ use crate::{Docket, Line, PartyNo, Request};
 /// The dissections that a set of servers owes.
 pub struct Defence {
     parties: BTreeMap<PartyKey, PartyNo>,
-    cases: BTreeMap<AnswerNo, Case>,
+    cases: FxHashMap<AnswerNo, Case>,
     outbox: Outbox<(LogTime, AnswerNo, Interval)>,
     requests: VecDeque<Request>,
     now: LogTime,
@@ -37,7 +38,7 @@ impl Defence {
     pub fn new(servers: &[PartyKey]) -> Self {
         Self {
             parties: iter::zip(servers.iter().copied(), (0..).map(PartyNo)).collect(),
-            cases: BTreeMap::new(),
+            cases: FxHashMap::default(),
             outbox: Outbox::new(servers.len()),
             requests: VecDeque::new(),
             now: LogTime(0),
@@ -78,7 +79,7 @@ impl Docket for Defence {
     fn handle_gap(&mut self, now: LogTime) {
         self.handle_time(now);
         // The end of these may have been in the gap, and then nothing else would ever close them.
-        let idle = self.cases.extract_if(.., |_, case| case.owed.is_empty());
+        let idle = self.cases.extract_if(|_, case| case.owed.is_empty());
         self.requests.extend(idle.map(|(answer, _)| Request::Close(answer, None)));
         let reread = |&party| Request::Reread(party, Scope::From(AnswerNo(0)));
         self.requests.extend(self.parties.values().map(reread));

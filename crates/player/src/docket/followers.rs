@@ -37,15 +37,19 @@ impl Followers {
     /// For a seat that has had a move to make `since` then.
     pub fn advise(&self, case: &Case, seat: Seat, since: LogTime, now: LogTime) -> Advice {
         let stagger_ms = self.strategy.stagger_ms(seat.ahead, self.window_ms);
-        let is_our_turn = stagger_ms == 0 || case.awaits_challengers(seat.place);
         let stalls_at = case.decided_at.after(stagger_ms);
         let limit = since.after(self.window_ms / 5 * 2);
-        if is_our_turn && stalls_at <= now {
+        if now < stalls_at.min(limit) {
+            Advice::Stay(stalls_at.min(limit))
+        } else if now < since.after(self.window_ms / 10) && case.would_shut_out(seat.place) {
+            // Only those who are in the game when it is won share the reward.
+            Advice::Stay(now.after(1))
+        } else if stalls_at <= now && (stagger_ms == 0 || case.awaits_challengers(seat.place)) {
             Advice::MakeAll
         } else if limit <= now {
             Advice::MakeOne
         } else {
-            Advice::Stay(if is_our_turn { stalls_at.min(limit) } else { limit })
+            Advice::Stay(limit)
         }
     }
 

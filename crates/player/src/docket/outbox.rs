@@ -4,7 +4,7 @@
 //! or several more picks may be known, and only then is it turned into acts.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::mem;
 
 use tollgate_protocol::{Act, LogTime};
@@ -19,7 +19,7 @@ const WINDOW: usize = 2048;
 pub(super) struct Outbox<Key> {
     trays: Vec<Tray<Key>>,
     /// The parties that may have something to send.
-    stirred: Vec<PartyNo>,
+    stirred: VecDeque<PartyNo>,
     held: BTreeMap<LogTime, Vec<(PartyNo, Key)>>,
     now: LogTime,
 }
@@ -34,7 +34,7 @@ impl<Key: Copy + Ord> Outbox<Key> {
     pub fn new(parties: usize) -> Self {
         let tray = |_| Tray { due: BinaryHeap::new(), in_flight: 0, is_stirred: false };
         let trays = (0..parties).map(tray).collect();
-        Self { trays, stirred: Vec::new(), held: BTreeMap::new(), now: LogTime(0) }
+        Self { trays, stirred: VecDeque::new(), held: BTreeMap::new(), now: LogTime(0) }
     }
 
     /// Queues `key`, to be sent no sooner than `from`.
@@ -65,8 +65,10 @@ impl<Key: Copy + Ord> Outbox<Key> {
         &mut self,
         mut write: impl FnMut(PartyNo, Key, &mut Vec<Act>),
     ) -> Option<(PartyNo, Vec<Act>)> {
-        while let Some(party) = self.stirred.pop() {
-            let (tray, mut acts) = (&mut self.trays[party.index()], Vec::new());
+        while let Some(party) = self.stirred.pop_front() {
+            let tray = &mut self.trays[party.index()];
+            let mut acts =
+                Vec::with_capacity(WINDOW.saturating_sub(tray.in_flight).min(tray.due.len()));
             tray.is_stirred = false;
             while tray.in_flight + acts.len() < WINDOW
                 && let Some(Reverse(key)) = tray.due.pop()
@@ -84,7 +86,7 @@ impl<Key: Copy + Ord> Outbox<Key> {
     fn stir(&mut self, party: PartyNo) -> &mut Tray<Key> {
         let tray = &mut self.trays[party.index()];
         if !mem::replace(&mut tray.is_stirred, true) {
-            self.stirred.push(party);
+            self.stirred.push_back(party);
         }
         tray
     }

@@ -3,11 +3,12 @@
 //! A challenger learns where its game is from acknowledgements, and what to pick among from the
 //! feed. Either can be late or lost, so a game that stands still is looked up at the judge.
 
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::iter;
 use std::sync::Arc;
+use std::{iter, mem};
 
+use rustc_hash::FxHashMap;
 use tollgate_protocol::{
     Act, AnswerNo, Done, Duty, Event, Interval, Lengths, LogTime, Outcome, PartyKey, Refusal,
     Scope, Settings, Status, Topics, Turn,
@@ -25,7 +26,7 @@ use crate::{Docket, Line, PartyNo, Request, Strategy};
 pub struct Prosecution {
     keys: Vec<PartyKey>,
     parties: BTreeMap<PartyKey, PartyNo>,
-    cases: BTreeMap<AnswerNo, Case>,
+    cases: FxHashMap<AnswerNo, Case>,
     /// Windows close in the order of the answers. Challenges have an outbox of their own, so that
     /// neither they nor moves can crowd the other out.
     challenges: Outbox<AnswerNo>,
@@ -46,7 +47,7 @@ impl Prosecution {
         Self {
             keys: challengers.to_vec(),
             parties: iter::zip(challengers.iter().copied(), (0..).map(PartyNo)).collect(),
-            cases: BTreeMap::new(),
+            cases: FxHashMap::default(),
             challenges: Outbox::new(challengers.len()),
             clerk: Clerk {
                 graph,
@@ -65,12 +66,18 @@ impl Prosecution {
     }
 
     /// Has each of `parties` challenge an answer, and keep trying while its window is open.
+    ///
+    /// The first goes a round trip ahead. It alone sets the server to work, which should not wait
+    /// behind the others' challenges, and one that leads all games fills its batches with picks.
     pub fn challenge(&mut self, answer: AnswerNo, lengths: Lengths, parties: &[PartyNo]) {
         let whole = self.clerk.course().whole(lengths);
-        for &party in parties {
-            if self.admit(party, answer, whole, 0, SeatState::Challenging) {
-                self.challenges.push(party, self.clerk.now, answer);
-            }
+        let is_new = |&party: &PartyNo| self.admit(party, answer, whole, 0, SeatState::Challenging);
+        let new: Vec<_> = parties.iter().copied().filter(is_new).collect();
+        if let (Some((&first, seconds)), Some(case)) =
+            (new.split_first(), self.cases.get_mut(&answer))
+        {
+            self.challenges.push(first, self.clerk.now, answer);
+            case.seconds.extend(seconds);
         }
     }
 
@@ -119,6 +126,7 @@ impl Prosecution {
             case.review_at = now.after(self.clerk.patience_ms());
             case.in_doubt().for_each(|party| doubts.entry(party).or_default().push(answer));
         }
+        doubts.values_mut().for_each(|answers| answers.sort());
         let reread = |(party, answers)| Request::Reread(party, Scope::Only(answers));
         self.clerk.requests.extend(doubts.into_iter().map(reread));
         self.reviewed_at = now;
@@ -148,6 +156,9 @@ impl Prosecution {
 
     fn handle_challenged(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
         let (clerk, Some(case)) = (&mut self.clerk, self.cases.get_mut(&answer)) else { return };
+        for second in mem::take(&mut case.seconds) {
+            self.challenges.push(second, clerk.now, answer);
+        }
         let Ok(index) = case.seat(party) else { return };
         let Seat { place, state: SeatState::Challenging, .. } = case.seats[index] else { return };
         match outcome {
