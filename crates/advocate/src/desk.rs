@@ -1,4 +1,5 @@
-//! The advocate's one task: it tells the docket all that happens, and does what the docket asks.
+//! The task for one share of the answers: it tells its docket all that happens, and does what the
+//! docket asks.
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -10,29 +11,15 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use tollgate_client::{Client, Listener, News, Party};
-use tollgate_player::{Docket, Line, PartyNo, Request};
-use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Duty, Event, Interval, LogTime, Outcome, PartyKey, Scope, Status,
-};
+use tollgate_player::{Docket, PartyNo, Request};
+use tollgate_protocol::{Act, AnswerRef, Event, LogTime, Outcome, PartyKey, Scope, Status};
 
+use crate::post::{Inbox, Message, Post};
 use crate::workshop::Workshop;
 use crate::{Notice, Setup};
 
-/// After a gap, thousands of parties may all want to ask the judge at once.
-const MAX_QUERIES: usize = 32;
-
 /// Transcripts are fetched this many at a time, so that work starts before the last has come.
 const TRANSCRIPTS_AT_ONCE: usize = 128;
-
-pub(crate) enum Message<D> {
-    Order(Box<dyn FnOnce(&mut D) + Send>),
-    Move(Line, Interval, Act),
-    Outcomes(PartyNo, Vec<(Act, Outcome)>),
-    Duties(PartyNo, Scope, Vec<Duty>),
-    Status(AnswerNo, Status),
-}
-
-type Inbox<D> = mpsc::UnboundedSender<Message<D>>;
 
 struct Ear<D>(PartyNo, Inbox<D>);
 
@@ -42,54 +29,40 @@ impl<D: 'static> Listener for Ear<D> {
     }
 }
 
+/// What an advocate's desks have in common.
+pub(crate) struct Office<D> {
+    pub client: Client,
+    pub parties: Vec<Party>,
+    pub keys: BTreeSet<PartyKey>,
+    pub setup: Setup,
+    pub workshop: Arc<Workshop>,
+    pub post: Arc<Post<D>>,
+    pub query_permits: Semaphore,
+    pub open_answers: AtomicUsize,
+}
+
 pub(crate) struct Desk<D> {
-    client: Client,
-    parties: Vec<(Party, Arc<dyn Listener>)>,
-    keys: BTreeSet<PartyKey>,
-    setup: Setup,
+    office: Arc<Office<D>>,
+    number: usize,
     docket: D,
-    workshop: Arc<Workshop>,
-    /// The time that the workshop was last told.
-    planned_at: LogTime,
-    /// It needs no bound: all but orders are replies to what this task has asked for.
-    inbox: Inbox<D>,
+    /// For each party.
+    ears: Vec<Arc<dyn Listener>>,
     queries: JoinSet<()>,
-    query_permits: Arc<Semaphore>,
-    open_answers: Arc<AtomicUsize>,
+    /// What the workshop was last told, and the office.
+    planned_at: LogTime,
+    open_answers: usize,
 }
 
 impl<D: Docket + 'static> Desk<D> {
-    pub fn new(
-        client: &Client,
-        parties: Vec<Party>,
-        setup: Setup,
-        docket: D,
-        workshop: Arc<Workshop>,
-        inbox: Inbox<D>,
-    ) -> Self {
-        let ears = (0..).map(|no| Arc::new(Ear(PartyNo(no), inbox.clone())) as Arc<dyn Listener>);
-        Self {
-            client: client.clone(),
-            keys: parties.iter().map(Party::key).collect(),
-            parties: parties.into_iter().zip(ears).collect(),
-            setup,
-            docket,
-            workshop,
-            planned_at: LogTime(0),
-            inbox,
-            queries: JoinSet::new(),
-            query_permits: Arc::new(Semaphore::new(MAX_QUERIES)),
-            open_answers: Arc::default(),
-        }
-    }
-
-    pub fn open_answers(&self) -> Arc<AtomicUsize> {
-        self.open_answers.clone()
+    pub fn new(office: Arc<Office<D>>, number: usize, docket: D) -> Self {
+        let ear = |party| Arc::new(Ear(PartyNo(party), office.post.0[number].clone())) as _;
+        let ears = (0..office.parties.len() as u32).map(ear).collect();
+        let (queries, planned_at, open_answers) = Default::default();
+        Self { office, number, docket, ears, queries, planned_at, open_answers }
     }
 
     pub async fn run(mut self, mut messages: mpsc::UnboundedReceiver<Message<D>>) {
-        let mut feed = self.client.feed(self.docket.topics());
-        let lag_ms = self.client.genesis().settings.response_window_ms / 10;
+        let lag_ms = self.office.client.genesis().settings.response_window_ms / 10;
         let mut pulse = tokio::time::interval(Duration::from_millis(lag_ms.div_ceil(4)));
         pulse.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -98,9 +71,9 @@ impl<D: Docket + 'static> Desk<D> {
                 // Time comes from the feed, so that nothing is given up on while news of it is still
                 // on its way. But a feed that lags far behind must not stop the docket's timers.
                 _ = pulse.tick() => {
-                    self.docket.handle_time(LogTime(self.client.now().0.saturating_sub(lag_ms)));
+                    let now = self.office.client.now();
+                    self.docket.handle_time(LogTime(now.0.saturating_sub(lag_ms)));
                 }
-                news = feed.next() => self.handle_news(news),
                 Some(message) = messages.recv() => self.handle_message(message),
             }
             for _ in 0..messages.len() {
@@ -117,9 +90,9 @@ impl<D: Docket + 'static> Desk<D> {
                 for event in &events {
                     self.docket.handle_event(event);
                     if let Event::Dismissed { answer, challenger, by } = *event
-                        && self.keys.contains(&challenger)
+                        && self.office.keys.contains(&challenger)
                     {
-                        (self.setup.notify)(Notice::Dismissed(answer, challenger, by));
+                        (self.office.setup.notify)(Notice::Dismissed(answer, challenger, by));
                     }
                 }
                 self.docket.handle_time(now);
@@ -130,6 +103,7 @@ impl<D: Docket + 'static> Desk<D> {
     fn handle_message(&mut self, message: Message<D>) {
         match message {
             Message::Order(order) => order(&mut self.docket),
+            Message::News(news, _unread) => self.handle_news(news),
             Message::Move(line, interval, act) => self.docket.handle_move(line, interval, act),
             Message::Outcomes(party, outcomes) => {
                 for (act, outcome) in outcomes {
@@ -140,7 +114,9 @@ impl<D: Docket + 'static> Desk<D> {
                 self.docket.handle_duties(party, &scope, duties);
             }
             Message::Status(_, Status::Pending) => {}
-            Message::Status(answer, status) => (self.setup.notify)(Notice::Settled(answer, status)),
+            Message::Status(answer, status) => {
+                (self.office.setup.notify)(Notice::Settled(answer, status))
+            }
         }
     }
 
@@ -148,20 +124,24 @@ impl<D: Docket + 'static> Desk<D> {
         let requests = std::iter::from_fn(|| self.docket.poll_request()).collect();
         self.serve(requests);
         while let Some((party, acts)) = self.docket.poll_acts() {
-            let (party, listener) = &self.parties[party.index()];
-            self.setup.courier.send(party, acts, listener);
+            let (party, listener) =
+                (&self.office.parties[party.index()], &self.ears[party.index()]);
+            self.office.setup.courier.send(party, acts, listener);
         }
         while self.queries.try_join_next().is_some() {}
-        self.open_answers.store(self.docket.open_answers(), Ordering::Relaxed);
+        let before = mem::replace(&mut self.open_answers, self.docket.open_answers());
+        self.office
+            .open_answers
+            .fetch_add(self.open_answers.wrapping_sub(before), Ordering::Relaxed);
     }
 
     fn serve(&mut self, requests: Vec<Request>) {
-        let now = self.client.now();
+        let now = self.office.client.now();
         if mem::replace(&mut self.planned_at, now) == now && requests.is_empty() {
             return;
         }
         let (mut unbriefed, mut discarded) = (Vec::new(), Vec::new());
-        let errands: Vec<_> = self.workshop.plan(|agenda| {
+        let errands: Vec<_> = self.office.workshop.plan(|agenda| {
             agenda.handle_time(now);
             let plan = |request| match request {
                 Request::Respond(line, duty) => {
@@ -178,7 +158,7 @@ impl<D: Docket + 'static> Desk<D> {
             requests.into_iter().filter_map(plan).collect()
         });
         for answers in unbriefed.chunks(TRANSCRIPTS_AT_ONCE).map(<[_]>::to_vec) {
-            let (client, workshop) = (self.client.clone(), self.workshop.clone());
+            let (client, workshop) = (self.office.client.clone(), self.office.workshop.clone());
             self.ask(async move {
                 let found = client.transcripts_of(answers.clone()).await;
                 workshop.supply(answers, found);
@@ -188,36 +168,39 @@ impl<D: Docket + 'static> Desk<D> {
     }
 
     fn run_errand(&mut self, request: Request) {
-        let (client, inbox) = (self.client.clone(), self.inbox.clone());
+        let (office, number) = (self.office.clone(), self.number);
         match request {
             Request::Respond(..) => {}
-            Request::Reread(party, scope) => {
-                let key = self.parties[party.index()].0.key();
-                self.ask(async move {
-                    let duties = client.duties(key, scope.clone()).await;
-                    _ = inbox.send(Message::Duties(party, scope, duties));
-                });
-            }
+            // All desks want these at the same moments, so the first asks for them all.
+            Request::Reread(_, Scope::From(_)) if number > 0 => {}
+            Request::Reread(party, scope) => self.ask(async move {
+                let key = office.parties[party.index()].key();
+                let duties = office.client.duties(key, scope.clone()).await;
+                match scope {
+                    Scope::From(_) => office.post.deal_duties(party, &scope, duties),
+                    _ => _ = office.post.0[number].send(Message::Duties(party, scope, duties)),
+                }
+            }),
             Request::Close(answer, Some(status)) => {
-                (self.setup.notify)(Notice::Settled(answer, status));
+                (self.office.setup.notify)(Notice::Settled(answer, status));
             }
             // The feed may have skipped the verdict.
             Request::Close(answer, None) => self.ask(async move {
-                if let Some(view) = client.answer(AnswerRef::No(answer)).await {
-                    _ = inbox.send(Message::Status(answer, view.status));
+                if let Some(view) = office.client.answer(AnswerRef::No(answer)).await {
+                    office.post.send(answer, Message::Status(answer, view.status));
                 }
             }),
             Request::Report(party, answer, refusal) => {
-                let key = self.parties[party.index()].0.key();
-                (self.setup.notify)(Notice::Refused(answer, key, refusal));
+                let key = self.office.parties[party.index()].key();
+                (self.office.setup.notify)(Notice::Refused(answer, key, refusal));
             }
         }
     }
 
     fn ask(&mut self, query: impl Future<Output = ()> + Send + 'static) {
-        let permits = self.query_permits.clone();
+        let office = self.office.clone();
         self.queries.spawn(async move {
-            let _permit = permits.acquire().await;
+            let _permit = office.query_permits.acquire().await;
             query.await;
         });
     }

@@ -21,7 +21,7 @@ pub struct Setup {
     pub cache_bytes: usize,
     /// How its acts reach the client.
     pub courier: Arc<dyn Courier>,
-    /// Hears how games end. It is called on the advocate's own task, and must not block.
+    /// Hears how games end. It is called on the advocate's own tasks, and must not block.
     pub notify: Arc<dyn Fn(Notice) + Send + Sync>,
 }
 

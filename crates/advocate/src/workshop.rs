@@ -1,5 +1,5 @@
-//! The workers, which take their jobs straight from the agenda so that none waits for the advocate's
-//! task to hand it one.
+//! The workers, which take their jobs straight from the agenda so that none waits for a desk to
+//! hand it one.
 //!
 //! Waking a thread can take longer than a move. So only one is called in at a time, and it calls the
 //! next if it finds more than its own job waiting.
@@ -14,7 +14,7 @@ use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Tra
 use crate::agenda::{Agenda, Job};
 use crate::{Setup, Stats, Workers};
 
-type Deliver = Box<dyn Fn(Line, Interval, Act) + Send + Sync>;
+type Deliver = Box<dyn Fn(AnswerNo, Line, Interval, Act) + Send + Sync>;
 
 pub(crate) struct Workshop {
     manifest: Arc<Manifest>,
@@ -102,7 +102,7 @@ impl Workshop {
         while let Some(mut job) = floor.agenda.take() {
             self.release(floor);
             if let Some(act) = self.respond(&mut job) {
-                (self.deliver)(job.line, job.duty.interval, act);
+                (self.deliver)(job.duty.answer, job.line, job.duty.interval, act);
             }
             floor = self.lock();
             floor.agenda.finish(job);

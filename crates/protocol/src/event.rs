@@ -64,6 +64,20 @@ pub enum Event {
     },
 }
 
+impl Event {
+    /// The answer that it is about.
+    pub fn answer(&self) -> AnswerNo {
+        match *self {
+            Self::Claimed(ref transcript) => transcript.answer,
+            Self::Demanded { answer, .. }
+            | Self::Dissected { answer, .. }
+            | Self::Dismissed { answer, .. }
+            | Self::Cleared { answer, .. }
+            | Self::Settled { answer, .. } => answer,
+        }
+    }
+}
+
 /// All that anyone needs to check an answer or to defend it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transcript {

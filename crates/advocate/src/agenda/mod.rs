@@ -9,7 +9,7 @@
 
 mod pace;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -40,7 +40,8 @@ pub(crate) struct Agenda {
 #[derive(Default)]
 struct File {
     transcript: Option<Arc<Transcript>>,
-    duties: BTreeMap<(LogTime, Line, Interval), Duty>,
+    /// In order of [`rank`]. Nearly always there is one at most, for which a map would be large.
+    duties: VecDeque<(Line, Duty)>,
     /// Its deadline in `fresh` or `begun`, if it is there.
     listed_at: Option<LogTime>,
     begun_at: Option<LogTime>,
@@ -86,14 +87,16 @@ impl Agenda {
 
     /// Adds a duty. Says whether the answer's transcript must be fetched, once for each answer.
     pub fn add(&mut self, line: Line, duty: Duty) -> bool {
-        let (answer, deadline) = (duty.answer, duty.deadline.unwrap_or_default());
+        let (answer, new) = (duty.answer, (line, duty));
         let file = self.files.entry(answer).or_default();
         if file.transcript.is_none() {
             file.transcript = self.shelf.transcript(answer).cloned();
         }
         let must_fetch = file.transcript.is_none() && file.duties.is_empty();
-        let is_new = file.duties.insert((deadline, line, duty.interval), duty).is_none();
-        self.stats.backlog += usize::from(is_new);
+        if let Err(index) = file.duties.binary_search_by_key(&rank(&new), rank) {
+            file.duties.insert(index, new);
+            self.stats.backlog += 1;
+        }
         self.relist(answer);
         must_fetch
     }
@@ -142,7 +145,7 @@ impl Agenda {
         let is_out_of_order = Some(next) != self.most_urgent();
         self.unlist(answer);
         let file = self.files.get_mut(&answer)?;
-        let ((_, line, _), duty) = file.duties.pop_first()?;
+        let (line, duty) = file.duties.pop_front()?;
         let (transcript, is_abandoned) = (file.transcript.clone()?, file.is_abandoned.clone());
         file.is_in_hand = true;
         file.begun_at.get_or_insert_with(|| self.pace.begin(answer));
@@ -196,7 +199,7 @@ impl Agenda {
     fn relist(&mut self, answer: AnswerNo) {
         self.unlist(answer);
         if let Some(file) = self.files.get_mut(&answer)
-            && let Some((&(deadline, ..), _)) = file.duties.first_key_value()
+            && let Some((deadline, ..)) = file.duties.front().map(rank)
             && file.transcript.is_some()
             && !file.is_in_hand
         {
@@ -205,6 +208,10 @@ impl Agenda {
             list.insert((deadline, answer));
         }
     }
+}
+
+fn rank((line, duty): &(Line, Duty)) -> (LogTime, Line, Interval) {
+    (duty.deadline.unwrap_or_default(), *line, duty.interval)
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use crate::PartyNo;
 
 /// The most acts that one party has on their way. Even the smallest then fill every batch that the
 /// judge guarantees it; the rest wait here, where the most urgent can still go first.
-const WINDOW: usize = 2048;
+const WINDOW: usize = 1024;
 
 /// For each party, what it has to send, the least key first.
 pub(super) struct Outbox<Key> {

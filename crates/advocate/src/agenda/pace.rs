@@ -1,0 +1,67 @@
+//! When the most urgent move must go next, and when an answer must wait to be begun.
+
+use std::collections::BTreeSet;
+
+use tollgate_protocol::{AnswerNo, FloorSpeed, Lengths, LogTime, Side};
+
+/// Enough to keep a judge and both sides' processors busy, and few enough that each game is over
+/// long before its followers have to move.
+pub(super) const MOST_IN_PLAY: usize = 4096;
+
+pub(super) struct Pace {
+    floor: FloorSpeed,
+    window_ms: u64,
+    now: LogTime,
+    /// When one processor at floor speed would have finished the moves that were taken as due.
+    due_at_us: u64,
+    /// The answers in play, by when they were begun.
+    in_play: BTreeSet<(LogTime, AnswerNo)>,
+}
+
+impl Pace {
+    pub fn new(floor: FloorSpeed, window_ms: u64) -> Self {
+        Self { floor, window_ms, now: LogTime(0), due_at_us: 0, in_play: BTreeSet::new() }
+    }
+
+    /// Time in which there was nothing to take leaves nothing to make up for.
+    pub fn handle_time(&mut self, now: LogTime, was_idle: bool) {
+        self.now = self.now.max(now);
+        if was_idle {
+            self.due_at_us = self.due_at_us.max(self.now_us());
+        }
+        // An opponent who stalls must not keep other answers waiting.
+        while self.in_play.first().is_some_and(|(at, _)| at.after(self.window_ms / 4) <= self.now) {
+            self.in_play.pop_first();
+        }
+    }
+
+    /// Whether that processor would be ready for the most urgent move by now.
+    pub fn is_due(&self) -> bool {
+        self.due_at_us <= self.now_us()
+    }
+
+    /// The most urgent move has been taken because it was due. It counts for no more than the judge
+    /// allows for any move on its answer, and for little enough that a new one never waits long.
+    pub fn count(&mut self, lengths: Lengths) {
+        let work = self.floor.work(Side::Server, lengths, 0);
+        self.due_at_us += work.0.min(self.window_ms.saturating_mul(1000) / 20);
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.in_play.len() < MOST_IN_PLAY
+    }
+
+    /// Gives the time to [`end`](Self::end) it with.
+    pub fn begin(&mut self, answer: AnswerNo) -> LogTime {
+        self.in_play.insert((self.now, answer));
+        self.now
+    }
+
+    pub fn end(&mut self, answer: AnswerNo, begun_at: LogTime) {
+        self.in_play.remove(&(begun_at, answer));
+    }
+
+    fn now_us(&self) -> u64 {
+        self.now.0.saturating_mul(1000)
+    }
+}

@@ -1,0 +1,74 @@
+//! How word reaches the desks, among which the answers are shared out by number.
+
+use std::iter;
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tollgate_client::{Feed, News};
+use tollgate_player::{Line, PartyNo};
+use tollgate_protocol::{Act, AnswerNo, Duty, Event, Interval, LogTime, Outcome, Scope, Status};
+
+/// Desks that are this far behind hold up the feed, which in the end tells them of a gap.
+const MOST_UNREAD_NEWS: usize = 256;
+
+pub(crate) enum Message<D> {
+    Order(Box<dyn FnOnce(&mut D) + Send>),
+    News(News, OwnedSemaphorePermit),
+    Move(Line, Interval, Act),
+    Outcomes(PartyNo, Vec<(Act, Outcome)>),
+    Duties(PartyNo, Scope, Vec<Duty>),
+    Status(AnswerNo, Status),
+}
+
+/// It needs no bound: all but orders and news are replies to what its desk has asked for.
+pub(crate) type Inbox<D> = mpsc::UnboundedSender<Message<D>>;
+
+/// Every desk's inbox.
+pub(crate) struct Post<D>(pub Vec<Inbox<D>>);
+
+impl<D> Post<D> {
+    pub fn send(&self, answer: AnswerNo, message: Message<D>) {
+        _ = self.0[self.desk_of(answer)].send(message);
+    }
+
+    /// Gives each desk its part of all that a party owes.
+    pub fn deal_duties(&self, party: PartyNo, scope: &Scope, duties: Vec<Duty>) {
+        for (inbox, duties) in iter::zip(&self.0, self.sort(duties, |duty| duty.answer)) {
+            _ = inbox.send(Message::Duties(party, scope.clone(), duties));
+        }
+    }
+
+    /// Gives each desk its part of the feed, for ever.
+    pub async fn deal_news(self: Arc<Self>, mut feed: Feed) {
+        let (unread, mut told) = (Arc::new(Semaphore::new(MOST_UNREAD_NEWS)), LogTime(0));
+        loop {
+            let parts: Vec<_> = match feed.next().await {
+                gap @ News::Gap { .. } => vec![Some(gap); self.0.len()],
+                News::Events { now, events } => {
+                    let is_later = std::mem::replace(&mut told, now) != now;
+                    let is_news = |events: &Vec<_>| is_later || !events.is_empty();
+                    let part = |events| is_news(&events).then_some(News::Events { now, events });
+                    self.sort(events, Event::answer).into_iter().map(part).collect()
+                }
+            };
+            // After a gap the first desk asks for everyone's duties. They must not overtake the gap.
+            for (inbox, news) in iter::zip(&self.0, parts).rev() {
+                if let Some(news) = news
+                    && let Ok(permit) = unread.clone().acquire_owned().await
+                {
+                    _ = inbox.send(Message::News(news, permit));
+                }
+            }
+        }
+    }
+
+    fn sort<T>(&self, items: Vec<T>, answer: impl Fn(&T) -> AnswerNo) -> Vec<Vec<T>> {
+        let mut parts: Vec<_> = self.0.iter().map(|_| Vec::new()).collect();
+        items.into_iter().for_each(|item| parts[self.desk_of(answer(&item))].push(item));
+        parts
+    }
+
+    fn desk_of(&self, answer: AnswerNo) -> usize {
+        (answer.0 % self.0.len() as u64) as usize
+    }
+}
