@@ -2,9 +2,9 @@
 //!
 //! In a virtual machine a thread's clock goes on while the host has stopped the processor: for over
 //! a millisecond, now and then, in one store instruction. So the thread also has a *pulse*, a timer
-//! that interrupts it after every [`PULSE`] on that clock. Code that runs is interrupted every
-//! time, be it ours, the allocator's or the kernel's. A stopped processor takes one interrupt when
-//! it goes on, however many it has missed. So what saw `n` pulses ran for less than `n + 1` periods.
+//! that interrupts it after every [`PULSE`] on that clock. Code that runs is interrupted on time, be
+//! it ours, the allocator's or the kernel's. A pulse comes late only if the processor was not there
+//! to take it, and then its period is left out.
 
 use std::time::Duration;
 
@@ -13,8 +13,8 @@ use tokio::time::Instant;
 use super::Cpu;
 use crate::meters::Meters;
 
-/// A quarter of what a check may take. Work of over a millisecond then always counts as that, while
-/// an ordinary check with two stops in it does not.
+/// A quarter of what a check may take. Work of over a millisecond spans four pulses, and an ordinary
+/// check one or two.
 pub const PULSE: Duration = Duration::from_micros(250);
 
 /// What a thread has used so far.
@@ -22,7 +22,7 @@ pub const PULSE: Duration = Duration::from_micros(250);
 pub struct ThreadTime {
     /// Its processor clock.
     pub billed: Duration,
-    /// Its pulses, if the system gives it any. Without them, all that is billed counts.
+    /// Its pulses that came on time. If the system gives it none at all, the whole bill counts.
     pub pulses: Option<u64>,
 }
 
@@ -31,7 +31,7 @@ impl ThreadTime {
         self.billed.saturating_sub(earlier.billed)
     }
 
-    /// The longest that the thread can have run since `earlier`.
+    /// How long the thread has run since `earlier`, with the periods at both ends rounded up.
     pub(crate) fn ran_since(self, earlier: Self) -> Duration {
         let pulses = self.pulses.zip(earlier.pulses).map(|(now, then)| (now - then) as u32);
         self.billed_since(earlier).min(pulses.map_or(Duration::MAX, |pulses| PULSE * (pulses + 1)))

@@ -1,4 +1,4 @@
-//! A thread's clock, and its pulse: the kernel's profiling timer, with samples that hold nothing.
+//! A thread's clock, and its pulse: the kernel's profiling timer, whose samples say when they came.
 
 use std::cell::RefCell;
 use std::io;
@@ -6,15 +6,19 @@ use std::sync::Once;
 use std::time::Duration;
 
 use perf_event::events::Software;
-use perf_event::{Builder, Sampler};
-use rustix::time::{ClockId, clock_gettime};
+use perf_event::{Builder, ReadFormat, SampleFlag, Sampler};
+use rustix::time::{ClockId, clock_getres, clock_gettime};
 
 use crate::host::{PULSE, ThreadTime};
 
-/// Room for 512 samples, so a lap that overflows it counts as over a hundred milliseconds.
+/// An interrupt is seldom over 20 us late unless the host has been in its way.
+const SLACK: Duration = Duration::from_micros(50);
+/// Room for 256 samples, so a lap that overflows it counts as 64 ms.
 const BUFFER_BYTES: usize = 4096;
 /// `PERF_RECORD_THROTTLE`: the kernel has begun to leave samples out.
-const THROTTLED: u32 = 5;
+const THROTTLE: u32 = 5;
+/// `PERF_RECORD_SAMPLE`.
+const SAMPLE: u32 = 9;
 
 thread_local! {
     static OWN: RefCell<Option<Pulse>> = RefCell::new(Pulse::start().inspect_err(warn).ok());
@@ -33,25 +37,37 @@ pub fn thread_time() -> ThreadTime {
 
 struct Pulse {
     samples: Sampler,
-    count: u64,
+    /// For how long the thread had had a processor at the last sample.
+    last: Duration,
+    on_time: u64,
 }
 
 impl Pulse {
     /// The kernel must be sampled too: a slow system call or page fault is our doing.
     fn start() -> io::Result<Self> {
+        if clock_getres(ClockId::Monotonic).tv_nsec > 1000 {
+            return Err(io::Error::other("the kernel's timers are coarse"));
+        }
         let mut timer = Builder::new(Software::TASK_CLOCK);
         timer.sample_period(PULSE.as_nanos() as u64).include_kernel().enabled(true);
-        Ok(Self { samples: timer.build()?.sampled(BUFFER_BYTES)?, count: 0 })
+        timer.sample(SampleFlag::READ).read_format(ReadFormat::empty());
+        let samples = timer.build()?.sampled(BUFFER_BYTES)?;
+        Ok(Self { samples, last: Duration::ZERO, on_time: 0 })
     }
 
     fn count(&mut self) -> io::Result<u64> {
         while let Some(record) = self.samples.next_record() {
-            if record.ty() == THROTTLED {
-                return Err(io::Error::other("kernel.perf_event_max_sample_rate is too low"));
+            match (record.ty(), record.to_contiguous().first_chunk()) {
+                (THROTTLE, _) => return Err(io::Error::other("the kernel has throttled it")),
+                (SAMPLE, Some(&ns)) => {
+                    let at = Duration::from_nanos(u64::from_ne_bytes(ns));
+                    self.on_time += u64::from(at <= self.last + PULSE + SLACK);
+                    self.last = at;
+                }
+                _ => {}
             }
-            self.count += 1;
         }
-        Ok(self.count)
+        Ok(self.on_time)
     }
 }
 
@@ -69,8 +85,8 @@ mod tests {
 
     use super::*;
 
-    /// Doubles `work` until the least of several tries is billed for well over the limit. A stop of
-    /// the processor cannot then have made up the bill, for it would have had to strike every try.
+    /// Doubles `work` until every one of several tries is billed for twice the limit. The host may
+    /// have been in the way of some, but not of most.
     fn counts_as_slow(mut work: impl FnMut(usize)) -> bool {
         let mut time = |size| {
             let before = thread_time();
@@ -78,9 +94,9 @@ mod tests {
             let after = thread_time();
             (after.billed - before.billed, after.ran_since(before))
         };
-        let mut rounds = (10..).map(|doublings| [1 << doublings; 8].map(&mut time));
+        let mut rounds = (10..).map(|doublings| [1 << doublings; 16].map(&mut time));
         let long = rounds.find(|tries| tries.iter().all(|(billed, _)| *billed > 8 * PULSE));
-        long.unwrap().iter().all(|(_, ran)| *ran > 4 * PULSE)
+        long.unwrap().iter().filter(|(_, ran)| *ran > 4 * PULSE).count() > 8
     }
 
     #[test]
