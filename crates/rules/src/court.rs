@@ -10,6 +10,7 @@ use tollgate_protocol::{
 use crate::ForeignStore;
 use crate::drafts::Drafts;
 use crate::ledger::{AccountNo, Ledger};
+use crate::pages::Pages;
 use crate::store::{Rows, Store, Table};
 
 /// Changes whenever rows, or what an entry does, change.
@@ -23,7 +24,7 @@ pub(crate) struct Court<S> {
     pub drafts: Drafts,
     /// When each dispute next needs attention. It mirrors their alarms.
     pub agenda: BTreeSet<(LogTime, AnswerNo)>,
-    pub events: Vec<Event>,
+    pub events: Pages<Event>,
 }
 
 /// The small part of the state that is saved whole.
@@ -61,7 +62,7 @@ impl<S: Store> Court<S> {
             ledger: Ledger::open(&store),
             drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
             agenda: BTreeSet::new(),
-            events: Vec::new(),
+            events: Pages::default(),
             store,
         })
     }

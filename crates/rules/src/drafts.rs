@@ -96,7 +96,9 @@ fn assemble(
     chunks: impl IntoIterator<Item = ((Stream, u32), Vec<Token>)>,
 ) -> Tokens {
     let task = piece.claim.order.body.task.clone();
-    let mut tokens = Tokens { task, prompt: Vec::new(), output: Vec::new() };
+    let [prompt, output] =
+        [task.prompt_len, piece.claim.output_len].map(|len| Vec::with_capacity(len as usize));
+    let mut tokens = Tokens { task, prompt, output };
     for ((stream, _), chunk) in chunks {
         match stream {
             Stream::Prompt => tokens.prompt.extend(chunk),

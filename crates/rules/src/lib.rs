@@ -142,7 +142,7 @@ impl<S: Store> Rules<S> {
 
     /// Takes what has happened since this was last called, in order.
     pub fn events(&mut self) -> Vec<Event> {
-        std::mem::take(&mut self.court.events)
+        std::mem::take(&mut self.court.events).into_vec()
     }
 
     /// Whether `party` is owed a share of the judge under overload: it has the least stake, or had

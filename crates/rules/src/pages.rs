@@ -1,11 +1,11 @@
 //! A list that grows without ever moving more than a page of it.
 //!
-//! A vector of 300,000 accounts takes over a millisecond to double, and whichever check made it do so
-//! would be charged for that.
+//! A vector of 300,000 accounts, or of one entry's 30,000 events, takes over a millisecond to double,
+//! and whichever check made it do so would be charged for that.
 
 use std::ops::{Index, IndexMut};
 
-const PAGE_ITEMS: usize = 32;
+const PAGE_ITEMS: usize = 256;
 
 pub(crate) struct Pages<T>(Vec<Vec<T>>);
 
@@ -20,6 +20,12 @@ impl<T> Pages<T> {
             Some(page) => page.push(item),
             None => self.0.push(vec![item]),
         }
+    }
+
+    pub fn into_vec(self) -> Vec<T> {
+        let mut items = Vec::with_capacity(self.len() as usize);
+        self.0.into_iter().for_each(|page| items.extend(page));
+        items
     }
 }
 
