@@ -15,7 +15,7 @@ use tollgate_protocol::{
 use tollgate_server::{Batcher, Job, Progress, Runner};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const TRIAL: Duration = Duration::from_secs(2);
 

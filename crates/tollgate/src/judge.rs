@@ -1,10 +1,7 @@
 //! `tollgate judge`: one replica.
 
-use std::env;
 use std::net::IpAddr;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::Command;
 
 use anyhow::Context;
 use tollgate_judge::{Config, Daemon, Listeners, Replica, Role, Setup};
@@ -37,7 +34,6 @@ pub struct Args {
 
 impl Args {
     pub fn execute(self) -> anyhow::Result<()> {
-        keep_freed_memory();
         tollgate_node::run(self.serve())
     }
 
@@ -72,19 +68,5 @@ async fn give_way(replica: &Replica) {
             Ok(leader) => tracing::info!(leader, "handed over"),
             Err(why) => tracing::warn!("stopping without a hand-over: {why}"),
         }
-    }
-}
-
-/// The allocator gives freed memory back to the system from whichever thread allocates next, which
-/// after a checkpoint puts ten milliseconds into one check. It also walks a thread's whole heap every
-/// so often, which in a storm takes nearly as long. It reads its settings before `main`, so the
-/// process starts itself again with the one off and the other as rare as it can be, unless the
-/// operator has chosen.
-fn keep_freed_memory() {
-    const SETTING: &str = "MIMALLOC_PURGE_DELAY";
-    if let (None, Ok(program)) = (env::var_os(SETTING), env::current_exe()) {
-        // Returns only if it fails, and the replica is as right without it.
-        let settings = [(SETTING, "-1"), ("MIMALLOC_GENERIC_COLLECT", "1000000")];
-        let _ = Command::new(program).args(env::args_os().skip(1)).envs(settings).exec();
     }
 }

@@ -30,9 +30,10 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use crate::output::Output;
 
 // Every role frees on one thread what another allocated, which the system allocator does under a
-// lock.
+// lock. And no call to this one walks the heap or gives memory back to the system, either of which
+// would take a replica's check over its budget.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Buy model answers from servers that nobody trusts.
 #[derive(Parser)]

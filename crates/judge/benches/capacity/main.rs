@@ -28,7 +28,7 @@ use crate::replicas::Replicas;
 use crate::stall::{OUTPUT, PROMPT, Stall};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const SERVERS: u32 = 400;
 

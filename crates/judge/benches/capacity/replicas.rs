@@ -132,7 +132,5 @@ impl Drop for Replicas {
 
 fn spawn(id: usize, directory: &Path) -> Child {
     let mut command = Command::new(std::env::current_exe().unwrap());
-    // As `tollgate judge` does for itself.
-    command.env("MIMALLOC_PURGE_DELAY", "-1");
     command.args(["replica", &id.to_string()]).arg(directory).stdin(Stdio::piped()).spawn().unwrap()
 }
