@@ -34,13 +34,13 @@ impl Attention<'_> {
         let mut blocks = means.blocks(bands, 0..shape.query_width(), group * size);
         // One head's blocks in a row find its keys and values still in the cache.
         blocks.sort_by_key(|block| (self.slots[block.rows.start].run, block.columns.start));
-        pass.for_each(cycles, blocks, |block| {
+        pass.for_each(cycles, &mut blocks, |block| {
             thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
             let run = &self.runs[self.slots[block.rows.start].run];
             let head = run.cache.head(self.layer, block.columns.start / (group * size));
             let mut buffers = BUFFERS.take();
             let queries = Queries { slots: &self.slots[block.rows.clone()], group, size };
-            buffers.gather(&queries, self.queries, &block);
+            buffers.gather(&queries, self.queries, block);
             buffers.weigh(engine.isa, &queries, head);
             buffers.average(engine.isa, &queries, head, block);
             BUFFERS.set(buffers);
@@ -115,7 +115,7 @@ impl Buffers {
     }
 
     /// Fills `block` with each query's weighted mean of the values.
-    fn average(&mut self, isa: Isa, queries: &Queries, head: &Head, mut block: Block<i32>) {
+    fn average(&mut self, isa: Isa, queries: &Queries, head: &Head, block: &mut Block<i32>) {
         let (count, columns) = (queries.count(), queries.horizon().next_multiple_of(COLUMN_STEP));
         let (values, stride) = (self.weights.rows_from(0), self.weights.width());
         self.sums.reshape(1, count * PANEL_ROWS);

@@ -6,11 +6,13 @@ use std::ops::Range;
 use tollgate_vm::Token;
 
 use super::attention::Attention;
+use super::crew::Ahead;
 use super::grid::Grid;
 use super::projection::{self, Effect, Projection};
 use super::threads::Pass;
 use super::{Engine, Run, elementwise};
 use crate::spec::graph::NodeKind;
+use crate::spec::layout::WeightLayout;
 use crate::spec::memory::Scratch;
 use crate::spec::sampling;
 use crate::spec::tables::Tables;
@@ -38,6 +40,8 @@ struct Grids {
     rotations: Grid<i32>,
     /// One layer's keys and values, on their way to the cache.
     cached: Grid<i16>,
+    /// The slots' indexes, in order of their runs.
+    by_run: Vec<usize>,
 }
 
 thread_local!(static GRIDS: Cell<Grids> = Cell::default());
@@ -84,6 +88,9 @@ impl<'a, 'b> Batch<'a, 'b> {
         for (slot, row) in slots.iter().zip(grids.rotations.rows_mut(0..count)) {
             elementwise::rotations(Tables::get(), slot.position, weights.frequencies(), row);
         }
+        grids.by_run.clear();
+        grids.by_run.extend(0..count);
+        grids.by_run.sort_unstable_by_key(|&slot| (slots[slot].run, slot));
         let pass = engine.threads.begin_pass(projection::cycles(weights.bytes().len(), count));
         Self { engine, pass, runs, slots, sampling, grids }
     }
@@ -104,6 +111,9 @@ impl<'a, 'b> Batch<'a, 'b> {
     pub fn apply(&mut self, kind: NodeKind, layer_index: usize, live: usize) {
         let weights = self.engine.model.weights();
         let (shape, layer, all) = (weights.shape(), weights.layer(layer_index), self.slots.len());
+        if let Some(ahead) = matrices_after(weights.layout(), kind, layer_index) {
+            self.pass.expect(ahead);
+        }
         match kind {
             NodeKind::Embed => self.embed(),
             NodeKind::AttentionNorm => self.normalise(layer.attention_norm, all),
@@ -134,10 +144,11 @@ impl<'a, 'b> Batch<'a, 'b> {
     pub fn sample(&self) -> Vec<Token> {
         let mut tokens = vec![0; self.sampling];
         let cycles = self.sampling * self.engine.model.shape().vocabulary;
-        let (isa, tables) = (self.engine.isa, Tables::get());
+        let (isa, tables, slots, runs) = (self.engine.isa, Tables::get(), self.slots, &*self.runs);
+        let (logits, vocabulary) = (&self.grids.logits, self.engine.model.shape().vocabulary);
         self.pass.for_each(cycles, tokens.iter_mut().enumerate(), |(index, token)| {
-            let (slot, logits) = (self.slots[index], self.logits(index));
-            let run = &self.runs[slot.run];
+            let (slot, logits) = (slots[index], &logits.row(index)[..vocabulary]);
+            let run = &runs[slot.run];
             let number = run.sampled_at(slot.position).expect("only sampling slots come first");
             *token = isa.vectorised(
                 #[inline(always)]
@@ -261,14 +272,29 @@ impl<'a, 'b> Batch<'a, 'b> {
                 },
             );
         });
-        engine.isa.vectorised(
-            #[inline(always)]
-            || {
-                for (index, slot) in self.slots.iter().enumerate() {
-                    self.runs[slot.run].cache.write(layer, slot.position, cached.row(index));
-                }
-            },
-        );
+        self.write_caches(layer);
+    }
+
+    /// A position's keys lie in many cache lines, and with many runs all of those are in memory.
+    fn write_caches(&mut self, layer: usize) {
+        let (isa, slots, Grids { cached, by_run, .. }) = (self.engine.isa, self.slots, &self.grids);
+        let mut groups = by_run.chunk_by(|&a, &b| slots[a].run == slots[b].run).peekable();
+        let runs = self.runs.iter_mut().enumerate().filter_map(|(index, run)| {
+            Some((run, groups.next_if(|group| slots[group[0]].run == index)?))
+        });
+        let heads = runs.flat_map(|(run, group)| {
+            run.cache.layer_mut(layer).iter_mut().enumerate().map(move |head| (head, group))
+        });
+        self.pass.for_each(slots.len() * cached.width() * 8, heads, |((number, head), group)| {
+            isa.vectorised(
+                #[inline(always)]
+                || {
+                    for &slot in group {
+                        head.write(number, slots[slot].position, cached.row(slot));
+                    }
+                },
+            );
+        });
     }
 
     fn attend(&mut self, layer: usize, live: usize) {
@@ -280,4 +306,19 @@ impl<'a, 'b> Batch<'a, 'b> {
         );
         self.set_inputs(live, self.engine.model.shape().query_width(), |_, _| {});
     }
+}
+
+/// The two matrices that follow a node's own.
+fn matrices_after(layout: &WeightLayout, kind: NodeKind, layer: usize) -> Option<Ahead> {
+    let (this, next) = (&layout.layers[layer], layout.layers.get(layer + 1));
+    let [qkv, output] = next.map_or([&layout.output; 2], |it| [&it.qkv, &it.attention_output]);
+    let matrices = match kind {
+        NodeKind::Qkv => [&this.attention_output, &this.gate_up],
+        NodeKind::AttentionOutput => [&this.gate_up, &this.down],
+        NodeKind::GateUp => [&this.down, qkv],
+        NodeKind::Down => [qkv, output],
+        NodeKind::Logits => [&layout.layers[0].qkv, &layout.layers[0].attention_output],
+        _ => return None,
+    };
+    Some(matrices.map(|matrix| matrix.panels.clone()))
 }

@@ -7,6 +7,7 @@ mod attention;
 mod batch;
 mod cache;
 mod commitment;
+mod crew;
 mod elementwise;
 mod grid;
 mod projection;
@@ -40,7 +41,7 @@ impl Engine {
     /// Kernels that [are not available](Kernels::is_available) give way to the scalar ones.
     pub fn new(model: Arc<Model>, kernels: Kernels, threads: usize) -> Self {
         let isa = Isa::detect(kernels).unwrap_or(Isa::Scalar);
-        Self { model, isa, threads: Threads::new(threads) }
+        Self { threads: Threads::new(&model, threads), model, isa }
     }
 
     /// The model that it runs.

@@ -15,7 +15,7 @@ use crate::weights::Matrix;
 pub const BAND: usize = 96;
 
 /// Blocks for each thread. With more than one, a thread that is held up delays the others less.
-const BLOCKS_PER_THREAD: usize = 2;
+const BLOCKS_PER_THREAD: usize = 4;
 
 /// About how long a product takes. Fetching a weight costs as much as using it for eight slots.
 pub fn cycles(weights: usize, slots: usize) -> usize {
@@ -53,11 +53,11 @@ impl Projection<'_> {
         };
         let across = self.matrix_rows.len().div_ceil(blocks_across).next_multiple_of(PANEL_ROWS);
         let bands = cut(0..self.slots, self.slots.div_ceil(bands));
-        let blocks = results.blocks(bands, self.matrix_rows.clone(), across);
-        pass.for_each(cycles, blocks, |block| self.fill(isa, block));
+        let mut blocks = results.blocks(bands, self.matrix_rows.clone(), across);
+        pass.for_each(cycles, &mut blocks, |block| self.fill(isa, block));
     }
 
-    fn fill(&self, isa: Isa, mut block: Block<i32>) {
+    fn fill(&self, isa: Isa, block: &mut Block<i32>) {
         thread_local!(static SUMS: Cell<Grid<i32>> = Cell::default());
         let mut sums = SUMS.take();
         let vectors = Vectors {
