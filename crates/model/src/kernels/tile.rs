@@ -11,6 +11,8 @@ use crate::spec::layout::PANEL_ROWS;
 /// How far ahead of a tile its panel is fetched. The processor's own prefetcher stops at each page.
 const PREFETCH_BYTES: usize = 4096;
 
+const LINE_BYTES: usize = 64;
+
 /// A register of `i32` sums, or of as many pairs of `i16`.
 ///
 /// # Safety
@@ -117,11 +119,14 @@ impl<W: Element> Tile<W> {
     ) {
         // SAFETY: the caller's.
         unsafe {
-            let columns = self.panel.add(pair).cast::<W>();
-            _mm_prefetch::<_MM_HINT_T0>(columns.cast::<i8>().wrapping_add(PREFETCH_BYTES));
+            let columns = self.panel.add(pair).cast::<W>().add(2 * row);
+            for line in 0..(2 * ACROSS * R::LANES * size_of::<W>()).div_ceil(LINE_BYTES) {
+                let ahead = PREFETCH_BYTES + line * LINE_BYTES;
+                _mm_prefetch::<_MM_HINT_T0>(columns.cast::<i8>().wrapping_add(ahead));
+            }
             let mut weights = [R::splat(0); ACROSS];
             for register in 0..ACROSS {
-                weights[register] = R::load(columns.add(2 * (row + register * R::LANES)));
+                weights[register] = R::load(columns.add(2 * register * R::LANES));
             }
             for vector in 0..COUNT {
                 let values = self.vectors.add(vector * self.vector_stride + 2 * pair);
