@@ -11,6 +11,7 @@ use super::{Engine, Run, elementwise};
 use crate::kernels::{COLUMN_STEP, Isa, Vectors};
 use crate::spec::fixed;
 use crate::spec::layout::PANEL_ROWS;
+use crate::spec::shape::Shape;
 use crate::spec::tables::Tables;
 
 /// The queries that share one reading of a head's keys and values: a full tile of the kernels.
@@ -35,15 +36,11 @@ impl Attention<'_> {
         // One head's blocks in a row find its keys and values still in the cache.
         blocks.sort_by_key(|block| (self.slots[block.rows.start].run, block.columns.start));
         pass.for_each(cycles, &mut blocks, |block| {
-            thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
-            let run = &self.runs[self.slots[block.rows.start].run];
-            let head = run.cache.head(self.layer, block.columns.start / (group * size));
-            let mut buffers = BUFFERS.take();
-            let queries = Queries { slots: &self.slots[block.rows.clone()], group, size };
-            buffers.gather(&queries, self.queries, block);
-            buffers.weigh(engine.isa, &queries, head);
-            buffers.average(engine.isa, &queries, head, block);
-            BUFFERS.set(buffers);
+            let slots = &self.slots[block.rows.clone()];
+            let head = self.runs[slots[0].run]
+                .cache
+                .head(self.layer, block.columns.start / (group * size));
+            fill(engine.isa, shape, head, slots, self.queries, block);
         });
     }
 
@@ -55,6 +52,24 @@ impl Attention<'_> {
             Some(*end - band.len()..*end)
         })
     }
+}
+
+/// Attends to `head` with the part of `all` queries that `block` covers. Its rows are `slots`.
+pub fn fill(
+    isa: Isa,
+    shape: &Shape,
+    head: &Head,
+    slots: &[Slot],
+    all: &Grid<i16>,
+    block: &mut Block<i32>,
+) {
+    thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
+    let mut buffers = BUFFERS.take();
+    let queries = Queries { slots, group: shape.group(), size: shape.padded_head() };
+    buffers.gather(&queries, all, block);
+    buffers.weigh(isa, &queries, head);
+    buffers.average(isa, &queries, head, block);
+    BUFFERS.set(buffers);
 }
 
 /// For each of some consecutive positions, the group of queries that share one head.

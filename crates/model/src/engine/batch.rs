@@ -6,13 +6,11 @@ use std::ops::Range;
 use tollgate_vm::Token;
 
 use super::attention::Attention;
-use super::crew::Ahead;
 use super::grid::Grid;
 use super::projection::{self, Effect, Projection};
 use super::threads::Pass;
 use super::{Engine, Run, elementwise};
 use crate::spec::graph::NodeKind;
-use crate::spec::layout::WeightLayout;
 use crate::spec::memory::Scratch;
 use crate::spec::sampling;
 use crate::spec::tables::Tables;
@@ -111,9 +109,6 @@ impl<'a, 'b> Batch<'a, 'b> {
     pub fn apply(&mut self, kind: NodeKind, layer_index: usize, live: usize) {
         let weights = self.engine.model.weights();
         let (shape, layer, all) = (weights.shape(), weights.layer(layer_index), self.slots.len());
-        if let Some(ahead) = matrices_after(weights.layout(), kind, layer_index) {
-            self.pass.expect(ahead);
-        }
         match kind {
             NodeKind::Embed => self.embed(),
             NodeKind::AttentionNorm => self.normalise(layer.attention_norm, all),
@@ -144,11 +139,10 @@ impl<'a, 'b> Batch<'a, 'b> {
     pub fn sample(&self) -> Vec<Token> {
         let mut tokens = vec![0; self.sampling];
         let cycles = self.sampling * self.engine.model.shape().vocabulary;
-        let (isa, tables, slots, runs) = (self.engine.isa, Tables::get(), self.slots, &*self.runs);
-        let (logits, vocabulary) = (&self.grids.logits, self.engine.model.shape().vocabulary);
+        let (isa, tables) = (self.engine.isa, Tables::get());
         self.pass.for_each(cycles, tokens.iter_mut().enumerate(), |(index, token)| {
-            let (slot, logits) = (slots[index], &logits.row(index)[..vocabulary]);
-            let run = &runs[slot.run];
+            let (slot, logits) = (self.slots[index], self.logits(index));
+            let run = &self.runs[slot.run];
             let number = run.sampled_at(slot.position).expect("only sampling slots come first");
             *token = isa.vectorised(
                 #[inline(always)]
@@ -306,19 +300,4 @@ impl<'a, 'b> Batch<'a, 'b> {
         );
         self.set_inputs(live, self.engine.model.shape().query_width(), |_, _| {});
     }
-}
-
-/// The two matrices that follow a node's own.
-fn matrices_after(layout: &WeightLayout, kind: NodeKind, layer: usize) -> Option<Ahead> {
-    let (this, next) = (&layout.layers[layer], layout.layers.get(layer + 1));
-    let [qkv, output] = next.map_or([&layout.output; 2], |it| [&it.qkv, &it.attention_output]);
-    let matrices = match kind {
-        NodeKind::Qkv => [&this.attention_output, &this.gate_up],
-        NodeKind::AttentionOutput => [&this.gate_up, &this.down],
-        NodeKind::GateUp => [&this.down, qkv],
-        NodeKind::Down => [qkv, output],
-        NodeKind::Logits => [&layout.layers[0].qkv, &layout.layers[0].attention_output],
-        _ => return None,
-    };
-    Some(matrices.map(|matrix| matrix.panels.clone()))
 }

@@ -153,6 +153,11 @@ impl Cache {
         2 * self.kv_heads * self.heads[0].size()
     }
 
+    /// Layer by layer.
+    pub fn heads_mut(&mut self) -> &mut [Head] {
+        &mut self.heads
+    }
+
     pub fn layer_mut(&mut self, layer: usize) -> &mut [Head] {
         &mut self.heads[layer * self.kv_heads..][..self.kv_heads]
     }

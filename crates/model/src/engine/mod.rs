@@ -7,11 +7,13 @@ mod attention;
 mod batch;
 mod cache;
 mod commitment;
-mod crew;
 mod elementwise;
+mod exchange;
 mod grid;
+mod lone;
 mod projection;
 mod run;
+mod shares;
 mod threads;
 
 use std::sync::Arc;
@@ -41,7 +43,7 @@ impl Engine {
     /// Kernels that [are not available](Kernels::is_available) give way to the scalar ones.
     pub fn new(model: Arc<Model>, kernels: Kernels, threads: usize) -> Self {
         let isa = Isa::detect(kernels).unwrap_or(Isa::Scalar);
-        Self { threads: Threads::new(&model, threads), model, isa }
+        Self { model, isa, threads: Threads::new(threads) }
     }
 
     /// The model that it runs.
@@ -64,10 +66,7 @@ impl Engine {
             return;
         }
         self.make_room(runs, &slots);
-        let mut batch = Batch::new(self, runs, &slots, sampling);
-        batch.forward();
-        let tokens = batch.sample();
-        drop(batch);
+        let tokens = self.draw(runs, &slots, sampling);
 
         for slot in &slots[sampling..] {
             runs[slot.run].finish_position(slot.position);
@@ -82,6 +81,20 @@ impl Engine {
             }
         }
         runs.iter_mut().for_each(|run| run.cache.resize(run.position()));
+    }
+
+    /// Takes `slots` through the graph, and returns the tokens of the first few, which sample.
+    fn draw(&self, runs: &mut [&mut Run], slots: &[Slot], sampling: usize) -> Vec<Token> {
+        if let (&[slot], 1) = (slots, sampling) {
+            let pass =
+                self.threads.begin_pass(projection::cycles(self.model.weights().bytes().len(), 1));
+            if pass.threads() > 1 {
+                return vec![lone::decode(self, &pass, runs[slot.run], slot)];
+            }
+        }
+        let mut batch = Batch::new(self, runs, slots, sampling);
+        batch.forward();
+        batch.sample()
     }
 
     /// Gives each slot a row of its run's cache. A cache that grows is copied to fresh memory, and

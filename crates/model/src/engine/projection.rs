@@ -89,7 +89,7 @@ impl Projection<'_> {
 /// A panel at a time: there is often only one, which a loop of unknown length would leave to its
 /// scalar tail.
 #[inline(always)]
-fn scale(sums: &[i32], scales: &[i32], input_shift: u32, effect: Effect, results: &mut [i32]) {
+pub fn scale(sums: &[i32], scales: &[i32], input_shift: u32, effect: Effect, results: &mut [i32]) {
     let shift = fixed::product_shift(input_shift);
     let panels = sums.as_chunks::<PANEL_ROWS>().0.iter().zip(scales.as_chunks::<PANEL_ROWS>().0);
     for ((sums, scales), results) in panels.zip(results.as_chunks_mut::<PANEL_ROWS>().0) {

@@ -1,17 +1,15 @@
 //! Sharing independent pieces of work among threads.
 //!
-//! A decoding pass is some hundreds of steps of a few microseconds each. Each thread has the same
-//! share of every step, so it knows which weights to fetch while it waits for the next; and one
-//! that has done its share takes pieces from the far end of the others'.
+//! A decoding pass is some hundreds of steps of a few microseconds each, and waking a thread takes
+//! longer than a step. So during a pass the helpers poll for work, and between passes they sleep.
 
-use std::cell::RefCell;
-use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
-use super::crew::{Ahead, Crew};
-use crate::Model;
+use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
+
+use super::shares::{self, Share};
 
 /// A pass of fewer cycles than this is nearly over by the time that the helpers are awake.
 const WORTH_WAKING_CYCLES: usize = 1_000_000;
@@ -19,49 +17,61 @@ const WORTH_WAKING_CYCLES: usize = 1_000_000;
 /// A step of fewer cycles than this is nearly over by the time that they have found it.
 const WORTH_SHARING_CYCLES: usize = 15_000;
 
+/// How often a waiting thread polls before it offers its core to another.
+const POLLS: usize = 64;
+
+/// How often a helper polls after a pass: for some hundreds of microseconds, which spans the gap
+/// between two batches.
+const LINGERING_POLLS: usize = 2048;
+
 /// The caller's thread, and any helpers.
 #[derive(Clone)]
-pub struct Threads {
-    count: usize,
-    crew: Option<Arc<Mutex<Crew>>>,
+pub struct Threads(Option<Arc<Helpers>>);
+
+struct Helpers {
+    pool: ThreadPool,
+    /// The passes under way.
+    passes: Arc<AtomicUsize>,
 }
 
 impl Threads {
     /// If the system refuses threads, the caller's own does the work: slower, but the same.
-    pub fn new(model: &Arc<Model>, count: usize) -> Self {
-        let crew = (count > 1).then(|| Crew::new(model, count - 1));
-        let count = 1 + crew.as_ref().map_or(0, Crew::helpers);
-        Self { count, crew: crew.map(|crew| Arc::new(Mutex::new(crew))) }
+    pub fn new(count: usize) -> Self {
+        let builder = ThreadPoolBuilder::new().thread_name(|index| format!("engine-{index}"));
+        let pool = (count > 1).then(|| builder.num_threads(count - 1).build().ok()).flatten();
+        Self(pool.map(|pool| Arc::new(Helpers { pool, passes: Arc::default() })))
     }
 
     pub fn count(&self) -> usize {
-        self.count
+        self.0.as_deref().map_or(1, Helpers::count_with_caller)
     }
 
-    /// Begins work of about this many cycles in all: alone, if another pass has the helpers.
+    /// Begins work of about this many cycles in all.
     pub fn begin_pass(&self, cycles: usize) -> Pass<'_> {
-        let crew = self.crew.as_ref().filter(|_| cycles >= WORTH_WAKING_CYCLES);
-        let crew = crew.and_then(|crew| crew.try_lock().ok()).map(RefCell::new);
-        Pass { threads: if crew.is_some() { self.count } else { 1 }, crew, ahead: Ahead::default() }
+        Pass(self.0.as_deref().filter(|_| cycles >= WORTH_WAKING_CYCLES).inspect(|h| h.wake()))
     }
 }
 
-/// A series of steps, and the helpers that it has for them.
-pub struct Pass<'a> {
-    threads: usize,
-    crew: Option<RefCell<MutexGuard<'a, Crew>>>,
-    ahead: Ahead,
+/// A series of steps, and the helpers that poll for them for as long as it lives.
+pub struct Pass<'a>(Option<&'a Helpers>);
+
+impl Drop for Pass<'_> {
+    fn drop(&mut self) {
+        if let Some(helpers) = self.0 {
+            helpers.passes.fetch_sub(1, Ordering::Relaxed);
+        }
+    }
 }
 
 impl Pass<'_> {
-    /// How many threads a step of about this many cycles gets.
-    pub fn threads_for(&self, cycles: usize) -> usize {
-        if cycles >= WORTH_SHARING_CYCLES { self.threads } else { 1 }
+    /// The caller's thread and its helpers.
+    pub fn threads(&self) -> usize {
+        self.0.map_or(1, Helpers::count_with_caller)
     }
 
-    /// Names the weights that will be read after the next step.
-    pub fn expect(&mut self, ahead: Ahead) {
-        self.ahead = ahead;
+    /// How many threads a step of about this many cycles gets.
+    pub fn threads_for(&self, cycles: usize) -> usize {
+        if cycles >= WORTH_SHARING_CYCLES { self.threads() } else { 1 }
     }
 
     /// Does `work` on each of `pieces`, which together take about this many cycles.
@@ -72,62 +82,77 @@ impl Pass<'_> {
         pieces: impl IntoIterator<Item = T>,
         work: impl Fn(T) + Sync,
     ) {
-        let Some(crew) = self.crew.as_ref().filter(|_| self.threads_for(cycles) > 1) else {
+        if self.threads_for(cycles) == 1 {
             return pieces.into_iter().for_each(work);
-        };
+        }
         let pieces: Vec<_> = pieces.into_iter().map(|piece| Mutex::new(Some(piece))).collect();
-        let pieces = &pieces[..];
-        self.share(&mut crew.borrow_mut(), pieces.len(), move |index| {
-            if let Some(piece) = pieces[index].lock().ok().and_then(|mut piece| piece.take()) {
-                work(piece);
-            }
+        let shares: Vec<_> = (0..self.threads()).map(|_| Share::default()).collect();
+        let (pieces, shares) = (&pieces[..], &shares[..]);
+        self.on_each_thread(pieces.len(), move |thread| {
+            let own = shares::own(shares, pieces.len(), thread);
+            let taken = own.chain(shares::stolen(shares, pieces.len(), thread));
+            taken.filter_map(|index| pieces[index].lock().ok()?.take()).for_each(&work);
         });
     }
 
-    /// The step owns all that it can, since each pointer that a helper follows is a cache miss.
-    fn share(&self, crew: &mut Crew, pieces: usize, work: impl Fn(usize) + Sync) {
-        let (all, ahead) = (self.threads, self.ahead.clone());
-        let threads = pieces.clamp(1, all);
-        let share = |number| Share::new(part(&(0..pieces), number, threads));
-        let shares: Vec<_> = (0..threads).map(share).collect();
-        let shares = &shares[..];
-        crew.share(threads - 1, &move |number| {
-            let own = &shares[number];
-            own.pieces.clone().take_while(|_| own.claim()).for_each(&work);
-            for other in shares[number + 1..].iter().chain(&shares[..number]) {
-                std::iter::from_fn(|| other.steal()).for_each(&work);
+    /// Calls `work` up to `calls` times at once, each with the number of its thread, and returns
+    /// the result on the caller's, which is 0. A helper may be called again when it is done.
+    pub fn on_each_thread<T>(&self, calls: usize, work: impl Fn(usize) -> T + Sync) -> T {
+        let Some(Helpers { pool, .. }) = self.0 else {
+            return work(0);
+        };
+        // Each helper drops its clone when it is done, even by a panic.
+        let working = Arc::new(());
+        pool.in_place_scope(|scope| {
+            for _ in 1..calls.min(self.threads()) {
+                let (working, work) = (working.clone(), &work);
+                scope.spawn(move |_| {
+                    let _working = working;
+                    work(1 + rayon::current_thread_index().expect("only helpers take jobs"));
+                });
             }
-            ahead.each_ref().map(|weights| part(weights, number, all))
+            let result = work(0);
+            // The scope would wait too, but asleep.
+            wait_until(|| Arc::strong_count(&working) == 1);
+            result
+        })
+    }
+}
+
+impl Helpers {
+    fn count_with_caller(&self) -> usize {
+        self.pool.current_num_threads() + 1
+    }
+
+    fn wake(&self) {
+        thread_local!(static IS_POLLING: Cell<bool> = const { Cell::new(false) });
+        self.passes.fetch_add(1, Ordering::Relaxed);
+        let passes = self.passes.clone();
+        self.pool.spawn_broadcast(move |_| {
+            // A helper that is still polling for the last pass finds this job too.
+            if !IS_POLLING.replace(true) {
+                let mut idle_polls = 0;
+                wait_until(|| {
+                    while rayon::yield_now() == Some(Yield::Executed) {}
+                    idle_polls =
+                        if passes.load(Ordering::Relaxed) == 0 { idle_polls + 1 } else { 0 };
+                    idle_polls > LINGERING_POLLS
+                });
+                IS_POLLING.set(false);
+            }
         });
     }
 }
 
-/// Part `number` of `whole`, cut into `parts`.
-fn part(whole: &Range<usize>, number: usize, parts: usize) -> Range<usize> {
-    let cut = |number: usize| whole.start + whole.len() * number / parts;
-    cut(number)..cut(number + 1)
-}
-
-/// One thread's pieces. It takes them from the first on, and others from the last back.
-#[repr(align(64))]
-struct Share {
-    pieces: Range<usize>,
-    claimed: AtomicUsize,
-    stolen: AtomicUsize,
-}
-
-impl Share {
-    fn new(pieces: Range<usize>) -> Self {
-        Self { pieces, claimed: AtomicUsize::new(0), stolen: AtomicUsize::new(0) }
-    }
-
-    /// Wins the right to one more piece. Looking first keeps a spent share's line in every cache.
-    fn claim(&self) -> bool {
-        let count = self.pieces.len();
-        self.claimed.load(Relaxed) < count && self.claimed.fetch_add(1, Relaxed) < count
-    }
-
-    fn steal(&self) -> Option<usize> {
-        self.claim().then(|| self.pieces.end - 1 - self.stolen.fetch_add(1, Relaxed))
+/// Polls, and now and then offers the core to another thread.
+pub fn wait_until(mut is_over: impl FnMut() -> bool) {
+    loop {
+        for _ in 0..POLLS {
+            if is_over() {
+                return;
+            }
+            std::hint::spin_loop();
+        }
+        std::thread::yield_now();
     }
 }
