@@ -1,6 +1,7 @@
 //! AVX2: 16 products in two instructions, and registers for six vectors' sums over half a panel.
 #![allow(unsafe_code)]
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 
 use super::tile::{self, Register, Tile};
@@ -49,6 +50,23 @@ unsafe fn run<W: Element, const ACROSS: usize, const COUNT: usize>(tile: &Tile<W
     unsafe { tile.run::<__m256i, ACROSS, COUNT, 1>() }
 }
 
+/// Given the intrinsics, LLVM regroups a tile's additions, and runs out of registers for its sums.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn add_products(mut sums: __m256i, a: __m256i, b: __m256i) -> __m256i {
+    // SAFETY: the instructions are enabled, and touch only their registers.
+    unsafe {
+        asm!(
+            "vpmaddwd {products}, {a}, {b}",
+            "vpaddd {sums}, {sums}, {products}",
+            sums = inout(ymm_reg) sums, products = out(ymm_reg) _,
+            a = in(ymm_reg) a, b = in(ymm_reg) b,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    sums
+}
+
 #[allow(unsafe_op_in_unsafe_fn, reason = "each method is one instruction, under the trait's terms")]
 impl Register for __m256i {
     const LANES: usize = 8;
@@ -68,7 +86,7 @@ impl Register for __m256i {
 
     #[inline(always)]
     unsafe fn add_products(self, a: Self, b: Self) -> Self {
-        _mm256_add_epi32(self, _mm256_madd_epi16(a, b))
+        add_products(self, a, b)
     }
 
     #[inline(always)]
