@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::batch::Slot;
 use super::cache::Head;
-use super::grid::{Block, Grid};
+use super::grid::Grid;
 use super::threads::Pass;
 use super::{Engine, Run, elementwise};
 use crate::kernels::{COLUMN_STEP, Isa, Vectors};
@@ -40,7 +40,9 @@ impl Attention<'_> {
             let head = self.runs[slots[0].run]
                 .cache
                 .head(self.layer, block.columns.start / (group * size));
-            fill(engine.isa, shape, head, slots, self.queries, block);
+            let groups =
+                block.rows.clone().map(|slot| &self.queries.row(slot)[block.columns.clone()]);
+            Queries::new(shape, slots).attend(engine.isa, head, groups, &mut block.parts);
         });
     }
 
@@ -54,22 +56,31 @@ impl Attention<'_> {
     }
 }
 
-/// Attends to `head` with the part of `all` queries that `block` covers. Its rows are `slots`.
-pub fn fill(
-    isa: Isa,
-    shape: &Shape,
-    head: &Head,
-    slots: &[Slot],
-    all: &Grid<i16>,
-    block: &mut Block<i32>,
-) {
-    thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
-    let mut buffers = BUFFERS.take();
-    let queries = Queries { slots, group: shape.group(), size: shape.padded_head() };
-    buffers.gather(&queries, all, block);
-    buffers.weigh(isa, &queries, head);
-    buffers.average(isa, &queries, head, block);
-    BUFFERS.set(buffers);
+/// The attention of one position, whose keys and values are not in the cache yet.
+pub struct Newest<'a> {
+    pub slot: Slot,
+    pub query: &'a [i16],
+    /// Its part of the cache's row.
+    pub cached: &'a [i16],
+}
+
+impl Newest<'_> {
+    /// Adds the position to key head `number`, and gives the `means` of the queries that share it.
+    pub fn attend(
+        &self,
+        isa: Isa,
+        shape: &Shape,
+        number: usize,
+        head: &mut Head,
+        means: &mut [i32],
+    ) {
+        isa.vectorised(
+            #[inline(always)]
+            || head.write(number, self.slot.position, self.cached),
+        );
+        let group = &self.query[number * means.len()..][..means.len()];
+        Queries::new(shape, &[self.slot]).attend(isa, head, std::iter::once(group), &mut [means]);
+    }
 }
 
 /// For each of some consecutive positions, the group of queries that share one head.
@@ -79,7 +90,29 @@ struct Queries<'a> {
     size: usize,
 }
 
-impl Queries<'_> {
+impl<'a> Queries<'a> {
+    fn new(shape: &Shape, slots: &'a [Slot]) -> Self {
+        Self { slots, group: shape.group(), size: shape.padded_head() }
+    }
+
+    /// Takes each slot's group of queries to its `means`.
+    fn attend(
+        &self,
+        isa: Isa,
+        head: &Head,
+        groups: impl Iterator<Item = &'a [i16]>,
+        means: &mut [&mut [i32]],
+    ) {
+        thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
+        let mut buffers = BUFFERS.take();
+        buffers.queries.reshape(self.slots.len(), self.group * self.size);
+        let rows = buffers.queries.rows_mut(0..self.slots.len());
+        rows.zip(groups).for_each(|(row, group)| row.copy_from_slice(group));
+        buffers.weigh(isa, self, head);
+        buffers.average(isa, self, head, means);
+        BUFFERS.set(buffers);
+    }
+
     fn count(&self) -> usize {
         self.slots.len() * self.group
     }
@@ -100,13 +133,6 @@ struct Buffers {
 }
 
 impl Buffers {
-    fn gather(&mut self, queries: &Queries, all: &Grid<i16>, block: &Block<i32>) {
-        self.queries.reshape(queries.slots.len(), block.columns.len());
-        for (slot, group) in block.rows.clone().zip(self.queries.rows_mut(0..block.rows.len())) {
-            group.copy_from_slice(&all.row(slot)[block.columns.clone()]);
-        }
-    }
-
     /// Scores every query against every key, and takes each one's softmax over the keys it sees.
     fn weigh(&mut self, isa: Isa, queries: &Queries, head: &Head) {
         let (count, size) = (queries.count(), queries.size);
@@ -129,15 +155,15 @@ impl Buffers {
         }
     }
 
-    /// Fills `block` with each query's weighted mean of the values.
-    fn average(&mut self, isa: Isa, queries: &Queries, head: &Head, block: &mut Block<i32>) {
+    /// Fills `means` with each query's weighted mean of the values.
+    fn average(&mut self, isa: Isa, queries: &Queries, head: &Head, means: &mut [&mut [i32]]) {
         let (count, columns) = (queries.count(), queries.horizon().next_multiple_of(COLUMN_STEP));
         let (values, stride) = (self.weights.rows_from(0), self.weights.width());
         self.sums.reshape(1, count * PANEL_ROWS);
         for (index, panel) in head.values(columns).enumerate() {
             isa.multiply(panel, Vectors { values, stride, count, columns }, self.sums.row_mut(0));
             let sums = self.sums.row(0).as_chunks::<PANEL_ROWS>().0.iter().zip(&self.reciprocals);
-            let heads = block.parts.iter_mut().flat_map(|part| part.chunks_mut(queries.size));
+            let heads = means.iter_mut().flat_map(|part| part.chunks_mut(queries.size));
             isa.vectorised(
                 #[inline(always)]
                 || {

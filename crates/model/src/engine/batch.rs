@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tollgate_vm::Token;
 
-use super::attention::Attention;
+use super::attention::{Attention, Newest};
 use super::grid::Grid;
 use super::projection::{self, Effect, Projection};
 use super::threads::Pass;
@@ -96,10 +96,19 @@ impl<'a, 'b> Batch<'a, 'b> {
     /// Takes every slot from its token to its keys and values, and its logits if it samples.
     pub fn forward(&mut self) {
         let layers = self.engine.model.shape().layers;
+        let is_run_by_run = self.sampling == self.slots.len()
+            && self.slots.is_sorted_by(|a, b| a.run < b.run)
+            && self.slots.len() >= self.pass.threads();
         self.apply(NodeKind::Embed, 0, self.slots.len());
         for layer in 0..layers {
             let live = if layer + 1 < layers { self.slots.len() } else { self.sampling };
-            NodeKind::LAYER.into_iter().for_each(|kind| self.apply(kind, layer, live));
+            for kind in NodeKind::LAYER {
+                match kind {
+                    NodeKind::Rotate if is_run_by_run => {}
+                    NodeKind::Attend if is_run_by_run => self.rotate_and_attend(layer),
+                    _ => self.apply(kind, layer, live),
+                }
+            }
         }
         self.apply(NodeKind::OutputNorm, 0, self.sampling);
         self.apply(NodeKind::Logits, 0, self.sampling);
@@ -289,6 +298,49 @@ impl<'a, 'b> Batch<'a, 'b> {
                 },
             );
         });
+    }
+
+    /// With a position each, and enough runs to go round, threads need not meet between the two.
+    fn rotate_and_attend(&mut self, layer: usize) {
+        let (isa, shape, slots) = (self.engine.isa, self.engine.model.shape(), self.slots);
+        let Grids { input, input_shift, query, product, rotations, cached, .. } = &mut self.grids;
+        let all = 0..slots.len();
+        let rows = product
+            .rows_mut(all.clone())
+            .zip(query.rows_mut(all.clone()))
+            .zip(cached.rows_mut(all.clone()));
+        let inputs = input.rows_mut(all).zip(input_shift);
+        let runs = self.runs.iter_mut().filter(|run| !run.is_finished());
+        let pieces = runs.zip(rows).zip(inputs).enumerate();
+        self.pass.for_each(
+            usize::MAX,
+            pieces,
+            |(index, ((run, ((product, query), cached)), (input, shift)))| {
+                let (means, rest) = product.split_at_mut(shape.query_width());
+                isa.vectorised(
+                    #[inline(always)]
+                    || {
+                        elementwise::rotate_queries(rotations.row(index), means, query);
+                        elementwise::rotate_keys_and_narrow_values(
+                            rotations.row(index),
+                            rest,
+                            cached,
+                        );
+                    },
+                );
+                let newest = Newest { slot: slots[index], query, cached };
+                let groups = means.chunks_mut(shape.group() * shape.padded_head());
+                for (number, (head, means)) in
+                    run.cache.layer_mut(layer).iter_mut().zip(groups).enumerate()
+                {
+                    newest.attend(isa, shape, number, head, means);
+                }
+                *shift = isa.vectorised(
+                    #[inline(always)]
+                    || elementwise::narrow(means, input),
+                );
+            },
+        );
     }
 
     fn attend(&mut self, layer: usize, live: usize) {

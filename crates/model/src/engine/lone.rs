@@ -9,13 +9,14 @@ use std::sync::{Mutex, PoisonError};
 
 use tollgate_vm::Token;
 
+use super::attention::Newest;
 use super::batch::Slot;
 use super::cache::Head;
 use super::exchange::{Exchange, Member};
-use super::grid::{Block, Grid};
+use super::grid::Grid;
 use super::projection::{self, Effect};
 use super::threads::Pass;
-use super::{Engine, Run, attention, elementwise};
+use super::{Engine, Run, elementwise};
 use crate::kernels::{Isa, Vectors};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::sampling;
@@ -172,15 +173,11 @@ impl Walk<'_> {
             },
         );
         let group = shape.group() * shape.padded_head();
+        let newest = Newest { slot, query: query.row(0), cached };
         self.member.contribute(means, group, |columns, means| {
             let number = columns.start / group;
             let mut head = heads[number].lock().unwrap_or_else(PoisonError::into_inner);
-            isa.vectorised(
-                #[inline(always)]
-                || head.write(number, slot.position, cached),
-            );
-            let block = &mut Block { rows: 0..1, columns, parts: vec![means] };
-            attention::fill(isa, shape, &head, &[slot], query, block);
+            newest.attend(isa, shape, number, &mut head, means);
         });
         self.member.collect(means, ahead)?;
         self.narrow(shape.query_width());

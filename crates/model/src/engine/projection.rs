@@ -14,8 +14,8 @@ use crate::weights::Matrix;
 /// and few enough for their inputs to stay in the second-level cache.
 pub const BAND: usize = 96;
 
-/// Blocks for each thread. With more than one, a thread that is held up delays the others less.
-const BLOCKS_PER_THREAD: usize = 4;
+/// Blocks for each thread. With many, the last to finish keeps the others waiting less.
+const BLOCKS_PER_THREAD: usize = 12;
 
 /// About how long a product takes. Fetching a weight costs as much as using it for eight slots.
 pub fn cycles(weights: usize, slots: usize) -> usize {

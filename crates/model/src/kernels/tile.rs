@@ -11,6 +11,12 @@ use crate::spec::layout::PANEL_ROWS;
 /// How far ahead of a tile its panel is fetched. The processor's own prefetcher stops at each page.
 const PREFETCH_BYTES: usize = 4096;
 
+/// The same for a single vector, which reads four parts of its panel at once.
+const STREAM_PREFETCH_BYTES: usize = 512;
+
+/// The pairs of columns in one turn of the innermost loop.
+const STEP_PAIRS: usize = COLUMN_STEP / 2;
+
 const LINE_BYTES: usize = 64;
 
 /// A register of `i32` sums, or of as many pairs of `i16`.
@@ -35,6 +41,9 @@ pub trait Register: Copy {
 #[derive(Clone, Copy)]
 pub struct Tile<W> {
     pub count: usize,
+    /// Its place among the panel's `tiles`.
+    number: usize,
+    tiles: usize,
     panel: *const ColumnPair<W>,
     pairs: usize,
     vectors: *const i16,
@@ -49,12 +58,15 @@ pub struct Tile<W> {
 pub fn for_each<W>(product: Checked<W>, most: usize, mut run: impl FnMut(Tile<W>)) {
     let Checked { panels, vectors, sums } = product;
     let (pairs, sum_stride) = (vectors.columns / 2, sums.len() / vectors.count);
-    let (sums, each) = (sums.as_mut_ptr(), vectors.count.div_ceil(vectors.count.div_ceil(most)));
+    let (sums, tiles) = (sums.as_mut_ptr(), vectors.count.div_ceil(most));
+    let (each, longer) = (vectors.count / tiles, vectors.count % tiles);
     for (index, panel) in panels.chunks_exact(pairs).enumerate() {
-        let mut first = 0;
-        while first < vectors.count {
+        for number in 0..tiles {
+            let first = number * each + number.min(longer);
             run(Tile {
-                count: each.min(vectors.count - first),
+                count: each + usize::from(number < longer),
+                number,
+                tiles,
                 panel: panel.as_ptr(),
                 pairs,
                 vectors: vectors.values.as_ptr().wrapping_add(first * vectors.stride),
@@ -62,7 +74,6 @@ pub fn for_each<W>(product: Checked<W>, most: usize, mut run: impl FnMut(Tile<W>
                 sums: sums.wrapping_add(first * sum_stride + index * PANEL_ROWS),
                 sum_stride,
             });
-            first += each;
         }
     }
 }
@@ -79,16 +90,29 @@ impl<W: Element> Tile<W> {
     pub unsafe fn run<R: Register, const ACROSS: usize, const COUNT: usize, const SETS: usize>(
         self,
     ) {
-        for pass in 0..PANEL_ROWS / (ACROSS * R::LANES) {
+        let (passes, steps) = (PANEL_ROWS / (ACROSS * R::LANES), self.pairs / STEP_PAIRS);
+        let lines = (size_of::<ColumnPair<W>>() / passes).div_ceil(LINE_BYTES);
+        for pass in 0..passes {
+            let (ahead, stride) = self.lookahead(pass, passes);
             let row = |register: usize| (pass * ACROSS + register) * R::LANES;
             // SAFETY: `Isa::multiply` checked that the panel and each vector have `pairs` pairs, a
             // multiple of the step, and that each vector has a panel's worth of sums. A prefetch
             // may name any address.
             unsafe {
                 let mut sums = [[[R::splat(0); ACROSS]; COUNT]; SETS];
-                for step in 0..self.pairs / (COLUMN_STEP / 2) {
-                    for within in 0..COLUMN_STEP / 2 {
-                        let pair = step * (COLUMN_STEP / 2) + within;
+                for step in 0..steps {
+                    for within in 0..STEP_PAIRS {
+                        // One vector is bound by memory, which gives more to several streams.
+                        let pair = if COUNT == 1 {
+                            within * steps + step
+                        } else {
+                            step * STEP_PAIRS + within
+                        };
+                        for line in 0..lines {
+                            _mm_prefetch::<_MM_HINT_T0>(
+                                ahead.wrapping_add(pair * stride + line * LINE_BYTES),
+                            );
+                        }
                         self.add_pair(pair, row(0), &mut sums[within % SETS]);
                     }
                 }
@@ -103,6 +127,23 @@ impl<W: Element> Tile<W> {
                 }
             }
         }
+    }
+
+    /// What one of a tile's passes prefetches: an address, and how far it moves with each pair.
+    ///
+    /// Several tiles fetch the next panel of weights between them. Left to the first, that would
+    /// wait for memory, and memory would then wait for the rest.
+    #[inline(always)]
+    fn lookahead(self, pass: usize, passes: usize) -> (*const i8, usize) {
+        let pair_bytes = size_of::<ColumnPair<W>>();
+        let (offset, stride) = if self.tiles > 1 && size_of::<W>() == 1 {
+            let stride = pair_bytes.div_ceil(self.tiles * passes);
+            ((pair_bytes + (self.number * passes + pass) * stride) * self.pairs, stride)
+        } else {
+            let distance = if self.count == 1 { STREAM_PREFETCH_BYTES } else { PREFETCH_BYTES };
+            (distance + pass * pair_bytes / passes, pair_bytes)
+        };
+        (self.panel.cast::<i8>().wrapping_add(offset), stride)
     }
 
     /// Adds one pair of columns to the sums of the rows from `row` on.
@@ -120,10 +161,6 @@ impl<W: Element> Tile<W> {
         // SAFETY: the caller's.
         unsafe {
             let columns = self.panel.add(pair).cast::<W>().add(2 * row);
-            for line in 0..(2 * ACROSS * R::LANES * size_of::<W>()).div_ceil(LINE_BYTES) {
-                let ahead = PREFETCH_BYTES + line * LINE_BYTES;
-                _mm_prefetch::<_MM_HINT_T0>(columns.cast::<i8>().wrapping_add(ahead));
-            }
             let mut weights = [R::splat(0); ACROSS];
             for register in 0..ACROSS {
                 weights[register] = R::load(columns.add(2 * register * R::LANES));
