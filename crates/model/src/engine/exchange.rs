@@ -27,7 +27,7 @@ const STRETCH_BYTES: usize = 2 << 10;
 #[repr(align(128))]
 struct Results([AtomicU64; PANEL_ROWS / 2]);
 
-/// How many of a step's pieces have their results in.
+/// How many of a step's results are in.
 #[derive(Default)]
 #[repr(align(128))]
 struct Done(AtomicUsize);
@@ -79,7 +79,11 @@ impl Drop for Member<'_> {
 }
 
 impl Member<'_> {
-    /// Does this thread's part of a step whose `results` come in pieces of `length`, whole panels.
+    pub fn threads(&self) -> usize {
+        self.exchange.threads
+    }
+
+    /// Does this thread's part of a step whose `results` come in pieces of up to `length`, whole panels.
     /// `work` is given a piece's columns, and those of `results` to fill.
     pub fn contribute(
         &self,
@@ -88,15 +92,16 @@ impl Member<'_> {
         mut work: impl FnMut(Range<usize>, &mut [i32]),
     ) {
         let Exchange { threads, shares, done, .. } = self.exchange;
-        let (shares, pieces) = (&shares[self.step * threads..][..*threads], results.len() / length);
+        let (shares, pieces) =
+            (&shares[self.step * threads..][..*threads], results.len().div_ceil(length));
         let mut finish = |piece: usize| {
-            let columns = piece * length..(piece + 1) * length;
+            let columns = piece * length..results.len().min((piece + 1) * length);
             work(columns.clone(), &mut results[columns.clone()]);
             let words = self.results[columns.start / PANEL_ROWS..].iter().flat_map(|it| &it.0);
-            for (word, &pair) in words.zip(cast_slice::<_, u64>(&results[columns])) {
+            for (word, &pair) in words.zip(cast_slice::<_, u64>(&results[columns.clone()])) {
                 word.store(pair, Relaxed);
             }
-            length
+            columns.len()
         };
         let report = |count| _ = done[self.step].0.fetch_add(count, Release);
         // The last thread to finish its own share must not look for more before it says so.

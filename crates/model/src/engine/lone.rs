@@ -26,6 +26,12 @@ use crate::weights::{Layer, Matrix, Weights};
 /// The four products of a layer, and its attention.
 const SHARED_STEPS_A_LAYER: usize = 5;
 
+/// A product is cut into at least so many pieces for each thread, if it has the panels.
+const PIECES_A_THREAD: usize = 4;
+
+/// The most panels in a piece.
+const MOST_PANELS: usize = 8;
+
 /// Takes `slot`, which samples, from its token to the one that it draws.
 pub fn decode(engine: &Engine, pass: &Pass, run: &mut Run, slot: Slot) -> Token {
     thread_local!(static EXCHANGE: Cell<Exchange> = Cell::default());
@@ -93,9 +99,7 @@ impl Walk<'_> {
         self.normalise(weights.output_norm());
         let input =
             Input { isa: self.isa, values: self.rows.input.row(0), shift: self.input_shift };
-        self.member.contribute(self.rows.logits.row_mut(0), PANEL_ROWS, |rows, logits| {
-            input.times(weights.output().slice(rows), Effect::Replace, logits);
-        });
+        input.project(&self.member, weights.output(), Effect::Replace, self.rows.logits.row_mut(0));
         Some(())
     }
 
@@ -153,9 +157,7 @@ impl Walk<'_> {
         let input = Input { isa: self.isa, values: input.row(0), shift: self.input_shift };
         let results = if effect == Effect::Add { residual } else { product };
         let results = &mut results.row_mut(0)[..matrix.rows()];
-        self.member.contribute(results, PANEL_ROWS, |rows, results| {
-            input.times(matrix.slice(rows), effect, results);
-        });
+        input.project(&self.member, matrix, effect, results);
         self.member.collect(results, ahead)
     }
 
@@ -189,14 +191,8 @@ impl Walk<'_> {
         let input =
             Input { isa: self.isa, values: self.rows.input.row(0), shift: self.input_shift };
         let activations = &mut self.rows.product.row_mut(0)[..gate.rows()];
-        self.member.contribute(activations, PANEL_ROWS, |rows, gates| {
-            let mut ups = [0; PANEL_ROWS];
-            input.times(gate.slice(rows.clone()), Effect::Replace, gates);
-            input.times(up.slice(rows), Effect::Replace, &mut ups);
-            input.isa.vectorised(
-                #[inline(always)]
-                || elementwise::activate(Tables::get(), gates, &ups),
-            );
+        self.member.contribute(activations, PANEL_ROWS, |rows, activations| {
+            input.activate(gate.slice(rows.clone()), up.slice(rows), activations);
         });
         self.member.collect(activations, ahead)?;
         self.narrow(gate.rows());
@@ -204,6 +200,7 @@ impl Walk<'_> {
     }
 }
 
+/// The narrowed vector that a thread multiplies its panels by.
 struct Input<'a> {
     isa: Isa,
     values: &'a [i16],
@@ -211,13 +208,44 @@ struct Input<'a> {
 }
 
 impl Input<'_> {
-    fn times(&self, panel: Matrix, effect: Effect, results: &mut [i32]) {
-        let (columns, mut sums) = (panel.columns, [0; PANEL_ROWS]);
-        let vector = Vectors { values: self.values, stride: columns, count: 1, columns };
-        self.isa.multiply(panel.panels.as_chunks().0, vector, &mut sums);
+    fn vector(&self, columns: usize) -> Vectors<'_> {
+        Vectors { values: self.values, stride: columns, count: 1, columns }
+    }
+
+    /// Contributes to the product with `matrix`, a few panels at a time if there are plenty.
+    fn project(&self, member: &Member, matrix: Matrix, effect: Effect, results: &mut [i32]) {
+        let panels = matrix.rows() / PANEL_ROWS / (member.threads() * PIECES_A_THREAD);
+        let mut sums = [0; MOST_PANELS * PANEL_ROWS];
+        let length = if panels < 2 { 1 } else { panels.min(MOST_PANELS) / 2 * 2 } * PANEL_ROWS;
+        member.contribute(results, length, |rows, results| {
+            let (piece, sums) = (matrix.slice(rows), &mut sums[..results.len()]);
+            self.isa.multiply(piece.panels.as_chunks().0, self.vector(piece.columns), sums);
+            self.isa.vectorised(
+                #[inline(always)]
+                || projection::scale(sums, piece.scales, self.shift, effect, results),
+            );
+        });
+    }
+
+    /// SwiGLU of a panel of gates and the panel of their operands.
+    fn activate(&self, gate: Matrix, up: Matrix, activations: &mut [i32]) {
+        let [mut gate_sums, mut up_sums, mut ups] = [[0; PANEL_ROWS]; 3];
+        let (panels, vector) =
+            ([gate, up].map(|it| it.panels.as_chunks().0), self.vector(up.columns));
+        self.isa.multiply_twins(panels, vector, [&mut gate_sums, &mut up_sums]);
         self.isa.vectorised(
             #[inline(always)]
-            || projection::scale(&sums, panel.scales, self.shift, effect, results),
+            || {
+                projection::scale(
+                    &gate_sums,
+                    gate.scales,
+                    self.shift,
+                    Effect::Replace,
+                    activations,
+                );
+                projection::scale(&up_sums, up.scales, self.shift, Effect::Replace, &mut ups);
+                elementwise::activate(Tables::get(), activations, &ups);
+            },
         );
     }
 }

@@ -15,7 +15,7 @@ use crate::weights::Matrix;
 pub const BAND: usize = 96;
 
 /// Blocks for each thread. With many, the last to finish keeps the others waiting less.
-const BLOCKS_PER_THREAD: usize = 12;
+const BLOCKS_PER_THREAD: usize = 8;
 
 /// About how long a product takes. Fetching a weight costs as much as using it for eight slots.
 pub fn cycles(weights: usize, slots: usize) -> usize {

@@ -5,7 +5,7 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 
 use super::tile::{self, Register, Tile};
-use super::{Checked, Element};
+use super::{Checked, Element, Twins};
 
 /// Proof that the processor has AVX2.
 #[derive(Clone, Copy)]
@@ -28,26 +28,35 @@ impl Avx2 {
 
     pub(super) fn multiply<W: Element>(self, product: Checked<W>) {
         // SAFETY: `self` proves the feature, and each arm names its own count.
-        tile::for_each(product, 6, |tile| unsafe {
+        tile::cut(product, 6).for_each(|tile| unsafe {
             match tile.count {
-                1 => run::<W, 4, 1>(&tile),
-                2 => run::<W, 4, 2>(&tile),
-                3 => run::<W, 2, 3>(&tile),
-                4 => run::<W, 2, 4>(&tile),
-                5 => run::<W, 2, 5>(&tile),
-                6 => run::<W, 2, 6>(&tile),
+                1 => run::<W, 1, 4, 1>(&[tile]),
+                2 => run::<W, 1, 4, 2>(&[tile]),
+                3 => run::<W, 1, 2, 3>(&[tile]),
+                4 => run::<W, 1, 2, 4>(&[tile]),
+                5 => run::<W, 1, 2, 5>(&[tile]),
+                6 => run::<W, 1, 2, 6>(&[tile]),
                 count => unreachable!("a tile of {count} vectors"),
             }
         });
     }
+
+    pub(super) fn multiply_twins<W: Element>(self, Twins([first, second]): Twins<W>) {
+        for (first, second) in tile::cut(first, 1).zip(tile::cut(second, 1)) {
+            // SAFETY: `self` proves the instruction set, and twins share their one vector.
+            unsafe { run::<W, 2, 4, 1>(&[first, second]) }
+        }
+    }
 }
 
 /// # Safety
-/// `COUNT` is the tile's, and `ACROSS` is 2 or 4.
+/// The tiles are alike, `COUNT` is theirs, and `ACROSS` is 2 or 4.
 #[target_feature(enable = "avx2")]
-unsafe fn run<W: Element, const ACROSS: usize, const COUNT: usize>(tile: &Tile<W>) {
+unsafe fn run<W: Element, const TILES: usize, const ACROSS: usize, const COUNT: usize>(
+    tiles: &[Tile<W>; TILES],
+) {
     // SAFETY: the feature is enabled, and four registers are a panel's rows.
-    unsafe { tile.run::<__m256i, ACROSS, COUNT, 1>() }
+    unsafe { tile::run::<__m256i, W, TILES, ACROSS, COUNT, 1>(*tiles) }
 }
 
 /// Given the intrinsics, LLVM regroups a tile's additions, and runs out of registers for its sums.
@@ -59,7 +68,7 @@ fn add_products(mut sums: __m256i, a: __m256i, b: __m256i) -> __m256i {
         asm!(
             "vpmaddwd {products}, {a}, {b}",
             "vpaddd {sums}, {sums}, {products}",
-            sums = inout(ymm_reg) sums, products = out(ymm_reg) _,
+            sums = inout(ymm_reg) sums, products = lateout(ymm_reg) _,
             a = in(ymm_reg) a, b = in(ymm_reg) b,
             options(pure, nomem, nostack, preserves_flags),
         );

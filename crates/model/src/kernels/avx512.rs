@@ -5,7 +5,7 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 
 use super::tile::{self, Register, Tile};
-use super::{Checked, Element};
+use super::{Checked, Element, Twins};
 
 /// Proof that the processor has every feature that this module enables.
 #[derive(Clone, Copy)]
@@ -33,32 +33,41 @@ impl Avx512 {
 
     pub(super) fn multiply<W: Element>(self, product: Checked<W>) {
         // SAFETY: `self` proves the features, and each arm names its own count.
-        tile::for_each(product, 12, |tile| unsafe {
+        tile::cut(product, 12).for_each(|tile| unsafe {
             match tile.count {
-                1 => run::<W, 1, 4>(&tile),
-                2 => run::<W, 2, 2>(&tile),
-                3 => run::<W, 3, 2>(&tile),
-                4 => run::<W, 4, 1>(&tile),
-                5 => run::<W, 5, 1>(&tile),
-                6 => run::<W, 6, 1>(&tile),
-                7 => run::<W, 7, 1>(&tile),
-                8 => run::<W, 8, 1>(&tile),
-                9 => run::<W, 9, 1>(&tile),
-                10 => run::<W, 10, 1>(&tile),
-                11 => run::<W, 11, 1>(&tile),
-                12 => run::<W, 12, 1>(&tile),
+                1 => run::<W, 1, 1, 4>(&[tile]),
+                2 => run::<W, 1, 2, 2>(&[tile]),
+                3 => run::<W, 1, 3, 2>(&[tile]),
+                4 => run::<W, 1, 4, 1>(&[tile]),
+                5 => run::<W, 1, 5, 1>(&[tile]),
+                6 => run::<W, 1, 6, 1>(&[tile]),
+                7 => run::<W, 1, 7, 1>(&[tile]),
+                8 => run::<W, 1, 8, 1>(&[tile]),
+                9 => run::<W, 1, 9, 1>(&[tile]),
+                10 => run::<W, 1, 10, 1>(&[tile]),
+                11 => run::<W, 1, 11, 1>(&[tile]),
+                12 => run::<W, 1, 12, 1>(&[tile]),
                 count => unreachable!("a tile of {count} vectors"),
             }
         });
     }
+
+    pub(super) fn multiply_twins<W: Element>(self, Twins([first, second]): Twins<W>) {
+        for (first, second) in tile::cut(first, 1).zip(tile::cut(second, 1)) {
+            // SAFETY: `self` proves the instruction set, and twins share their one vector.
+            unsafe { run::<W, 2, 1, 2>(&[first, second]) }
+        }
+    }
 }
 
 /// # Safety
-/// `COUNT` is the tile's.
+/// The tiles are alike, `COUNT` is theirs.
 #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
-unsafe fn run<W: Element, const COUNT: usize, const SETS: usize>(tile: &Tile<W>) {
+unsafe fn run<W: Element, const TILES: usize, const COUNT: usize, const SETS: usize>(
+    tiles: &[Tile<W>; TILES],
+) {
     // SAFETY: the features are enabled, and two registers are a panel's rows.
-    unsafe { tile.run::<__m512i, 2, COUNT, SETS>() }
+    unsafe { tile::run::<__m512i, W, TILES, 2, COUNT, SETS>(*tiles) }
 }
 
 /// `vpdpwssd`. Given the intrinsic, LLVM splits it into a multiplication and an addition.

@@ -111,18 +111,46 @@ impl Isa {
         vectors: Vectors,
         sums: &mut [i32],
     ) {
-        let Vectors { values, stride, count, columns } = vectors;
-        // The SIMD kernels' safety rests on these.
-        assert!(count > 0 && columns > 0 && columns.is_multiple_of(COLUMN_STEP));
-        assert!(columns <= stride && values.len() >= (count - 1) * stride + columns);
-        assert!(panels.len().is_multiple_of(columns / 2));
-        assert_eq!(sums.len() * (columns / 2), count * panels.len() * PANEL_ROWS);
+        let twins = if vectors.count == 1 { sums.len() / (2 * PANEL_ROWS) } else { 0 };
+        let (both, panels) = panels.split_at(twins * vectors.columns);
+        let (their_sums, sums) = sums.split_at_mut(twins * 2 * PANEL_ROWS);
+        if twins > 0 {
+            let halves = both.split_at(both.len() / 2).into();
+            self.multiply_twins(
+                halves,
+                vectors,
+                their_sums.split_at_mut(twins * PANEL_ROWS).into(),
+            );
+        }
+        let product = Checked::new(panels, vectors, sums);
         match self {
-            Self::Scalar => scalar::multiply(panels, vectors, sums),
+            Self::Scalar => scalar::multiply(product),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx2(isa) => isa.multiply(Checked { panels, vectors, sums }),
+            Self::Avx2(isa) => isa.multiply(product),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx512(isa) => isa.multiply(Checked { panels, vectors, sums }),
+            Self::Avx512(isa) => isa.multiply(product),
+        }
+    }
+
+    /// Multiplies two equally long runs of panels by one vector. That is bound by memory, which
+    /// gives a core more if it reads in two places at once.
+    pub fn multiply_twins<W: Element>(
+        self,
+        [first, second]: [&[ColumnPair<W>]; 2],
+        vector: Vectors,
+        [first_sums, second_sums]: [&mut [i32]; 2],
+    ) {
+        assert!(vector.count == 1 && first.len() == second.len());
+        let twins = Twins([
+            Checked::new(first, vector, first_sums),
+            Checked::new(second, vector, second_sums),
+        ]);
+        match self {
+            Self::Scalar => twins.0.into_iter().for_each(scalar::multiply),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx2(isa) => isa.multiply_twins(twins),
+            #[cfg(target_arch = "x86_64")]
+            Self::Avx512(isa) => isa.multiply_twins(twins),
         }
     }
 
@@ -141,10 +169,24 @@ impl Isa {
     }
 }
 
-/// The operands of [`Isa::multiply`], which alone makes one, after checking that their lengths agree.
-#[cfg(target_arch = "x86_64")]
+/// The operands of a product, whose lengths agree. The SIMD kernels' safety rests on that.
 struct Checked<'a, W> {
     panels: &'a [ColumnPair<W>],
     vectors: Vectors<'a>,
     sums: &'a mut [i32],
+}
+
+/// Two products with the same single vector.
+struct Twins<'a, W>([Checked<'a, W>; 2]);
+
+impl<'a, W> Checked<'a, W> {
+    #[inline(always)]
+    fn new(panels: &'a [ColumnPair<W>], vectors: Vectors<'a>, sums: &'a mut [i32]) -> Self {
+        let Vectors { values, stride, count, columns } = vectors;
+        assert!(count > 0 && columns > 0 && columns.is_multiple_of(COLUMN_STEP));
+        assert!(columns <= stride && values.len() >= (count - 1) * stride + columns);
+        assert!(panels.len().is_multiple_of(columns / 2));
+        assert_eq!(sums.len() * (columns / 2), count * panels.len() * PANEL_ROWS);
+        Self { panels, vectors, sums }
+    }
 }

@@ -1,9 +1,9 @@
 //! The product in portable code: the twin that the SIMD kernels are tested against.
 
-use super::{ColumnPair, Element, Vectors};
+use super::{Checked, ColumnPair, Element};
 use crate::spec::layout::PANEL_ROWS;
 
-pub fn multiply<W: Element>(panels: &[ColumnPair<W>], vectors: Vectors, sums: &mut [i32]) {
+pub fn multiply<W: Element>(Checked { panels, vectors, sums }: Checked<W>) {
     let (sums, _) = sums.as_chunks_mut::<PANEL_ROWS>();
     let panels = panels.chunks(vectors.columns / 2);
     let panel_count = panels.len();

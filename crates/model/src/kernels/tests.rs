@@ -32,7 +32,8 @@ fn check<W: Element>(weights: &[W], vectors: Vectors) {
 proptest! {
     #[test]
     fn every_kernel_gives_the_low_bits_of_the_exact_product(
-        seed: u64, panels in 1_usize..4, steps in 1_usize..20, count in 1_usize..40, gap in 0_usize..3,
+        seed: u64, panels in 1_usize..6, steps in 1_usize..20, gap in 0_usize..3,
+        count in prop_oneof![1 => Just(1), 4 => 2_usize..40],
     ) {
         let (columns, stride) = (steps * COLUMN_STEP, steps * COLUMN_STEP + gap);
         let values: Vec<_> = hostile(seed, count * stride - gap).collect();

@@ -11,8 +11,8 @@ use crate::spec::layout::PANEL_ROWS;
 /// How far ahead of a tile its panel is fetched. The processor's own prefetcher stops at each page.
 const PREFETCH_BYTES: usize = 4096;
 
-/// The same for a single vector, which reads four parts of its panel at once.
-const STREAM_PREFETCH_BYTES: usize = 512;
+/// The same for a single vector. It keeps every line that a core can have in flight busy anyway.
+const LONE_PREFETCH_BYTES: usize = 1024;
 
 /// The pairs of columns in one turn of the innermost loop.
 const STEP_PAIRS: usize = COLUMN_STEP / 2;
@@ -55,15 +55,15 @@ pub struct Tile<W> {
 /// Cuts a product into tiles of at most `most` vectors, as even as can be. A panel's tiles are
 /// consecutive, so it comes from memory once.
 #[inline(always)]
-pub fn for_each<W>(product: Checked<W>, most: usize, mut run: impl FnMut(Tile<W>)) {
+pub fn cut<W>(product: Checked<W>, most: usize) -> impl Iterator<Item = Tile<W>> {
     let Checked { panels, vectors, sums } = product;
     let (pairs, sum_stride) = (vectors.columns / 2, sums.len() / vectors.count);
     let (sums, tiles) = (sums.as_mut_ptr(), vectors.count.div_ceil(most));
     let (each, longer) = (vectors.count / tiles, vectors.count % tiles);
-    for (index, panel) in panels.chunks_exact(pairs).enumerate() {
-        for number in 0..tiles {
+    panels.chunks_exact(pairs).enumerate().flat_map(move |(index, panel)| {
+        (0..tiles).map(move |number| {
             let first = number * each + number.min(longer);
-            run(Tile {
+            Tile {
                 count: each + usize::from(number < longer),
                 number,
                 tiles,
@@ -73,83 +73,104 @@ pub fn for_each<W>(product: Checked<W>, most: usize, mut run: impl FnMut(Tile<W>
                 vector_stride: vectors.stride,
                 sums: sums.wrapping_add(first * sum_stride + index * PANEL_ROWS),
                 sum_stride,
-            });
+            }
+        })
+    })
+}
+
+/// Works through the rows of `TILES` panels side by side, `ACROSS` registers of each at a time.
+/// With few vectors each sum would wait on its own last addition, so the columns are dealt out to
+/// `SETS` of sums.
+///
+/// # Safety
+/// The processor has `R`'s instruction set, and `ACROSS` registers divide a panel's rows. Every
+/// tile has `COUNT` vectors, and as many pairs as the first.
+#[inline(always)]
+#[allow(clippy::needless_range_loop, reason = "constant indexes keep the sums in registers")]
+pub unsafe fn run<
+    R: Register,
+    W: Element,
+    const TILES: usize,
+    const ACROSS: usize,
+    const COUNT: usize,
+    const SETS: usize,
+>(
+    tiles: [Tile<W>; TILES],
+) {
+    let passes = PANEL_ROWS / (ACROSS * R::LANES);
+    let lines = (size_of::<ColumnPair<W>>() / passes).div_ceil(LINE_BYTES);
+    for pass in 0..passes {
+        let row = pass * ACROSS * R::LANES;
+        // SAFETY: a `Checked`'s panels and vectors have `pairs` pairs, a multiple of the step, and
+        // each vector has a panel's worth of sums. A prefetch may name any address.
+        unsafe {
+            let mut sums = [[[[R::splat(0); ACROSS]; COUNT]; SETS]; TILES];
+            for step in 0..tiles[0].pairs / STEP_PAIRS {
+                for within in 0..STEP_PAIRS {
+                    let pair = step * STEP_PAIRS + within;
+                    for tile in 0..TILES {
+                        let ahead = tiles[tile].lookahead::<COUNT>(pass, passes, pair);
+                        for line in 0..lines {
+                            _mm_prefetch::<_MM_HINT_T0>(ahead.wrapping_add(line * LINE_BYTES));
+                        }
+                        tiles[tile].add_pair(pair, row, &mut sums[tile][within % SETS]);
+                    }
+                }
+            }
+            for tile in 0..TILES {
+                tiles[tile].store(row, &sums[tile]);
+            }
         }
     }
 }
 
 impl<W: Element> Tile<W> {
-    /// Works through the panel's rows, `ACROSS` registers of them at a time. With few vectors each
-    /// sum would wait on its own last addition, so the columns are dealt out to `SETS` of sums.
+    /// What to prefetch beside `pair`, in one of the tile's passes.
+    ///
+    /// Several tiles fetch the next panel of weights between them. Left to the first, that would
+    /// wait for memory, and memory would then wait for the rest.
+    #[inline(always)]
+    fn lookahead<const COUNT: usize>(self, pass: usize, passes: usize, pair: usize) -> *const i8 {
+        let pair_bytes = size_of::<ColumnPair<W>>();
+        let (start, stride) = if COUNT > 1 && self.tiles > 1 && size_of::<W>() == 1 {
+            let stride = pair_bytes.div_ceil(self.tiles * passes);
+            ((pair_bytes + (self.number * passes + pass) * stride) * self.pairs, stride)
+        } else {
+            let distance = if COUNT == 1 { LONE_PREFETCH_BYTES } else { PREFETCH_BYTES };
+            (distance + pass * pair_bytes / passes, pair_bytes)
+        };
+        self.panel.cast::<i8>().wrapping_add(start + pair * stride)
+    }
+
+    /// Adds up the sets of sums of the rows from `row` on, and stores them.
     ///
     /// # Safety
-    /// The processor has `R`'s instruction set, `COUNT` is `self.count`, and `ACROSS` registers
-    /// divide a panel's rows.
+    /// As for [`run`].
     #[inline(always)]
     #[allow(clippy::needless_range_loop, reason = "constant indexes keep the sums in registers")]
-    pub unsafe fn run<R: Register, const ACROSS: usize, const COUNT: usize, const SETS: usize>(
+    unsafe fn store<R: Register, const ACROSS: usize, const COUNT: usize, const SETS: usize>(
         self,
+        row: usize,
+        sums: &[[[R; ACROSS]; COUNT]; SETS],
     ) {
-        let (passes, steps) = (PANEL_ROWS / (ACROSS * R::LANES), self.pairs / STEP_PAIRS);
-        let lines = (size_of::<ColumnPair<W>>() / passes).div_ceil(LINE_BYTES);
-        for pass in 0..passes {
-            let (ahead, stride) = self.lookahead(pass, passes);
-            let row = |register: usize| (pass * ACROSS + register) * R::LANES;
-            // SAFETY: `Isa::multiply` checked that the panel and each vector have `pairs` pairs, a
-            // multiple of the step, and that each vector has a panel's worth of sums. A prefetch
-            // may name any address.
-            unsafe {
-                let mut sums = [[[R::splat(0); ACROSS]; COUNT]; SETS];
-                for step in 0..steps {
-                    for within in 0..STEP_PAIRS {
-                        // One vector is bound by memory, which gives more to several streams.
-                        let pair = if COUNT == 1 {
-                            within * steps + step
-                        } else {
-                            step * STEP_PAIRS + within
-                        };
-                        for line in 0..lines {
-                            _mm_prefetch::<_MM_HINT_T0>(
-                                ahead.wrapping_add(pair * stride + line * LINE_BYTES),
-                            );
-                        }
-                        self.add_pair(pair, row(0), &mut sums[within % SETS]);
+        for vector in 0..COUNT {
+            for register in 0..ACROSS {
+                // SAFETY: the caller's.
+                unsafe {
+                    let mut sum = sums[0][vector][register];
+                    for set in 1..SETS {
+                        sum = sum.add(sums[set][vector][register]);
                     }
-                }
-                for vector in 0..COUNT {
-                    for register in 0..ACROSS {
-                        let mut sum = sums[0][vector][register];
-                        for set in 1..SETS {
-                            sum = sum.add(sums[set][vector][register]);
-                        }
-                        sum.store(self.sums.add(vector * self.sum_stride + row(register)));
-                    }
+                    sum.store(self.sums.add(vector * self.sum_stride + row + register * R::LANES));
                 }
             }
         }
     }
 
-    /// What one of a tile's passes prefetches: an address, and how far it moves with each pair.
-    ///
-    /// Several tiles fetch the next panel of weights between them. Left to the first, that would
-    /// wait for memory, and memory would then wait for the rest.
-    #[inline(always)]
-    fn lookahead(self, pass: usize, passes: usize) -> (*const i8, usize) {
-        let pair_bytes = size_of::<ColumnPair<W>>();
-        let (offset, stride) = if self.tiles > 1 && size_of::<W>() == 1 {
-            let stride = pair_bytes.div_ceil(self.tiles * passes);
-            ((pair_bytes + (self.number * passes + pass) * stride) * self.pairs, stride)
-        } else {
-            let distance = if self.count == 1 { STREAM_PREFETCH_BYTES } else { PREFETCH_BYTES };
-            (distance + pass * pair_bytes / passes, pair_bytes)
-        };
-        (self.panel.cast::<i8>().wrapping_add(offset), stride)
-    }
-
     /// Adds one pair of columns to the sums of the rows from `row` on.
     ///
     /// # Safety
-    /// As for [`Self::run`], and `pair` is one of the panel's.
+    /// As for [`run`], and `pair` is one of the panel's.
     #[inline(always)]
     #[allow(clippy::needless_range_loop, reason = "constant indexes keep the sums in registers")]
     unsafe fn add_pair<R: Register, const ACROSS: usize, const COUNT: usize>(

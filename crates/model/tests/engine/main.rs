@@ -10,3 +10,4 @@ mod routines;
 mod runs;
 mod sampling;
 mod seeded;
+mod threads;
