@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::batch::Slot;
 use super::cache::Head;
-use super::grid::Grid;
+use super::grid::{Block, Grid};
 use super::threads::Pass;
 use super::{Engine, Run, elementwise};
 use crate::kernels::{COLUMN_STEP, Isa, Vectors};
@@ -29,20 +29,19 @@ impl Attention<'_> {
     pub fn run(&self, engine: &Engine, pass: &Pass, means: &mut Grid<i32>) {
         let shape = engine.model.shape();
         let (size, group) = (shape.padded_head(), shape.group());
-        let positions: usize = self.slots.iter().map(|slot| slot.position + PANEL_ROWS).sum();
-        let cycles = positions * shape.query_width() / 8;
         let bands = self.bands((QUERIES_TOGETHER / group).max(1));
         let mut blocks = means.blocks(bands, 0..shape.query_width(), group * size);
         // One head's blocks in a row find its keys and values still in the cache.
         blocks.sort_by_key(|block| (self.slots[block.rows.start].run, block.columns.start));
-        pass.for_each(cycles, &mut blocks, |block| {
-            let slots = &self.slots[block.rows.clone()];
-            let head = self.runs[slots[0].run]
-                .cache
-                .head(self.layer, block.columns.start / (group * size));
-            let groups =
-                block.rows.clone().map(|slot| &self.queries.row(slot)[block.columns.clone()]);
-            Queries::new(shape, slots).attend(engine.isa, head, groups, &mut block.parts);
+        pass.for_each(cycles(shape, self.slots), &mut blocks, |block| {
+            let run = &self.runs[self.slots[block.rows.start].run];
+            let head = run.cache.head(self.layer, block.columns.start / (group * size));
+            let mut buffers = BUFFERS.take();
+            let queries = Queries { slots: &self.slots[block.rows.clone()], group, size };
+            buffers.gather(self.queries, block);
+            buffers.weigh(engine.isa, &queries, head);
+            buffers.average(engine.isa, &queries, head, &mut block.parts);
+            BUFFERS.set(buffers);
         });
     }
 
@@ -56,31 +55,50 @@ impl Attention<'_> {
     }
 }
 
-/// The attention of one position, whose keys and values are not in the cache yet.
+/// The attention of a run's one position in a batch, from its projections on. Each key head's part
+/// is then independent of all else, the cache's new row included.
 pub struct Newest<'a> {
     pub slot: Slot,
-    pub query: &'a [i16],
-    /// Its part of the cache's row.
-    pub cached: &'a [i16],
+    pub rotations: &'a [i32],
+    /// All its projected keys, and then its values.
+    pub projected: &'a [i32],
 }
 
 impl Newest<'_> {
-    /// Adds the position to key head `number`, and gives the `means` of the queries that share it.
+    /// Adds the position to key head `number`, and replaces the projected queries of its `group`
+    /// with their means.
     pub fn attend(
         &self,
         isa: Isa,
         shape: &Shape,
         number: usize,
         head: &mut Head,
-        means: &mut [i32],
+        group: &mut [i32],
     ) {
+        let (size, mut buffers) = (shape.padded_head(), BUFFERS.take());
+        let keys = &self.projected[number * size..];
+        buffers.queries.reshape(1, group.len());
+        buffers.cached.reshape(1, 2 * size);
+        let (queries, cached) = (buffers.queries.row_mut(0), buffers.cached.row_mut(0));
         isa.vectorised(
             #[inline(always)]
-            || head.write(number, self.slot.position, self.cached),
+            || {
+                elementwise::rotate_queries(self.rotations, group, queries);
+                let values = &keys[shape.kv_width()..];
+                elementwise::rotate_keys_and_narrow_values(self.rotations, keys, values, cached);
+                head.write(self.slot.position, &cached[..size], &cached[size..]);
+            },
         );
-        let group = &self.query[number * means.len()..][..means.len()];
-        Queries::new(shape, &[self.slot]).attend(isa, head, std::iter::once(group), &mut [means]);
+        let queries = Queries { slots: &[self.slot], group: shape.group(), size };
+        buffers.weigh(isa, &queries, head);
+        buffers.average(isa, &queries, head, &mut [group]);
+        BUFFERS.set(buffers);
     }
+}
+
+/// About how long one layer's attention takes.
+pub fn cycles(shape: &Shape, slots: &[Slot]) -> usize {
+    slots.iter().map(|slot| slot.position + PANEL_ROWS).sum::<usize>() * shape.query_width() / 8
 }
 
 /// For each of some consecutive positions, the group of queries that share one head.
@@ -90,29 +108,7 @@ struct Queries<'a> {
     size: usize,
 }
 
-impl<'a> Queries<'a> {
-    fn new(shape: &Shape, slots: &'a [Slot]) -> Self {
-        Self { slots, group: shape.group(), size: shape.padded_head() }
-    }
-
-    /// Takes each slot's group of queries to its `means`.
-    fn attend(
-        &self,
-        isa: Isa,
-        head: &Head,
-        groups: impl Iterator<Item = &'a [i16]>,
-        means: &mut [&mut [i32]],
-    ) {
-        thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
-        let mut buffers = BUFFERS.take();
-        buffers.queries.reshape(self.slots.len(), self.group * self.size);
-        let rows = buffers.queries.rows_mut(0..self.slots.len());
-        rows.zip(groups).for_each(|(row, group)| row.copy_from_slice(group));
-        buffers.weigh(isa, self, head);
-        buffers.average(isa, self, head, means);
-        BUFFERS.set(buffers);
-    }
-
+impl Queries<'_> {
     fn count(&self) -> usize {
         self.slots.len() * self.group
     }
@@ -130,9 +126,20 @@ struct Buffers {
     sums: Grid<i32>,
     weights: Grid<i16>,
     reciprocals: Vec<i32>,
+    /// Only one row: a key and a value, on their way to the cache.
+    cached: Grid<i16>,
 }
 
+thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
+
 impl Buffers {
+    fn gather(&mut self, all: &Grid<i16>, block: &Block<i32>) {
+        self.queries.reshape(block.rows.len(), block.columns.len());
+        for (slot, group) in block.rows.clone().zip(self.queries.rows_mut(0..block.rows.len())) {
+            group.copy_from_slice(&all.row(slot)[block.columns.clone()]);
+        }
+    }
+
     /// Scores every query against every key, and takes each one's softmax over the keys it sees.
     fn weigh(&mut self, isa: Isa, queries: &Queries, head: &Head) {
         let (count, size) = (queries.count(), queries.size);

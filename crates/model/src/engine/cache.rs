@@ -45,12 +45,8 @@ impl Head {
         start..start + self.size() / 2
     }
 
-    /// Takes the key and value of head `number` from one layer's `part` of a row: all keys, then
-    /// all values.
     #[inline(always)]
-    pub fn write(&mut self, number: usize, position: usize, part: &[i16]) {
-        let start = number * self.size();
-        let (key, value) = (&part[start..], &part[part.len() / 2 + start..]);
+    pub fn write(&mut self, position: usize, key: &[i16], value: &[i16]) {
         let panel = self.key_panel(position);
         let panels = self.keys[panel].as_chunks_mut::<{ PANEL_ROWS / 2 }>().0;
         for (panel, key) in panels.iter_mut().zip(key.as_chunks::<PANEL_ROWS>().0) {
@@ -135,6 +131,11 @@ impl Cache {
         &self.heads[layer * self.kv_heads + head]
     }
 
+    /// Layer by layer.
+    pub fn heads_mut(&mut self) -> &mut [Head] {
+        &mut self.heads
+    }
+
     /// Drops rows, or adds rows of zeros.
     pub fn resize(&mut self, positions: usize) {
         let before = std::mem::replace(&mut self.positions, positions);
@@ -153,20 +154,18 @@ impl Cache {
         2 * self.kv_heads * self.heads[0].size()
     }
 
-    /// Layer by layer.
-    pub fn heads_mut(&mut self) -> &mut [Head] {
-        &mut self.heads
-    }
-
-    pub fn layer_mut(&mut self, layer: usize) -> &mut [Head] {
-        &mut self.heads[layer * self.kv_heads..][..self.kv_heads]
+    /// Sets one layer's part of a row: all keys, then all values.
+    #[inline(always)]
+    pub fn write(&mut self, layer: usize, position: usize, part: &[i16]) {
+        let (size, kv_heads) = (self.heads[0].size(), self.kv_heads);
+        for (index, head) in self.heads[layer * kv_heads..][..kv_heads].iter_mut().enumerate() {
+            head.write(position, &part[index * size..], &part[(kv_heads + index) * size..]);
+        }
     }
 
     pub fn set_row(&mut self, position: usize, row: &[i16]) {
         for (layer, part) in row.chunks(self.layer_len()).enumerate() {
-            for (number, head) in self.layer_mut(layer).iter_mut().enumerate() {
-                head.write(number, position, part);
-            }
+            self.write(layer, position, part);
         }
     }
 

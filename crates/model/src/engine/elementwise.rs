@@ -66,12 +66,17 @@ pub fn rotate_queries(rotations: &[i32], product: &[i32], queries: &mut [i16]) {
     rotate_heads(rotations, product, queries, QUERY_BITS);
 }
 
-/// Makes one layer's part of a cache row from projected keys and values.
+/// Makes a `part` of a cache row from the start of projected keys and values.
 #[inline(always)]
-pub fn rotate_keys_and_narrow_values(rotations: &[i32], product: &[i32], part: &mut [i16]) {
-    let (keys, values) = part.split_at_mut(part.len() / 2);
-    rotate_heads(rotations, product, keys, KEY_BITS);
-    for (cached, &value) in values.iter_mut().zip(&product[keys.len()..]) {
+pub fn rotate_keys_and_narrow_values(
+    rotations: &[i32],
+    keys: &[i32],
+    values: &[i32],
+    part: &mut [i16],
+) {
+    let (cached_keys, cached_values) = part.split_at_mut(part.len() / 2);
+    rotate_heads(rotations, keys, cached_keys, KEY_BITS);
+    for (cached, &value) in cached_values.iter_mut().zip(values) {
         *cached = fixed::narrow(value, ACTIVATION_BITS - VALUE_BITS);
     }
 }

@@ -69,11 +69,9 @@ pub fn decode(engine: &Engine, pass: &Pass, run: &mut Run, slot: Slot) -> Token 
 struct Rows {
     residual: Grid<i32>,
     input: Grid<i16>,
-    query: Grid<i16>,
     product: Grid<i32>,
     logits: Grid<i32>,
     rotations: Grid<i32>,
-    cached: Grid<i16>,
 }
 
 /// One thread's way through the graph. A method gives `None` if the others have got to the end.
@@ -122,11 +120,9 @@ impl Walk<'_> {
         let longest = qkv.max(shape.padded_width()).max(shape.padded_hidden());
         rows.residual.reshape(1, shape.padded_width());
         rows.input.reshape(1, longest);
-        rows.query.reshape(1, shape.query_width());
         rows.product.reshape(1, longest);
         rows.logits.reshape(1, shape.padded_vocabulary());
         rows.rotations.reshape(1, shape.padded_head());
-        rows.cached.reshape(1, 2 * shape.kv_width());
         let (position, frequencies) = (self.slot.position, weights.frequencies());
         elementwise::rotations(Tables::get(), position, frequencies, rows.rotations.row_mut(0));
         let token = (self.slot.token as usize).min(shape.vocabulary - 1);
@@ -161,21 +157,11 @@ impl Walk<'_> {
         self.member.collect(results, ahead)
     }
 
-    /// Whoever takes a key head adds the position to its cache, too.
     fn attend(&mut self, heads: &[Mutex<&mut Head>], ahead: &[Matrix]) -> Option<()> {
         let (isa, shape, slot) = (self.isa, self.weights.shape(), self.slot);
-        let Rows { query, product, rotations, cached, .. } = &mut self.rows;
-        let (means, keys_and_values) = product.row_mut(0).split_at_mut(shape.query_width());
-        let (rotations, cached) = (rotations.row(0), cached.row_mut(0));
-        isa.vectorised(
-            #[inline(always)]
-            || {
-                elementwise::rotate_queries(rotations, means, query.row_mut(0));
-                elementwise::rotate_keys_and_narrow_values(rotations, keys_and_values, cached);
-            },
-        );
+        let (means, projected) = self.rows.product.row_mut(0).split_at_mut(shape.query_width());
+        let newest = Newest { slot, rotations: self.rows.rotations.row(0), projected };
         let group = shape.group() * shape.padded_head();
-        let newest = Newest { slot, query: query.row(0), cached };
         self.member.contribute(means, group, |columns, means| {
             let number = columns.start / group;
             let mut head = heads[number].lock().unwrap_or_else(PoisonError::into_inner);
@@ -216,7 +202,8 @@ impl Input<'_> {
     fn project(&self, member: &Member, matrix: Matrix, effect: Effect, results: &mut [i32]) {
         let panels = matrix.rows() / PANEL_ROWS / (member.threads() * PIECES_A_THREAD);
         let mut sums = [0; MOST_PANELS * PANEL_ROWS];
-        let length = if panels < 2 { 1 } else { panels.min(MOST_PANELS) / 2 * 2 } * PANEL_ROWS;
+        // An even number are read two at a time.
+        let length = (panels.min(MOST_PANELS) / 2 * 2).max(1) * PANEL_ROWS;
         member.contribute(results, length, |rows, results| {
             let (piece, sums) = (matrix.slice(rows), &mut sums[..results.len()]);
             self.isa.multiply(piece.panels.as_chunks().0, self.vector(piece.columns), sums);

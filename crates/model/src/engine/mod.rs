@@ -86,8 +86,8 @@ impl Engine {
     /// Takes `slots` through the graph, and returns the tokens of the first few, which sample.
     fn draw(&self, runs: &mut [&mut Run], slots: &[Slot], sampling: usize) -> Vec<Token> {
         if let (&[slot], 1) = (slots, sampling) {
-            let pass =
-                self.threads.begin_pass(projection::cycles(self.model.weights().bytes().len(), 1));
+            let cycles = projection::cycles(self.model.weights().bytes().len(), 1);
+            let pass = self.threads.begin_pass(cycles);
             if pass.threads() > 1 {
                 return vec![lone::decode(self, &pass, runs[slot.run], slot)];
             }

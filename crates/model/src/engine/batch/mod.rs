@@ -1,11 +1,12 @@
 //! Many positions, of many runs, going through the graph together.
 
+mod heads;
+
 use std::cell::Cell;
 use std::ops::Range;
 
 use tollgate_vm::Token;
 
-use super::attention::{Attention, Newest};
 use super::grid::Grid;
 use super::projection::{self, Effect, Projection};
 use super::threads::Pass;
@@ -38,8 +39,6 @@ struct Grids {
     rotations: Grid<i32>,
     /// One layer's keys and values, on their way to the cache.
     cached: Grid<i16>,
-    /// The slots' indexes, in order of their runs.
-    by_run: Vec<usize>,
 }
 
 thread_local!(static GRIDS: Cell<Grids> = Cell::default());
@@ -86,9 +85,6 @@ impl<'a, 'b> Batch<'a, 'b> {
         for (slot, row) in slots.iter().zip(grids.rotations.rows_mut(0..count)) {
             elementwise::rotations(Tables::get(), slot.position, weights.frequencies(), row);
         }
-        grids.by_run.clear();
-        grids.by_run.extend(0..count);
-        grids.by_run.sort_unstable_by_key(|&slot| (slots[slot].run, slot));
         let pass = engine.threads.begin_pass(projection::cycles(weights.bytes().len(), count));
         Self { engine, pass, runs, slots, sampling, grids }
     }
@@ -96,16 +92,14 @@ impl<'a, 'b> Batch<'a, 'b> {
     /// Takes every slot from its token to its keys and values, and its logits if it samples.
     pub fn forward(&mut self) {
         let layers = self.engine.model.shape().layers;
-        let is_run_by_run = self.sampling == self.slots.len()
-            && self.slots.is_sorted_by(|a, b| a.run < b.run)
-            && self.slots.len() >= self.pass.threads();
+        let is_run_by_run = self.suits_run_by_run();
         self.apply(NodeKind::Embed, 0, self.slots.len());
         for layer in 0..layers {
             let live = if layer + 1 < layers { self.slots.len() } else { self.sampling };
             for kind in NodeKind::LAYER {
                 match kind {
                     NodeKind::Rotate if is_run_by_run => {}
-                    NodeKind::Attend if is_run_by_run => self.rotate_and_attend(layer),
+                    NodeKind::Attend if is_run_by_run => self.attend_run_by_run(layer),
                     _ => self.apply(kind, layer, live),
                 }
             }
@@ -255,101 +249,5 @@ impl<'a, 'b> Batch<'a, 'b> {
             &self.pass,
             results,
         );
-    }
-
-    fn rotate(&mut self, layer: usize, live: usize) {
-        let (engine, all) = (self.engine, self.slots.len());
-        let Grids { query, product, rotations, cached, .. } = &mut self.grids;
-        let cycles = all * (query.width() + cached.width());
-        let rows = query.rows_mut(0..all).zip(cached.rows_mut(0..all)).enumerate();
-        self.pass.for_each(cycles, rows, |(slot, (query, cached))| {
-            let (queries, rest) = product.row(slot).split_at(query.len());
-            let rotations = rotations.row(slot);
-            engine.isa.vectorised(
-                #[inline(always)]
-                || {
-                    if slot < live {
-                        elementwise::rotate_queries(rotations, queries, query);
-                    }
-                    elementwise::rotate_keys_and_narrow_values(rotations, rest, cached);
-                },
-            );
-        });
-        self.write_caches(layer);
-    }
-
-    /// A position's keys lie in many cache lines, and with many runs all of those are in memory.
-    fn write_caches(&mut self, layer: usize) {
-        let (isa, slots, Grids { cached, by_run, .. }) = (self.engine.isa, self.slots, &self.grids);
-        let mut groups = by_run.chunk_by(|&a, &b| slots[a].run == slots[b].run).peekable();
-        let runs = self.runs.iter_mut().enumerate().filter_map(|(index, run)| {
-            Some((run, groups.next_if(|group| slots[group[0]].run == index)?))
-        });
-        let heads = runs.flat_map(|(run, group)| {
-            run.cache.layer_mut(layer).iter_mut().enumerate().map(move |head| (head, group))
-        });
-        self.pass.for_each(slots.len() * cached.width() * 8, heads, |((number, head), group)| {
-            isa.vectorised(
-                #[inline(always)]
-                || {
-                    for &slot in group {
-                        head.write(number, slots[slot].position, cached.row(slot));
-                    }
-                },
-            );
-        });
-    }
-
-    /// With a position each, and enough runs to go round, threads need not meet between the two.
-    fn rotate_and_attend(&mut self, layer: usize) {
-        let (isa, shape, slots) = (self.engine.isa, self.engine.model.shape(), self.slots);
-        let Grids { input, input_shift, query, product, rotations, cached, .. } = &mut self.grids;
-        let all = 0..slots.len();
-        let rows = product
-            .rows_mut(all.clone())
-            .zip(query.rows_mut(all.clone()))
-            .zip(cached.rows_mut(all.clone()));
-        let inputs = input.rows_mut(all).zip(input_shift);
-        let runs = self.runs.iter_mut().filter(|run| !run.is_finished());
-        let pieces = runs.zip(rows).zip(inputs).enumerate();
-        self.pass.for_each(
-            usize::MAX,
-            pieces,
-            |(index, ((run, ((product, query), cached)), (input, shift)))| {
-                let (means, rest) = product.split_at_mut(shape.query_width());
-                isa.vectorised(
-                    #[inline(always)]
-                    || {
-                        elementwise::rotate_queries(rotations.row(index), means, query);
-                        elementwise::rotate_keys_and_narrow_values(
-                            rotations.row(index),
-                            rest,
-                            cached,
-                        );
-                    },
-                );
-                let newest = Newest { slot: slots[index], query, cached };
-                let groups = means.chunks_mut(shape.group() * shape.padded_head());
-                for (number, (head, means)) in
-                    run.cache.layer_mut(layer).iter_mut().zip(groups).enumerate()
-                {
-                    newest.attend(isa, shape, number, head, means);
-                }
-                *shift = isa.vectorised(
-                    #[inline(always)]
-                    || elementwise::narrow(means, input),
-                );
-            },
-        );
-    }
-
-    fn attend(&mut self, layer: usize, live: usize) {
-        let (slots, queries) = (&self.slots[..live], &self.grids.query);
-        Attention { layer, runs: self.runs, slots, queries }.run(
-            self.engine,
-            &self.pass,
-            &mut self.grids.product,
-        );
-        self.set_inputs(live, self.engine.model.shape().query_width(), |_, _| {});
     }
 }
