@@ -28,24 +28,22 @@ impl Avx2 {
 
     pub(super) fn multiply<W: Element>(self, product: Checked<W>) {
         // SAFETY: `self` proves the feature, and each arm names its own count.
-        tile::cut(product, 6).for_each(|tile| unsafe {
+        product.for_each_tile(6, |tile| unsafe {
             match tile.count {
-                1 => run::<W, 1, 4, 1>(&[tile]),
-                2 => run::<W, 1, 4, 2>(&[tile]),
-                3 => run::<W, 1, 2, 3>(&[tile]),
-                4 => run::<W, 1, 2, 4>(&[tile]),
-                5 => run::<W, 1, 2, 5>(&[tile]),
-                6 => run::<W, 1, 2, 6>(&[tile]),
+                1 => run::<W, 1, 4, 1>([tile]),
+                2 => run::<W, 1, 4, 2>([tile]),
+                3 => run::<W, 1, 2, 3>([tile]),
+                4 => run::<W, 1, 2, 4>([tile]),
+                5 => run::<W, 1, 2, 5>([tile]),
+                6 => run::<W, 1, 2, 6>([tile]),
                 count => unreachable!("a tile of {count} vectors"),
             }
         });
     }
 
-    pub(super) fn multiply_twins<W: Element>(self, Twins([first, second]): Twins<W>) {
-        for (first, second) in tile::cut(first, 1).zip(tile::cut(second, 1)) {
-            // SAFETY: `self` proves the instruction set, and twins share their one vector.
-            unsafe { run::<W, 2, 4, 1>(&[first, second]) }
-        }
+    pub(super) fn multiply_twins<W: Element>(self, twins: Twins<W>) {
+        // SAFETY: `self` proves the instruction set, and twins share their one vector.
+        twins.for_each_tile(|tiles| unsafe { run::<W, 2, 4, 1>(tiles) });
     }
 }
 
@@ -53,10 +51,10 @@ impl Avx2 {
 /// The tiles are alike, `COUNT` is theirs, and `ACROSS` is 2 or 4.
 #[target_feature(enable = "avx2")]
 unsafe fn run<W: Element, const TILES: usize, const ACROSS: usize, const COUNT: usize>(
-    tiles: &[Tile<W>; TILES],
+    tiles: [&Tile<W>; TILES],
 ) {
     // SAFETY: the feature is enabled, and four registers are a panel's rows.
-    unsafe { tile::run::<__m256i, W, TILES, ACROSS, COUNT, 1>(*tiles) }
+    unsafe { tile::run::<__m256i, W, TILES, ACROSS, COUNT, 1>(tiles) }
 }
 
 /// Given the intrinsics, LLVM regroups a tile's additions, and runs out of registers for its sums.

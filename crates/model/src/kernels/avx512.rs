@@ -33,30 +33,28 @@ impl Avx512 {
 
     pub(super) fn multiply<W: Element>(self, product: Checked<W>) {
         // SAFETY: `self` proves the features, and each arm names its own count.
-        tile::cut(product, 12).for_each(|tile| unsafe {
+        product.for_each_tile(12, |tile| unsafe {
             match tile.count {
-                1 => run::<W, 1, 1, 4>(&[tile]),
-                2 => run::<W, 1, 2, 2>(&[tile]),
-                3 => run::<W, 1, 3, 2>(&[tile]),
-                4 => run::<W, 1, 4, 1>(&[tile]),
-                5 => run::<W, 1, 5, 1>(&[tile]),
-                6 => run::<W, 1, 6, 1>(&[tile]),
-                7 => run::<W, 1, 7, 1>(&[tile]),
-                8 => run::<W, 1, 8, 1>(&[tile]),
-                9 => run::<W, 1, 9, 1>(&[tile]),
-                10 => run::<W, 1, 10, 1>(&[tile]),
-                11 => run::<W, 1, 11, 1>(&[tile]),
-                12 => run::<W, 1, 12, 1>(&[tile]),
+                1 => run::<W, 1, 1, 4>([tile]),
+                2 => run::<W, 1, 2, 2>([tile]),
+                3 => run::<W, 1, 3, 2>([tile]),
+                4 => run::<W, 1, 4, 1>([tile]),
+                5 => run::<W, 1, 5, 1>([tile]),
+                6 => run::<W, 1, 6, 1>([tile]),
+                7 => run::<W, 1, 7, 1>([tile]),
+                8 => run::<W, 1, 8, 1>([tile]),
+                9 => run::<W, 1, 9, 1>([tile]),
+                10 => run::<W, 1, 10, 1>([tile]),
+                11 => run::<W, 1, 11, 1>([tile]),
+                12 => run::<W, 1, 12, 1>([tile]),
                 count => unreachable!("a tile of {count} vectors"),
             }
         });
     }
 
-    pub(super) fn multiply_twins<W: Element>(self, Twins([first, second]): Twins<W>) {
-        for (first, second) in tile::cut(first, 1).zip(tile::cut(second, 1)) {
-            // SAFETY: `self` proves the instruction set, and twins share their one vector.
-            unsafe { run::<W, 2, 1, 2>(&[first, second]) }
-        }
+    pub(super) fn multiply_twins<W: Element>(self, twins: Twins<W>) {
+        // SAFETY: `self` proves the instruction set, and twins share their one vector.
+        twins.for_each_tile(|tiles| unsafe { run::<W, 2, 1, 2>(tiles) });
     }
 }
 
@@ -64,10 +62,10 @@ impl Avx512 {
 /// The tiles are alike, `COUNT` is theirs.
 #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
 unsafe fn run<W: Element, const TILES: usize, const COUNT: usize, const SETS: usize>(
-    tiles: &[Tile<W>; TILES],
+    tiles: [&Tile<W>; TILES],
 ) {
     // SAFETY: the features are enabled, and two registers are a panel's rows.
-    unsafe { tile::run::<__m512i, W, TILES, 2, COUNT, SETS>(*tiles) }
+    unsafe { tile::run::<__m512i, W, TILES, 2, COUNT, SETS>(tiles) }
 }
 
 /// `vpdpwssd`. Given the intrinsic, LLVM splits it into a multiplication and an addition.

@@ -176,7 +176,7 @@ struct Checked<'a, W> {
     sums: &'a mut [i32],
 }
 
-/// Two products with the same single vector.
+/// Two products of as many panels, with the same single vector.
 struct Twins<'a, W>([Checked<'a, W>; 2]);
 
 impl<'a, W> Checked<'a, W> {

@@ -5,7 +5,7 @@
 
 use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 
-use super::{COLUMN_STEP, Checked, ColumnPair, Element};
+use super::{COLUMN_STEP, Checked, ColumnPair, Element, Twins};
 use crate::spec::layout::PANEL_ROWS;
 
 /// How far ahead of a tile its panel is fetched. The processor's own prefetcher stops at each page.
@@ -41,9 +41,6 @@ pub trait Register: Copy {
 #[derive(Clone, Copy)]
 pub struct Tile<W> {
     pub count: usize,
-    /// Its place among the panel's `tiles`.
-    number: usize,
-    tiles: usize,
     panel: *const ColumnPair<W>,
     pairs: usize,
     vectors: *const i16,
@@ -52,30 +49,46 @@ pub struct Tile<W> {
     sum_stride: usize,
 }
 
-/// Cuts a product into tiles of at most `most` vectors, as even as can be. A panel's tiles are
-/// consecutive, so it comes from memory once.
-#[inline(always)]
-pub fn cut<W>(product: Checked<W>, most: usize) -> impl Iterator<Item = Tile<W>> {
-    let Checked { panels, vectors, sums } = product;
-    let (pairs, sum_stride) = (vectors.columns / 2, sums.len() / vectors.count);
-    let (sums, tiles) = (sums.as_mut_ptr(), vectors.count.div_ceil(most));
-    let (each, longer) = (vectors.count / tiles, vectors.count % tiles);
-    panels.chunks_exact(pairs).enumerate().flat_map(move |(index, panel)| {
-        (0..tiles).map(move |number| {
-            let first = number * each + number.min(longer);
-            Tile {
-                count: each + usize::from(number < longer),
-                number,
-                tiles,
-                panel: panel.as_ptr(),
-                pairs,
-                vectors: vectors.values.as_ptr().wrapping_add(first * vectors.stride),
-                vector_stride: vectors.stride,
-                sums: sums.wrapping_add(first * sum_stride + index * PANEL_ROWS),
-                sum_stride,
+impl<W: Element> Checked<'_, W> {
+    /// Cuts the product into tiles of at most `most` vectors, as even as can be. A panel's tiles
+    /// are consecutive, so it comes from memory once.
+    #[inline(always)]
+    pub fn for_each_tile(mut self, most: usize, mut run: impl FnMut(&Tile<W>)) {
+        let (count, whole) = (self.vectors.count, self.whole_first_panel());
+        let each = count.div_ceil(count.div_ceil(most));
+        for panel in 0..whole.sum_stride / PANEL_ROWS {
+            let mut first = 0;
+            while first < count {
+                run(&whole.part(panel, first, each.min(count - first)));
+                first += each;
             }
-        })
-    })
+        }
+    }
+
+    #[inline(always)]
+    fn whole_first_panel(&mut self) -> Tile<W> {
+        let Self { panels, vectors, sums } = self;
+        Tile {
+            count: vectors.count,
+            panel: panels.as_ptr(),
+            pairs: vectors.columns / 2,
+            vectors: vectors.values.as_ptr(),
+            vector_stride: vectors.stride,
+            sum_stride: sums.len() / vectors.count,
+            sums: sums.as_mut_ptr(),
+        }
+    }
+}
+
+impl<W: Element> Twins<'_, W> {
+    /// Cuts both products into tiles, a panel of each at a time.
+    #[inline(always)]
+    pub fn for_each_tile(mut self, mut run: impl FnMut([&Tile<W>; 2])) {
+        let [first, second] = self.0.each_mut().map(Checked::whole_first_panel);
+        for panel in 0..first.sum_stride / PANEL_ROWS {
+            run([&first.part(panel, 0, 1), &second.part(panel, 0, 1)]);
+        }
+    }
 }
 
 /// Works through the rows of `TILES` panels side by side, `ACROSS` registers of each at a time.
@@ -95,11 +108,10 @@ pub unsafe fn run<
     const COUNT: usize,
     const SETS: usize,
 >(
-    tiles: [Tile<W>; TILES],
+    tiles: [&Tile<W>; TILES],
 ) {
-    let passes = PANEL_ROWS / (ACROSS * R::LANES);
-    let lines = (size_of::<ColumnPair<W>>() / passes).div_ceil(LINE_BYTES);
-    for pass in 0..passes {
+    let tiles = tiles.map(|tile| *tile);
+    for pass in 0..PANEL_ROWS / (ACROSS * R::LANES) {
         let row = pass * ACROSS * R::LANES;
         // SAFETY: a `Checked`'s panels and vectors have `pairs` pairs, a multiple of the step, and
         // each vector has a panel's worth of sums. A prefetch may name any address.
@@ -109,10 +121,6 @@ pub unsafe fn run<
                 for within in 0..STEP_PAIRS {
                     let pair = step * STEP_PAIRS + within;
                     for tile in 0..TILES {
-                        let ahead = tiles[tile].lookahead::<COUNT>(pass, passes, pair);
-                        for line in 0..lines {
-                            _mm_prefetch::<_MM_HINT_T0>(ahead.wrapping_add(line * LINE_BYTES));
-                        }
                         tiles[tile].add_pair(pair, row, &mut sums[tile][within % SETS]);
                     }
                 }
@@ -125,21 +133,16 @@ pub unsafe fn run<
 }
 
 impl<W: Element> Tile<W> {
-    /// What to prefetch beside `pair`, in one of the tile's passes.
-    ///
-    /// Several tiles fetch the next panel of weights between them. Left to the first, that would
-    /// wait for memory, and memory would then wait for the rest.
+    /// The tile that lies so many `panels` on, with `count` of the vectors from the `first`.
     #[inline(always)]
-    fn lookahead<const COUNT: usize>(self, pass: usize, passes: usize, pair: usize) -> *const i8 {
-        let pair_bytes = size_of::<ColumnPair<W>>();
-        let (start, stride) = if COUNT > 1 && self.tiles > 1 && size_of::<W>() == 1 {
-            let stride = pair_bytes.div_ceil(self.tiles * passes);
-            ((pair_bytes + (self.number * passes + pass) * stride) * self.pairs, stride)
-        } else {
-            let distance = if COUNT == 1 { LONE_PREFETCH_BYTES } else { PREFETCH_BYTES };
-            (distance + pass * pair_bytes / passes, pair_bytes)
-        };
-        self.panel.cast::<i8>().wrapping_add(start + pair * stride)
+    fn part(self, panels: usize, first: usize, count: usize) -> Self {
+        Self {
+            count,
+            panel: self.panel.wrapping_add(panels * self.pairs),
+            vectors: self.vectors.wrapping_add(first * self.vector_stride),
+            sums: self.sums.wrapping_add(first * self.sum_stride + panels * PANEL_ROWS),
+            ..self
+        }
     }
 
     /// Adds up the sets of sums of the rows from `row` on, and stores them.
@@ -182,6 +185,11 @@ impl<W: Element> Tile<W> {
         // SAFETY: the caller's.
         unsafe {
             let columns = self.panel.add(pair).cast::<W>().add(2 * row);
+            let ahead = if COUNT == 1 { LONE_PREFETCH_BYTES } else { PREFETCH_BYTES };
+            for line in 0..(2 * ACROSS * R::LANES * size_of::<W>()).div_ceil(LINE_BYTES) {
+                let line = columns.cast::<i8>().wrapping_add(ahead + line * LINE_BYTES);
+                _mm_prefetch::<_MM_HINT_T0>(line);
+            }
             let mut weights = [R::splat(0); ACROSS];
             for register in 0..ACROSS {
                 weights[register] = R::load(columns.add(2 * register * R::LANES));
