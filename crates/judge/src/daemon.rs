@@ -12,7 +12,8 @@ use tollgate_wire::{Addresses, Cluster, ReplicaSecrets};
 
 use crate::door::{Door, serve_parties};
 use crate::os::{
-    AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, serve_peers,
+    AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores,
+    report_footprint, serve_peers,
 };
 use crate::{Boot, Config, Host, Replica, Stopped, http};
 
@@ -161,9 +162,10 @@ fn run(
         _ => Stopped::disk(&error),
     };
     claim_directory(&data).map_err(unusable)?;
+    let (state, log) = (data.join("state"), data.join("log"));
     let host = Host {
-        state: Arc::new(FileState::open(&data.join("state")).map_err(unusable)?),
-        log: Arc::new(FileLog::open(&data.join("log")).map_err(unusable)?),
+        state: Arc::new(FileState::open(&state).map_err(unusable)?),
+        log: Arc::new(FileLog::open(&log).map_err(unusable)?),
         network: Arc::new(GrpcNetwork::new(book.clone(), Some(secrets.replica))),
         cpu: Arc::new(threads.cpu()),
         consensus: consensus.handle().clone(),
@@ -190,6 +192,8 @@ fn run(
         let (halt, secrets, book) = (replica.halt.clone(), secrets.clone(), book.clone());
         consensus.spawn(async move { halt.stop(book.follow(&file, &cluster, &secrets).await) });
     }
+    let probes = http::probes(&replica, book);
+    report_footprint(&probes, &state, &log);
     let _ = started.send(replica.clone());
     let why = parties.block_on(async {
         tokio::select! {
@@ -197,7 +201,7 @@ fn run(
             why = replica.stopped() => why,
             Ok(Err(error)) = peers => misconfigured(error),
             Err(error) = serve_parties(replica.clone(), secrets.party_tls(), for_parties) => misconfigured(error),
-            Err(error) = axum::serve(for_http, http::routes(replica.clone(), book)) => misconfigured(error),
+            Err(error) = axum::serve(for_http, http::routes(replica.clone(), &probes)) => misconfigured(error),
         }
     });
     replica.halt.stop(why.clone());

@@ -22,12 +22,12 @@ static GATHERING: Semaphore = Semaphore::const_new(16);
 
 type Failure = (StatusCode, Json<Value>);
 
-pub(crate) fn routes(replica: Replica, book: Arc<AddressBook>) -> Router {
+pub(crate) fn routes(replica: Replica, probes: &Probes) -> Router {
     Router::new()
         .route("/v1/status", get(status))
         .route("/v1/answers/{id}", get(answer))
-        .with_state(replica.clone())
-        .merge(probes(&replica, book).router())
+        .with_state(replica)
+        .merge(probes.router())
         .layer(map_request(one_at_a_time))
 }
 
@@ -64,7 +64,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
     Json(body)
 }
 
-fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
+pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
     let probes = Probes::default();
     let probed = replica.clone();
     probes.ready_when(move || match probed.status() {

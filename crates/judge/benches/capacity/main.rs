@@ -2,18 +2,25 @@
 //! and parties that compute nothing.
 //!
 //! ```text
-//! cargo bench -p tollgate-judge -- claims [COUNT]   throughput, then a restart and a wiped replica
+//! cargo bench -p tollgate-judge -- claims [COUNT]   throughput
+//! cargo bench -p tollgate-judge -- backlog [COUNT]  memory and disk, then restarts and wipes
 //! cargo bench -p tollgate-judge -- storm [ANSWERS]  50 games on each, all played to the last step
 //! cargo bench -p tollgate-judge -- failover [TIMES] the leader is killed, or paused, under claims
 //! ```
 //!
+//! After the count, `backlog` can be given the directory that `tollgate operator init` wrote for an
+//! empty judge on other machines. It then says when a replica is to be killed, and waits for that.
+//!
 //! It reads `/proc` and needs a dozen cores, so it is for Linux.
 
+mod backlog;
+mod goods;
 mod replicas;
 #[path = "../../tests/judge/stall.rs"]
 mod stall;
 mod storm;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -39,12 +46,16 @@ fn main() {
     if scenario == "replica" {
         return replicas::be_replica(size(0), args[2].as_ref());
     }
-    replicas::leave_their_cores();
+    let elsewhere = args.get(2).map(Path::new);
+    if elsewhere.is_none() {
+        replicas::leave_their_cores();
+    }
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let mut replicas = Replicas::start();
+        let mut replicas = elsewhere.map_or_else(Replicas::start, Replicas::attach);
         let market = Market::open(&replicas).await;
         match scenario {
-            "claims" => claims(&mut replicas, &market, size(500_000)).await,
+            "claims" => claims(&replicas, &market, size(500_000)).await,
+            "backlog" => backlog::run(&mut replicas, &market, size(14_000_000)).await,
             "storm" => storm::run(&replicas, &market, size(8000)).await,
             "failover" => failover(&mut replicas, &market, size(5)).await,
             other => panic!("there is no scenario `{other}`"),
@@ -84,20 +95,30 @@ impl Market {
         per_second: u32,
         work: impl Future<Output = T>,
     ) -> (T, Times) {
-        let (market, sales) = (self.clone(), Arc::new(Mutex::new(JoinSet::new())));
-        let selling = sales.clone();
-        let schedule = tokio::spawn(async move {
-            let mut due = tokio::time::interval(Duration::from_secs(1) / per_second);
-            loop {
-                due.tick().await;
-                selling.lock().spawn(market.clone().sell());
-            }
-        });
-        let result = work.await;
-        schedule.abort();
-        let sales = std::mem::take(&mut *sales.lock());
-        (result, Times::new(sales.join_all().await))
+        let market = self.clone();
+        beside(per_second, move || market.clone().sell(), work).await
     }
+}
+
+/// Starts a sale on a schedule until `work` ends, and gives the times that they report.
+async fn beside<T, S: Future<Output = Duration> + Send + 'static>(
+    per_second: u32,
+    sell: impl Fn() -> S + Send + 'static,
+    work: impl Future<Output = T>,
+) -> (T, Times) {
+    let sales = Arc::new(Mutex::new(JoinSet::new()));
+    let selling = sales.clone();
+    let schedule = tokio::spawn(async move {
+        let mut due = tokio::time::interval(Duration::from_secs(1) / per_second);
+        loop {
+            due.tick().await;
+            selling.lock().spawn(sell());
+        }
+    });
+    let result = work.await;
+    schedule.abort();
+    let sales = std::mem::take(&mut *sales.lock());
+    (result, Times::new(sales.join_all().await))
 }
 
 struct Times(Vec<Duration>);
@@ -107,16 +128,20 @@ impl Times {
         times.sort();
         Self(times)
     }
+
+    fn percentile(&self, percent: usize) -> Duration {
+        self.0[(self.0.len() - 1) * percent / 100]
+    }
 }
 
 impl std::fmt::Display for Times {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let [p50, p99, max] = [50, 99, 100].map(|p| self.0[(self.0.len() - 1) * p / 100]);
+        let [p50, p99, max] = [50, 99, 100].map(|percent| self.percentile(percent));
         write!(f, "{} with p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}", self.0.len())
     }
 }
 
-async fn claims(replicas: &mut Replicas, market: &Arc<Market>, count: u64) {
+async fn claims(replicas: &Replicas, market: &Arc<Market>, count: u64) {
     let ((), times) = market.beside(2300, tokio::time::sleep(Duration::from_secs(3))).await;
     println!("receipts at 2,300 a second: {times}");
 
@@ -126,15 +151,6 @@ async fn claims(replicas: &mut Replicas, market: &Arc<Market>, count: u64) {
     let rate = count as f64 / started.elapsed().as_secs_f64();
     println!("{rate:.0} claims a second, 2,000 at a time; receipts: {}", Times::new(times));
     replicas.print(&before).await;
-
-    let follower = (replicas.leader().await + 1) % 5;
-    for (wipe, what) in [(false, "a restart"), (true, "a wipe")] {
-        let (before, started) = (replicas.cpu(), Instant::now());
-        replicas.restart(follower, wipe);
-        let ((), times) = market.beside(2300, replicas.serving(follower)).await;
-        println!("serving {:.2?} after {what}; receipts meanwhile: {times}", started.elapsed());
-        replicas.print(&before).await;
-    }
 }
 
 async fn failover(replicas: &mut Replicas, market: &Arc<Market>, times: u64) {

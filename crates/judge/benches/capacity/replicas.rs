@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::Value;
@@ -17,6 +18,7 @@ use tollgate_protocol::{Settings, Terms};
 use tollgate_wire::{Addresses, Cluster, Founding, REPLICAS, ReplicaSecrets};
 
 const CORES: usize = 2;
+const POLL: Duration = Duration::from_millis(20);
 
 /// Serves until the parent closes stdin.
 pub fn be_replica(id: u64, directory: &Path) {
@@ -60,6 +62,30 @@ impl Replicas {
         Self { founding, children, directory }
     }
 
+    /// Replicas that somebody else runs, by the files of their founding.
+    pub fn attach(directory: &Path) -> Self {
+        let cluster = Cluster::read(&Founding::cluster_path(directory)).unwrap();
+        let operator = tollgate_wire::read_key(&Founding::operator_path(directory)).unwrap();
+        let founding = Founding { cluster, operator, replicas: vec![] };
+        Self { founding, children: vec![], directory: TempDir::new().unwrap() }
+    }
+
+    /// Restarts replica `id`, or has somebody restart any follower, and says which it was.
+    pub async fn strike(&mut self, id: usize, wipe: bool) -> usize {
+        if !self.children.is_empty() {
+            tokio::task::block_in_place(|| self.restart(id, wipe));
+            return id;
+        }
+        println!("kill a follower, and start it on {} disk", if wipe { "an empty" } else { "its" });
+        loop {
+            let is_serving = join_all((0..REPLICAS).map(|id| self.is_serving(id))).await;
+            match is_serving.iter().position(|is_serving| !is_serving) {
+                Some(id) => return id,
+                None => tokio::time::sleep(POLL).await,
+            }
+        }
+    }
+
     pub fn signal(&self, id: usize, signal: Signal) {
         kill_process(Pid::from_child(&self.children[id]), signal).unwrap();
     }
@@ -73,18 +99,39 @@ impl Replicas {
         self.children[id] = spawn(id, self.directory.path());
     }
 
-    async fn status(&self, id: usize) -> Option<Value> {
+    async fn get(&self, id: usize, path: &str) -> Option<String> {
         let address = &self.founding.cluster.replicas[id].http;
         let mut stream = tokio::net::TcpStream::connect(address).await.ok()?;
-        stream.write_all(b"GET /v1/status HTTP/1.0\r\n\r\n").await.ok()?;
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
         let mut response = String::new();
         stream.read_to_string(&mut response).await.ok()?;
-        serde_json::from_str(response.split_once("\r\n\r\n")?.1).ok()
+        Some(response.split_once("\r\n\r\n")?.1.to_owned())
+    }
+
+    pub async fn json(&self, id: usize, path: &str) -> Option<Value> {
+        serde_json::from_str(&self.get(id, path).await?).ok()
+    }
+
+    async fn status(&self, id: usize) -> Option<Value> {
+        self.json(id, "/v1/status").await
+    }
+
+    /// The highest that any replica's gauge of this name reads.
+    pub async fn highest(&self, gauge: &str) -> f64 {
+        let read = |metrics: Option<String>| {
+            metrics?.lines().find_map(|line| line.split_once(gauge)?.1.trim().parse().ok())
+        };
+        let metrics = join_all((0..REPLICAS).map(|id| self.get(id, "/metrics"))).await;
+        metrics.into_iter().map(|metrics| read(metrics).unwrap()).fold(0.0, f64::max)
+    }
+
+    async fn is_serving(&self, id: usize) -> bool {
+        self.status(id).await.is_some_and(|status| status["role"] != "rejoining")
     }
 
     pub async fn serving(&self, id: usize) {
-        while self.status(id).await.is_none_or(|status| status["role"] == "rejoining") {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+        while !self.is_serving(id).await {
+            tokio::time::sleep(POLL).await;
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod directory;
+mod footprint;
 mod log;
 mod network;
 mod pulse;
@@ -12,6 +13,7 @@ mod threads;
 
 pub(crate) use self::addresses::AddressBook;
 pub(crate) use self::directory::claim_directory;
+pub(crate) use self::footprint::report_footprint;
 pub(crate) use self::log::FileLog;
 pub(crate) use self::network::{GrpcNetwork, MAX_MESSAGE_BYTES, serve_peers};
 pub(crate) use self::state::FileState;

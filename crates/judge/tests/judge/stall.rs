@@ -16,7 +16,8 @@ use tollgate_vm::{
 
 pub const PROMPT: [Token; 100] = [5; 100];
 pub const OUTPUT: [Token; 24] = [6; 24];
-const FORTUNE: Credits = Credits(1 << 48);
+pub const VOCABULARY: u32 = 32_000;
+const FORTUNE: Credits = Credits(1 << 46);
 
 pub fn identity(number: u32) -> Identity {
     Identity::from_secret(*blake3::hash(&number.to_le_bytes()).as_bytes())
@@ -78,8 +79,14 @@ impl Stall {
             step_ns: 0,
             move_ns: 0,
         };
-        let manifest =
-            Manifest { name: "count".into(), image, graph, vocabulary: 10, context: 256, floor };
+        let manifest = Manifest {
+            name: "count".into(),
+            image,
+            graph,
+            vocabulary: VOCABULARY,
+            context: 2048,
+            floor,
+        };
         let (operator, user) = (client.party(operator.clone()), identity(u32::MAX));
         operator.register(manifest.clone()).await.unwrap();
         operator.issue(user.key(), FORTUNE).await.unwrap();
@@ -89,30 +96,40 @@ impl Stall {
     /// A bonded party that talks through `client`.
     pub async fn party(&self, client: &Client, number: u32) -> Party {
         let party = client.party(identity(number));
-        self.operator.issue(party.key(), FORTUNE).await.unwrap();
+        self.fund(party.key()).await;
         party.stake(FORTUNE).await.unwrap();
         party
     }
 
+    pub async fn fund(&self, party: PartyKey) {
+        self.operator.issue(party, FORTUNE).await.unwrap();
+    }
+
+    /// A claim of [`PROMPT`] and [`OUTPUT`].
     pub fn claim(&self, server: PartyKey, nonce: u64) -> Claim {
+        self.claim_of(&self.user, server, nonce, &self.task, &OUTPUT)
+    }
+
+    pub fn claim_of(
+        &self,
+        user: &Identity,
+        server: PartyKey,
+        nonce: u64,
+        task: &Task,
+        output: &[Token],
+    ) -> Claim {
         let order = Order {
             nonce: u128::from(nonce).to_le_bytes(),
             server,
             model: self.manifest.root(),
-            task: self.task.clone(),
+            task: task.clone(),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: LogTime(u64::MAX),
         };
-        let (output_len, output_root) = (OUTPUT.len() as u32, tokens_root(&OUTPUT));
+        let (output_len, output_root) = (output.len() as u32, tokens_root(output));
         let cache_root = made_up(nonce, 0);
-        let root = self.manifest.image.final_root(&self.task, output_len, output_root, cache_root);
-        Claim {
-            order: self.user.sign(self.cluster, order),
-            output_len,
-            output_root,
-            cache_root,
-            root,
-        }
+        let root = self.manifest.image.final_root(task, output_len, output_root, cache_root);
+        Claim { order: user.sign(self.cluster, order), output_len, output_root, cache_root, root }
     }
 
     pub fn dissection(&self, answer: AnswerNo, interval: Interval) -> Act {

@@ -1,0 +1,40 @@
+//! What a replica takes of its machine, for operators to watch.
+
+use std::fs;
+use std::path::Path;
+
+use tollgate_node::Probes;
+
+/// Adds gauges for the memory of this process and for the files of both stores.
+pub fn report_footprint(probes: &Probes, state: &Path, log: &Path) {
+    let memory = [
+        ("judge_resident_bytes", "Memory in use; 0 where the system does not say", "VmRSS:"),
+        ("judge_peak_resident_bytes", "The most that it has been", "VmHWM:"),
+    ];
+    for (name, help, field) in memory {
+        probes.gauge(name, help, move || memory_bytes(field).unwrap_or(0) as f64);
+    }
+    let files = [
+        ("judge_state_disk_bytes", "Disk taken by the state, and by any snapshot arriving", state),
+        ("judge_log_disk_bytes", "Disk taken by the log", log),
+    ];
+    for (name, help, directory) in files {
+        let directory = directory.to_owned();
+        probes.gauge(name, help, move || disk_bytes(&directory) as f64);
+    }
+}
+
+fn memory_bytes(field: &str) -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kib: u64 = status.split_once(field)?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kib << 10)
+}
+
+/// Files come and go while they are counted, so one that cannot be read counts for nothing.
+fn disk_bytes(directory: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(found) if found.is_dir() => disk_bytes(&entry.path()),
+        found => found.map_or(0, |file| file.len()),
+    };
+    fs::read_dir(directory).into_iter().flatten().flatten().map(size).sum()
+}
