@@ -8,6 +8,7 @@ use tollgate_protocol::{
 
 use crate::court::{Court, ModelNo};
 use crate::ledger::AccountNo;
+use crate::packed;
 use crate::store::{Rows, Store, Table};
 
 /// All that a verdict or a payment needs to know of an answer.
@@ -36,7 +37,9 @@ pub(crate) struct Answer {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tokens {
     pub task: Task,
+    #[borsh(serialize_with = "packed::write", deserialize_with = "packed::read")]
     pub prompt: Vec<Token>,
+    #[borsh(serialize_with = "packed::write", deserialize_with = "packed::read")]
     pub output: Vec<Token>,
 }
 

@@ -20,6 +20,7 @@ mod dispute;
 mod drafts;
 mod game;
 mod ledger;
+mod packed;
 mod pages;
 mod query;
 mod quote;

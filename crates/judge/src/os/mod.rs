@@ -10,6 +10,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod tuning;
 
 pub(crate) use self::addresses::AddressBook;
 pub(crate) use self::directory::claim_directory;

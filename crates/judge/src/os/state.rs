@@ -11,23 +11,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use fjall::config::{PartitioningPolicy, PinningPolicy};
-use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, SeqNo};
+use fjall::{AbstractTree, Database, Keyspace, PersistMode, SeqNo};
 use lsm_tree::Guard;
 use parking_lot::{Mutex, RwLock};
+use tollgate_rules::Table;
 
+use super::tuning::{open_database, options};
 use crate::Position;
 use crate::host::{Changes, Export, Row, Staged, StateDisk, TableNo, Visit};
-use crate::state::TABLES;
 
 const CHOSEN: &str = "chosen";
 const POSITION: &str = "position";
 
-/// Mostly the filters of the index by id, which every claim consults: 10 bits an answer.
-const CACHE_BYTES: u64 = 96 << 20;
-const MEMTABLE_BYTES: u64 = 16 << 20;
-/// The least that `fjall` allows. All of the journal is read again at a restart.
-const JOURNAL_BYTES: u64 = 64 << 20;
 /// How much of a snapshot is gathered in memory to make one file.
 const RUN_BYTES: usize = 32 << 20;
 
@@ -126,15 +121,13 @@ struct Generation {
 impl Generation {
     fn open(path: PathBuf, chosen: bool) -> io::Result<Self> {
         let directory = Directory { path, chosen: AtomicBool::new(chosen) };
-        let database = Database::builder(&directory.path)
-            .cache_size(CACHE_BYTES)
-            .max_journaling_size(JOURNAL_BYTES)
-            .worker_threads(2)
-            .open()
-            .map_err(explain)?;
-        let keyspace = |name: &str| database.keyspace(name, options).map_err(explain);
-        let tables = (0..TABLES).map(|table| keyspace(&format!("table-{table}")));
-        let (tables, position) = (tables.collect::<io::Result<_>>()?, keyspace(POSITION)?);
+        let database = open_database(&directory.path).map_err(explain)?;
+        let keyspace =
+            |name: &str, table| database.keyspace(name, || options(table)).map_err(explain);
+        let tables =
+            Table::ALL.map(|table| keyspace(&format!("table-{}", table as TableNo), table));
+        let tables = tables.into_iter().collect::<io::Result<_>>()?;
+        let position = keyspace(POSITION, Table::Singles)?;
         Ok(Self { tables, position, database, writing: Mutex::new(()), directory })
     }
 
@@ -169,17 +162,6 @@ impl Generation {
         File::create(path.join(CHOSEN))?.sync_all()?;
         path.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
     }
-}
-
-/// Below the first level, filters and indexes are cut into blocks that come and go through the
-/// cache, so that memory does not grow with the rows.
-fn options() -> KeyspaceCreateOptions {
-    KeyspaceCreateOptions::default()
-        .max_memtable_size(MEMTABLE_BYTES)
-        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        .index_block_partitioning_policy(PartitioningPolicy::new([false, true]))
-        .filter_block_pinning_policy(PinningPolicy::new([true, false]))
-        .index_block_pinning_policy(PinningPolicy::new([true, false]))
 }
 
 fn explain(error: fjall::Error) -> io::Error {

@@ -1,0 +1,54 @@
+//! How `fjall` is set up, so that neither its memory nor its work for a row grows with the rows.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use fjall::compaction::Leveled;
+use fjall::config::{
+    BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy,
+};
+use fjall::{Database, KeyspaceCreateOptions};
+use tollgate_rules::Table;
+
+/// Mostly the filters of the index by id, which every claim consults: 10 bits an answer.
+const CACHE_BYTES: u64 = 64 << 20;
+const MEMTABLE_BYTES: u64 = 16 << 20;
+/// The least that `fjall` allows. All of the journal is read again at a restart.
+const JOURNAL_BYTES: u64 = 64 << 20;
+/// The first worker never compacts: it puts such a job back in the queue and takes it again, and so
+/// spins for as long as all the others are busy. With one other, that is through every compaction.
+const WORKERS: usize = 3;
+/// The first level holds four files, and every few flushes of random keys rewrite all of it.
+const SCATTERED_FILE_BYTES: u64 = 8 << 20;
+
+pub fn open_database(path: &Path) -> fjall::Result<Database> {
+    Database::builder(path)
+        .cache_size(CACHE_BYTES)
+        .max_journaling_size(JOURNAL_BYTES)
+        .worker_threads(WORKERS)
+        .open()
+}
+
+pub fn options(table: Table) -> KeyspaceCreateOptions {
+    // Files of ascending keys sink to the last level without being rewritten, and keep what they
+    // pinned in the first. So nothing is pinned, and all comes and goes through the cache.
+    let options = KeyspaceCreateOptions::default()
+        .max_memtable_size(MEMTABLE_BYTES)
+        .data_block_compression_policy(CompressionPolicy::disabled())
+        .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+        .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        .filter_block_pinning_policy(PinningPolicy::all(false))
+        .index_block_pinning_policy(PinningPolicy::all(false));
+    if table == Table::Purchases {
+        let levels = Leveled::default().with_table_target_size(SCATTERED_FILE_BYTES);
+        // Random keys do not sink: the first level is never more than a few files.
+        options
+            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+            .compaction_strategy(Arc::new(levels))
+    } else {
+        // A filter finds out quickly that a key is absent, which only a new purchase usually is.
+        options
+            .filter_policy(FilterPolicy::disabled())
+            .data_block_size_policy(BlockSizePolicy::all(8 << 10))
+    }
+}
