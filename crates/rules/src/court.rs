@@ -14,7 +14,7 @@ use crate::pages::Pages;
 use crate::store::{Rows, Store, Table};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 pub(crate) struct Court<S> {
     pub store: S,

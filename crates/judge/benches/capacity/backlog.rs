@@ -59,7 +59,7 @@ pub async fn run(replicas: &mut Replicas, market: &Arc<Market>, answers: u64) {
         let (mut longest, mut worst_p99) = (Duration::ZERO, Duration::ZERO);
         for place in 0..OUTAGES {
             let (took, times) = backlog.outage(replicas, place, wipe).await;
-            println!("serving {took:.2?} after a {what}; receipts meanwhile: {times}");
+            println!("answering {took:.2?} after a {what}; receipts meanwhile: {times}");
             (longest, worst_p99) = (longest.max(took), worst_p99.max(times.percentile(99)));
             peak = peak.max(replicas.highest("judge_peak_resident_bytes").await);
         }
@@ -109,14 +109,13 @@ impl Backlog {
     async fn outage(&self, replicas: &mut Replicas, place: usize, wipe: bool) -> (Duration, Times) {
         let victim = (replicas.leader().await + 1 + place) % REPLICAS;
         let (victim, _) = self.trade(replicas.strike(victim, wipe)).await;
-        let outcome = self.trade(time_of(replicas.serving(victim))).await;
+        let path = |receipt: &Receipt| format!("/v1/answers/{}", receipt.id);
+        let outcome =
+            self.trade(time_of(replicas.answering(victim, &path(&self.sample[0].1)))).await;
         let read = async |(_, receipt): &(u64, Receipt)| {
-            let answer =
-                replicas.json(victim, &format!("/v1/answers/{}", receipt.id)).await.unwrap();
-            assert!(
-                answer["status"] == "pending" && answer["number"] == receipt.answer.0,
-                "{answer}"
-            );
+            let answer = replicas.json(victim, &path(receipt)).await.unwrap();
+            assert_eq!(answer["status"], "pending", "{answer}");
+            assert_eq!(answer["number"], receipt.answer.0);
             assert_eq!(answer["root"], receipt.root.to_string());
         };
         stream::iter(&self.sample).for_each_concurrent(8, read).await;

@@ -60,7 +60,8 @@ impl Goods {
     pub async fn sell(&self, market: &Market, sale: &Sale) -> (Receipt, Duration) {
         let Sale { nonce, user, task, prompt, output } = sale;
         let server = &market.servers[*nonce as usize % market.servers.len()];
-        let claim = market.stall.claim_of(&self.users[*user], server.key(), *nonce, task, output);
+        let (user, nonce) = (&self.users[*user], self.seed ^ nonce);
+        let claim = market.stall.claim_of(user, server.key(), nonce, task, output);
         let ready = Instant::now();
         (server.claim(&claim, prompt, output).await.unwrap().body, ready.elapsed())
     }

@@ -135,6 +135,13 @@ impl Replicas {
         }
     }
 
+    /// Waits until replica `id` answers a read. One that has rejoined may still be far behind.
+    pub async fn answering(&self, id: usize, path: &str) {
+        while self.json(id, path).await.is_none_or(|reply| reply.get("error").is_some()) {
+            tokio::time::sleep(POLL).await;
+        }
+    }
+
     pub async fn leader(&self) -> usize {
         loop {
             if let Some(leader) = self.status(0).await.and_then(|status| status["leader"].as_u64())
