@@ -31,6 +31,9 @@ pub(crate) struct Answer {
     pub window_closes_at: LogTime,
     /// The status as far as money has moved. An answer can be final for a moment before it is paid.
     pub settled: Status,
+    /// Whether the payment cursor had to leave it unpaid. Its row says that it is pending if the
+    /// cursor did pay it, too, so that an ordinary answer is written only once.
+    pub is_overdue: bool,
 }
 
 /// What only a replay needs.
@@ -72,13 +75,37 @@ impl Answer {
 
 impl<S: Store> Court<S> {
     pub fn answer(&self, no: AnswerNo) -> Result<Answer, Refusal> {
-        self.store.read(Table::Answers, &no.0.to_be_bytes()).ok_or(Refusal::UnknownAnswer)
+        let row = self.store.read(Table::Answers, &no.0.to_be_bytes());
+        row.map(|row| self.up_to_date(row)).ok_or(Refusal::UnknownAnswer)
     }
 
     /// The answer to the purchase that `id` is an order for. It may be to another of its orders.
     pub fn purchased(&self, id: AnswerId) -> Option<Answer> {
         let no: AnswerNo = self.store.read(Table::Purchases, id.purchase())?;
-        self.store.read_kept(Table::Answers, &no.0.to_be_bytes())
+        Some(self.up_to_date(self.store.read_kept(Table::Answers, &no.0.to_be_bytes())?))
+    }
+
+    fn up_to_date(&self, row: Answer) -> Answer {
+        let is_passed = row.no < self.head.payment_cursor;
+        match row.settled {
+            Status::Pending if is_passed && !row.is_overdue => {
+                Answer { settled: Status::Final, ..row }
+            }
+            _ => row,
+        }
+    }
+
+    /// Writes the row of an answer that a dispute has settled.
+    pub fn record(&mut self, answer: &Answer) {
+        self.store.write(Table::Answers, &answer.key(), answer);
+        if answer.no < self.head.pruning_cursor {
+            self.store.delete(Table::KeptTokens, &answer.key());
+        }
+    }
+
+    pub fn tokens(&self, no: AnswerNo) -> Option<Tokens> {
+        let table = if no < self.head.pruning_cursor { Table::KeptTokens } else { Table::Tokens };
+        self.store.read(table, &no.0.to_be_bytes())
     }
 
     pub fn transcript(&self, answer: &Answer, tokens: Tokens) -> Transcript {

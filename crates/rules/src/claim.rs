@@ -54,6 +54,7 @@ impl<S: Store> Court<S> {
             claimed_at: now,
             window_closes_at: now.after(settings.challenge_window_ms),
             settled: Status::Pending,
+            is_overdue: false,
         };
         let Some(tokens) = self.drafts.add(now, server, id, piece)? else {
             return Ok(Done::Partial);

@@ -11,7 +11,7 @@ use crate::ForeignStore;
 use crate::drafts::Drafts;
 use crate::ledger::{AccountNo, Ledger};
 use crate::pages::Pages;
-use crate::store::{Rows, Store, Table};
+use crate::store::{FIRST_TOKENS, Rows, Store, Table};
 
 /// Changes whenever rows, or what an entry does, change.
 pub const FORMAT: u32 = 7;
@@ -69,6 +69,7 @@ impl<S: Store> Court<S> {
 
     pub fn save(&mut self) {
         self.store.write(Table::Singles, b"head", &self.head);
+        self.store.write(Table::Singles, FIRST_TOKENS, &self.head.pruning_cursor.0.to_be_bytes());
         self.store.write(Table::Singles, b"drafts", &self.drafts);
         self.ledger.save(&mut self.store);
     }

@@ -38,7 +38,7 @@ use crate::court::Court;
 pub use crate::court::FORMAT;
 pub use crate::quote::Quote;
 use crate::shelf::Shelf;
-pub use crate::store::{MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
+pub use crate::store::{FIRST_TOKENS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;

@@ -121,7 +121,7 @@ impl<S: Store> Rules<S> {
     fn transcripts(&self, scope: &Scope) -> Page<Transcript> {
         let court = &self.court;
         let read = |no: AnswerNo| {
-            let tokens = court.store.read(Table::Tokens, &no.0.to_be_bytes());
+            let tokens = court.tokens(no);
             let found = tokens.and_then(|t| Some(court.transcript(&court.answer(no).ok()?, t)));
             let tokens = found.as_ref().map_or(0, |found| found.prompt.len() + found.output.len());
             (4 + tokens / 32, found)

@@ -10,6 +10,11 @@ use tollgate_protocol::encode;
 /// What a row costs in memory beyond its key and value: two allocations and a place in a tree.
 pub const ROW_OVERHEAD_BYTES: usize = 128;
 
+/// The row of [`Table::Singles`] that holds the lowest key of [`Table::Tokens`] that will ever be read
+/// again. A store may forget the rows below it a file at a time, where deleting them one by one
+/// would only add to its files.
+pub const FIRST_TOKENS: &[u8] = b"first tokens";
+
 /// A set of rows, ordered by key. Numbers in keys are big-endian, so that most tables are written
 /// in ascending order.
 #[derive(
@@ -24,8 +29,10 @@ pub enum Table {
     Answers,
     /// The number of the answer that each purchase led to. The one table with random keys.
     Purchases,
-    /// Each answer's task and tokens, by number, until they are pruned.
+    /// Each answer's task and tokens, by number. None is ever deleted: see [`FIRST_TOKENS`].
     Tokens,
+    /// The same, for answers that were still in dispute when their turn came to be pruned.
+    KeptTokens,
     /// Disputes that have a game open or chores left, by answer.
     Disputes,
     /// All other disputes, by answer.
@@ -40,12 +47,13 @@ pub enum Table {
 
 impl Table {
     /// Every table, in order.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Singles,
         Self::Accounts,
         Self::Answers,
         Self::Purchases,
         Self::Tokens,
+        Self::KeptTokens,
         Self::Disputes,
         Self::Stories,
         Self::Pages,

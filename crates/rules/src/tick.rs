@@ -6,7 +6,7 @@ use crate::Rules;
 use crate::answer::Answer;
 use crate::court::Court;
 use crate::dispute::{Dispute, Unwinding};
-use crate::store::{Store, Table};
+use crate::store::{Rows, Store, Table};
 
 /// The work left to one call, in units of what one game's chore takes: a few hundred nanoseconds.
 pub(crate) struct Budget(u32);
@@ -85,6 +85,8 @@ impl<S: Store> Rules<S> {
         court.head.payment_cursor = no.next();
         if answer.settled == Status::Pending {
             if self.shelf.read(&court.store, no, |_| ()).is_some() {
+                answer.is_overdue = true;
+                court.store.write(Table::Answers, &answer.key(), &answer);
                 let ring = |court: &mut Court<S>, dispute: &mut _| {
                     court.set_alarm(dispute, Some(now));
                     Ok(())
@@ -132,6 +134,7 @@ impl<S: Store> Court<S> {
             }
         } else if dispute.status(now) == Status::Final {
             self.pay(&mut dispute.answer);
+            self.record(&dispute.answer);
             self.close(dispute, Unwinding::default());
             return Ok(Some(Budget::ROW));
         } else if dispute.spots.earliest().min(dispute.games.earliest()) < now {
@@ -179,8 +182,10 @@ impl<S: Store> Court<S> {
         let answer = (no < self.head.payment_cursor).then(|| self.answer(no).ok()).flatten();
         let Some(answer) = answer.filter(is_due) else { return false };
         self.head.pruning_cursor = no.next();
-        if answer.settled != Status::Pending {
-            self.store.delete(Table::Tokens, &answer.key());
+        if answer.settled == Status::Pending
+            && let Some(tokens) = self.store.get(Table::Tokens, &answer.key())
+        {
+            self.store.put(Table::KeptTokens, &answer.key(), tokens);
         }
         true
     }

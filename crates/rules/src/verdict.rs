@@ -9,7 +9,7 @@ use crate::dispute::{Dispute, Game, Standing, Unwinding, Wager};
 use crate::game::pending;
 use crate::ledger::AccountNo;
 use crate::spot::{SpotNo, SpotState};
-use crate::store::{Rows, Store, Table};
+use crate::store::{Store, Table};
 use crate::tick::Budget;
 
 impl<S: Store> Rules<S> {
@@ -102,16 +102,13 @@ impl<S: Store> Court<S> {
         self.ledger[answer.server].record.overturned += 1;
         self.head.counts.overturned += 1;
         self.settle(answer, Status::Overturned(by));
+        self.record(answer);
         answer.collateral - burned
     }
 
     fn settle(&mut self, answer: &mut Answer, status: Status) {
         assert_eq!(answer.settled, Status::Pending, "an answer is settled once");
         answer.settled = status;
-        self.store.write(Table::Answers, &answer.key(), answer);
-        if answer.no < self.head.pruning_cursor {
-            self.store.delete(Table::Tokens, &answer.key());
-        }
         let server = self.ledger[answer.server].key;
         self.events.push(Event::Settled { answer: answer.no, id: answer.id, server, status });
     }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use fjall::{AbstractTree, Database, Keyspace, PersistMode, SeqNo};
 use lsm_tree::Guard;
 use parking_lot::{Mutex, RwLock};
-use tollgate_rules::Table;
+use tollgate_rules::{FIRST_TOKENS, Table};
 
 use super::tuning::{open_database, options};
 use crate::Position;
@@ -23,6 +23,8 @@ use crate::host::{Changes, Export, Row, Staged, StateDisk, TableNo, Visit};
 const CHOSEN: &str = "chosen";
 const POSITION: &str = "position";
 
+/// Looking for files of pruned tokens takes several flushes, so it waits for this many answers.
+const FORGOTTEN_AT_ONCE: u64 = 1 << 14;
 /// How much of a snapshot is gathered in memory to make one file.
 const RUN_BYTES: usize = 32 << 20;
 
@@ -80,7 +82,9 @@ impl StateDisk for FileState {
     }
 
     fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
-        self.current().checkpoint(changes, position)
+        let generation = self.current();
+        generation.checkpoint(changes, position)?;
+        generation.forget_tokens().map_err(explain)
     }
 
     /// Reads the trees directly. One of `fjall`'s own snapshots would keep every later memtable in
@@ -89,8 +93,12 @@ impl StateDisk for FileState {
         let generation = self.current();
         let writing = generation.writing.lock();
         let position = generation.position()?;
-        let trees: Vec<_> =
-            generation.tables.iter().map(|table| table.tree.iter(generation.now(), None)).collect();
+        // Which pruned tokens are still in a file differs between replicas, and their hashes must not.
+        let first_tokens = generation.first_tokens().map_err(explain)?.to_be_bytes();
+        let trees = Table::ALL.map(|table| {
+            let from = if table == Table::Tokens { &first_tokens[..] } else { &[] };
+            generation.tables[table as usize].tree.range(from.., generation.now(), None)
+        });
         drop(writing);
         let rows = (0..).zip(trees).flat_map(|(table, rows)| rows.map(move |row| (table, row)));
         let rows = rows.map(move |(table, row)| {
@@ -114,6 +122,8 @@ struct Generation {
     database: Database,
     /// Keeps an export from starting in the middle of a checkpoint.
     writing: Mutex<()>,
+    /// What `first_tokens` was when files were last deleted.
+    forgotten: AtomicU64,
     /// Last, so that the database has closed before its files go.
     directory: Directory,
 }
@@ -128,7 +138,8 @@ impl Generation {
             Table::ALL.map(|table| keyspace(&format!("table-{}", table as TableNo), table));
         let tables = tables.into_iter().collect::<io::Result<_>>()?;
         let position = keyspace(POSITION, Table::Singles)?;
-        Ok(Self { tables, position, database, writing: Mutex::new(()), directory })
+        let (writing, forgotten) = Default::default();
+        Ok(Self { tables, position, database, writing, forgotten, directory })
     }
 
     fn now(&self) -> SeqNo {
@@ -153,6 +164,24 @@ impl Generation {
         batch.insert(&self.position, POSITION, borsh::to_vec(&position)?);
         let _writing = self.writing.lock();
         batch.commit().map_err(explain)
+    }
+
+    fn first_tokens(&self) -> fjall::Result<u64> {
+        let key = self.tables[Table::Singles as usize].get(FIRST_TOKENS)?;
+        Ok(key.and_then(|key| key[..].try_into().ok()).map_or(0, u64::from_be_bytes))
+    }
+
+    /// Deletes the files that hold only pruned tokens. The newest stays even so, since `fjall` tells
+    /// by it how much of its journal has been flushed.
+    fn forget_tokens(&self) -> fjall::Result<()> {
+        let (first, tokens) = (self.first_tokens()?, &self.tables[Table::Tokens as usize]);
+        if first >= self.forgotten.load(Ordering::Relaxed) + FORGOTTEN_AT_ONCE
+            && let Some(last) = tokens.last_key_value()
+        {
+            self.forgotten.store(first, Ordering::Relaxed);
+            tokens.tree.drop_range(..last.key()?.min(first.to_be_bytes().into()))?;
+        }
+        Ok(())
     }
 
     fn choose(&self) -> io::Result<()> {

@@ -3,6 +3,7 @@ use tollgate_protocol::{
     Excerpt, Fund, Order, Piece, Query, Refusal, Reply, Root, Scope, Status, Stream, Task, Token,
     encode, encoded_len,
 };
+use tollgate_rules::{Store, Table};
 use tollgate_vm::tokens_root;
 
 use crate::courtroom::*;
@@ -223,6 +224,19 @@ fn tokens_are_pruned_after_the_retention_but_never_under_a_game() {
     assert_eq!(kept(&room), [1]);
     room.wait_until(room.deadline(RIVAL, disputed).after(1));
     assert_eq!((kept(&room), room.status(disputed)), (vec![], Status::Final));
+}
+
+#[test]
+fn paying_and_pruning_an_undisputed_answer_leave_its_rows_alone() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::honest());
+    let rows = |room: &Courtroom| {
+        [Table::Answers, Table::Tokens].map(|table| room.rules.store().get(table, &[0; 8]).unwrap())
+    };
+    let filed = rows(&room);
+    room.wait(SETTINGS.challenge_window_ms + SETTINGS.retention_ms);
+    assert_eq!((rows(&room), room.status(answer)), (filed, Status::Final));
+    assert_eq!(ask!(room, Transcripts(Scope::Only(vec![answer]))).items, []);
 }
 
 #[test]
