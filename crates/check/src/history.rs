@@ -54,9 +54,10 @@ pub struct Log {
     pub backlog: Vec<Receipt>,
     pub overviews: Vec<Overview>,
     pub accounts: Vec<Account>,
+    /// The most by which each client's clock was out.
+    pub clock_errors_us: BTreeMap<String, Micros>,
     run: Option<Run>,
     end_us: Option<Micros>,
-    clock_errors_us: BTreeMap<String, Micros>,
 }
 
 impl History {
@@ -81,6 +82,10 @@ impl History {
 }
 
 impl Log {
+    pub fn worst_clock_error_us(&self) -> Micros {
+        self.clock_errors_us.values().copied().max().unwrap_or(0)
+    }
+
     fn add(&mut self, line: Line) {
         match line {
             Line::Run(run) => self.run = Some(run),
@@ -108,7 +113,7 @@ impl Log {
     fn widen(&mut self) {
         let error = |client: &str| self.clock_errors_us.get(client).copied().unwrap_or(0);
         // A purchase does not name its client.
-        let worst = self.clock_errors_us.values().copied().max().unwrap_or(0);
+        let worst = self.worst_clock_error_us();
         self.purchases.iter_mut().for_each(|purchase| purchase.span.widen(worst));
         self.batches.iter_mut().for_each(|batch| batch.span.widen(error(&batch.client)));
         self.reads.iter_mut().for_each(|read| read.span.widen(error(&read.client)));

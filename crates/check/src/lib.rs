@@ -30,5 +30,5 @@ pub fn check(history: impl BufRead) -> Result<Report, Unreadable> {
         check(&evidence, &mut finding);
         finding
     });
-    Ok(Report::new(history.lines, findings.collect()))
+    Ok(Report::new(history.lines, history.log.worst_clock_error_us(), findings.collect()))
 }

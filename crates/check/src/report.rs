@@ -14,6 +14,8 @@ pub struct Report {
     pub violations: Vec<String>,
     /// The history's length.
     pub lines: u64,
+    /// The most by which any client's clock was out. Every check allows for that.
+    pub clock_error_us: i64,
     /// One for each check.
     pub checks: Vec<Finding>,
 }
@@ -54,9 +56,9 @@ macro_rules! require {
 pub(crate) use require;
 
 impl Report {
-    pub(crate) fn new(lines: u64, checks: Vec<Finding>) -> Self {
+    pub(crate) fn new(lines: u64, clock_error_us: i64, checks: Vec<Finding>) -> Self {
         let violations = checks.iter().flat_map(|check| check.examples.clone()).collect();
-        Self { violations, lines, checks }
+        Self { violations, lines, clock_error_us, checks }
     }
 }
 
@@ -71,6 +73,6 @@ impl fmt::Display for Report {
         }
         self.violations.iter().try_for_each(|violation| writeln!(f, "  {violation}"))?;
         let outcome = if self.violations.is_empty() { "every check held" } else { "FAILED" };
-        write!(f, "{} lines: {outcome}", self.lines)
+        write!(f, "{} lines, timed to within {} us: {outcome}", self.lines, self.clock_error_us)
     }
 }

@@ -297,6 +297,13 @@ fn a_check_that_is_too_large_or_too_slow_is_caught() {
 }
 
 #[test]
+fn a_clock_that_is_too_far_out_to_check_by_is_no_pass() {
+    let blurred = change(kind("client"), json!({ "clock_error_us": 1_000_000 }));
+    assert_eq!(blurred.report().clock_error_us, 1_000_000);
+    blurred.breaks("client-clocks");
+}
+
+#[test]
 fn a_feed_that_skips_a_claim_is_caught() {
     let skipped = json!({ "events": { "event": "claimed", "answer": 10 } });
     History::real().without(skipped).breaks("feed");

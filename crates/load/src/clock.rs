@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -33,12 +33,13 @@ impl Add<Duration> for Moment {
 pub struct Clock {
     origin: Instant,
     at_origin_us: Arc<AtomicI64>,
+    latest_us: Arc<AtomicU64>,
 }
 
 impl Clock {
     /// A clock that reads 0 now.
     pub fn start() -> Self {
-        Self { origin: Instant::now(), at_origin_us: Arc::default() }
+        Self { origin: Instant::now(), at_origin_us: Arc::default(), latest_us: Arc::default() }
     }
 
     /// Makes it the clock that read `moment` at `instant`, and tells how far that moved it.
@@ -48,8 +49,10 @@ impl Clock {
         Duration::from_micros(before_us.abs_diff(at_origin_us))
     }
 
+    /// A clock that has been set back stands still, or a history would show its lines out of order.
     pub fn now(&self) -> Moment {
-        self.at(Instant::now())
+        let Moment(now_us) = self.at(Instant::now());
+        Moment(self.latest_us.fetch_max(now_us, Ordering::Relaxed).max(now_us))
     }
 
     pub fn at(&self, instant: Instant) -> Moment {
@@ -66,5 +69,19 @@ impl Clock {
 
     fn elapsed_us(&self, instant: Instant) -> i64 {
         instant.saturating_duration_since(self.origin).as_micros() as i64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_is_set_back_does_not_run_backwards() {
+        let clock = Clock::start();
+        clock.set(Instant::now(), Moment(3_600_000_000));
+        let before = clock.now();
+        clock.set(Instant::now(), Moment(0));
+        assert_eq!(clock.now(), before);
     }
 }

@@ -16,6 +16,17 @@ const UNSEEN_TICKS: f64 = 2.0;
 /// How much faster than the driver's a leader's clock may run. NTP slews by up to half of this.
 const DRIFT: f64 = 1e-3;
 
+/// About one tick. Beyond it the order of replies says too little for a pass to mean anything.
+const MOST_ERROR_US: Micros = 20_000;
+
+/// Every check gives the judge the benefit of the doubt about when a client did what. That doubt is small.
+pub fn client_clocks(evidence: &Evidence, finding: &mut Finding) {
+    for (client, &error_us) in &evidence.log.clock_errors_us {
+        let holds = error_us <= MOST_ERROR_US;
+        require!(finding, holds, "{client}'s clock was out by {error_us} us, too far to check by");
+    }
+}
+
 /// Every reply is from a log at least as long as any that was seen before the request.
 pub fn log_order(evidence: &Evidence, finding: &mut Finding) {
     for (span, view) in evidence.views() {

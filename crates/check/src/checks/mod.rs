@@ -14,7 +14,7 @@ use crate::report::Finding;
 
 type Check = fn(&Evidence, &mut Finding);
 
-pub const ALL: [(&str, Check); 23] = [
+pub const ALL: [(&str, Check); 24] = [
     ("receipts-agree", durability::receipts_agree),
     ("claims-survive", durability::claims_survive),
     ("moves-survive", durability::moves_survive),
@@ -26,6 +26,7 @@ pub const ALL: [(&str, Check); 23] = [
     ("wrong-falls", games::wrong_falls),
     ("deadlines", games::deadlines),
     ("rounds", games::rounds),
+    ("client-clocks", clock::client_clocks),
     ("log-order", clock::log_order),
     ("stalls", clock::stalls),
     ("one-leader", clock::one_leader),
