@@ -8,6 +8,7 @@ use std::io;
 use std::time::Duration;
 
 use futures::future::select_ok;
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 use tollgate_wire::REPLICAS;
@@ -21,6 +22,11 @@ const CATCHING_UP: Duration = Duration::from_secs(2);
 /// Long enough for an ordinary election as well, which follows if the heir fails.
 const SUCCESSION: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(5);
+/// A leader proposes only a few milliseconds' work ahead of its rules. So however busy it is, only a
+/// fault of its own makes it take this long to apply what is committed.
+const SLOW: Duration = Duration::from_millis(250);
+/// It gives way once it has been that slow this many times more than it has not.
+const LAPSES: u32 = 6;
 
 impl Replica {
     /// Passes the lead to `heir`, or else to the first peer that is fit for it, and says who leads
@@ -42,6 +48,34 @@ impl Replica {
         let succeeded = leadership.wait_for(|now| now.term > own.term && now.leader.is_some());
         let leader = timeout(SUCCESSION, succeeded).await.ok().and_then(|now| now.ok()?.leader);
         leader.ok_or_else(|| io::Error::other("the heir did not take over, nor has anyone else"))
+    }
+
+    /// Hands over whenever this replica leads, applies entries slowly, and has a peer that does not.
+    pub(crate) async fn give_way_if_slow(self) {
+        let (peers, mut lapses) = (Peers::new(self.host.network.clone()), 0u32);
+        loop {
+            let committed =
+                self.raft.metrics().borrow_watched().local_committed.map_or(0, |id| id.index);
+            sleep(SLOW).await;
+            let is_slow = || self.machine.progress().borrow().applied.index < committed;
+            lapses = if is_slow() && self.raft.is_leader() {
+                lapses + 1
+            } else {
+                lapses.saturating_sub(1)
+            };
+            if lapses < LAPSES || !is_slow() {
+                continue;
+            }
+            lapses = 0;
+            for peer in (0..REPLICAS as ReplicaId).filter(|&peer| peer != self.id) {
+                if peers.applied(peer).await.is_ok_and(|it| it.index >= committed) && is_slow() {
+                    tracing::warn!("slower than replica {peer} to apply entries; check the disk");
+                    if self.hand_over(Some(peer)).await.is_ok() {
+                        break;
+                    }
+                }
+            }
+        }
     }
 
     async fn choose(&self, wanted: Option<ReplicaId>, last: Position) -> Option<ReplicaId> {

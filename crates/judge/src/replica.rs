@@ -139,6 +139,7 @@ impl Replica {
             raft,
             machine,
         }));
+        replica.halt.spawn(replica.clone().give_way_if_slow());
         replica.tend_raft(leading, transfers, config.log_retention_bytes);
         Ok(replica)
     }

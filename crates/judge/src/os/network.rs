@@ -27,7 +27,7 @@ const PING: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(3);
 /// What may be in transit on a stream: 50 MB a second at a round trip of 80 ms.
 const WINDOW_BYTES: u32 = 4 << 20;
-/// A dispute is one row, and grows with its games.
+/// All the unfinished claims are one row.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// An entry in one frame, instead of six.
 const MAX_FRAME_BYTES: u32 = 256 << 10;
@@ -65,6 +65,8 @@ pub(super) fn connect(
         .connect_timeout(PING)
         .http2_keep_alive_interval(PING)
         .keep_alive_timeout(PING_TIMEOUT)
+        // Or one that fell idle in a partition would be used after it, with TCP still backing off.
+        .keep_alive_while_idle(true)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES);

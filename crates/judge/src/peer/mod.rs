@@ -98,6 +98,10 @@ impl Peers {
         committed(self.ask(leader, request::Kind::Barrier(Nothing {})).await?)
     }
 
+    pub(crate) async fn applied(&self, replica: ReplicaId) -> io::Result<Position> {
+        committed(self.ask(replica, request::Kind::Progress(Nothing {})).await?)
+    }
+
     pub(crate) async fn read_index(&self, leader: ReplicaId) -> io::Result<u64> {
         match self.ask(leader, request::Kind::ReadIndex(Nothing {})).await? {
             response::Kind::ReadIndex(index) => Ok(index),
@@ -113,7 +117,11 @@ impl Peers {
         tokio::time::timeout(PATIENCE, self.wait(peer, question)).await?
     }
 
-    async fn wait(&self, peer: ReplicaId, question: request::Kind) -> io::Result<response::Kind> {
+    pub(crate) async fn wait(
+        &self,
+        peer: ReplicaId,
+        question: request::Kind,
+    ) -> io::Result<response::Kind> {
         // Read to the end: dropping an HTTP/2 stream early resets it, and many resets cost the
         // connection.
         let responses = self.exchange(peer, Link::Control, stream::iter([question]));

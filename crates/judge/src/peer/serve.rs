@@ -67,6 +67,9 @@ impl Replica {
             Asked::Vouch(vouch) => Answer::Report(
                 encode(&self.rejoin.vouch(&borsh::from_slice(&vouch)?).await?).into(),
             ),
+            Asked::Progress(_) => Answer::Committed(
+                crate::raft::log_id(self.machine.progress().borrow().applied).encode(),
+            ),
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
                 self.commit(Commands(encode(&Command::HashState).into())).await?

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use openraft::RaftLogReader;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+use tokio::time::Instant;
 
-use super::Types;
 use super::convert::{entry, log_id, position, stored_entry, stored_vote, vote};
-use crate::Host;
+use super::{Patience, Types};
 use crate::halt::Halt;
 use crate::host::{Cpu, LogDisk, Pool};
+use crate::{Host, ReplicaId};
 
 /// `openraft` limits a message to a number of entries, whatever their size.
 const MAX_APPEND_BYTES: usize = 256 << 10;
@@ -25,12 +26,15 @@ const CACHED_ENTRIES: u64 = 64;
 pub struct LogStore {
     disk: Arc<dyn LogDisk>,
     cpu: Arc<dyn Cpu>,
+    /// The term and the candidate of the last vote that this run has flushed.
+    promised: Option<(u64, ReplicaId)>,
+    patience: Patience,
     halt: Halt,
 }
 
 impl LogStore {
-    pub fn new(host: &Host, halt: Halt) -> Self {
-        Self { disk: host.log.clone(), cpu: host.cpu.clone(), halt }
+    pub fn new(host: &Host, patience: Patience, halt: Halt) -> Self {
+        Self { disk: host.log.clone(), cpu: host.cpu.clone(), promised: None, patience, halt }
     }
 
     /// What a lagging peer needs may be on the disk, and heartbeats must not wait for that.
@@ -100,8 +104,17 @@ impl RaftLogStorage<Types> for LogStore {
         self.clone()
     }
 
+    /// That its candidate has won is no new promise, and can reach the disk with the first entry.
     async fn save_vote(&mut self, vote: &VoteOf<Types>) -> io::Result<()> {
-        self.durably(self.disk.save_vote(stored_vote(vote))).await
+        let (vote, started) = (stored_vote(vote), Instant::now());
+        let (promise, written) = (Some((vote.term, vote.replica)), self.disk.save_vote(vote));
+        if promise == self.promised {
+            return self.halt.disk(written);
+        }
+        self.durably(written).await?;
+        self.promised = promise;
+        self.patience.handle_vote(started);
+        Ok(())
     }
 
     /// Raft counts these entries toward a commit only once it has been told of the flush.

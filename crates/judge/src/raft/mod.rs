@@ -8,6 +8,7 @@ mod compaction;
 mod convert;
 mod log;
 mod network;
+mod patience;
 mod runtime;
 mod stall;
 
@@ -27,6 +28,7 @@ pub(crate) use self::applier::{Applier, SnapshotData};
 pub(crate) use self::compaction::{Transfers, compact};
 pub(crate) use self::convert::{Wire, log_id, position, vote};
 pub(crate) use self::log::LogStore;
+use self::patience::Patience;
 use self::runtime::Seeded;
 use crate::halt::{Halt, Stopped};
 use crate::peer::Peers;
@@ -73,10 +75,11 @@ pub(crate) async fn start(
     let broken = |error: &dyn fmt::Display| Stopped::Broken(error.to_string());
     let settings = Arc::new(settings().validate().map_err(|error| broken(&error))?);
     let applier = Applier::new(machine.clone());
-    let log = LogStore::new(host, halt.clone());
+    let patience = Patience::default();
+    let log = LogStore::new(host, patience.clone(), halt.clone());
     let (stuck, is_stuck) = watch::channel(false);
     let network = Arc::new(stall::Muffled { network: host.network.clone(), is_stuck });
-    let peers = network::Connector::new(Peers::new(network), host, transfers, halt);
+    let peers = network::Connector::new(Peers::new(network), host, transfers, patience, halt);
     let starting = Seeded::scope(host.boot, Raft::new(id, settings, peers, log, applier));
     let starting = host.consensus.spawn(starting);
     let raft = starting.await.map_err(|error| broken(&error))?.map_err(|error| {

@@ -18,7 +18,7 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 
-use super::{SnapshotData, Transfers, Types, Wire};
+use super::{Patience, SnapshotData, Transfers, Types, Wire};
 use crate::halt::Halt;
 use crate::host::{Cpu, Link};
 use crate::peer::proto::{self, request, response, snapshot_part};
@@ -30,12 +30,19 @@ pub struct Connector {
     peers: Peers,
     cpu: Arc<dyn Cpu>,
     transfers: Transfers,
+    patience: Patience,
     halt: Halt,
 }
 
 impl Connector {
-    pub fn new(peers: Peers, host: &Host, transfers: Transfers, halt: &Halt) -> Self {
-        Self { peers, cpu: host.cpu.clone(), transfers, halt: halt.clone() }
+    pub fn new(
+        peers: Peers,
+        host: &Host,
+        transfers: Transfers,
+        patience: Patience,
+        halt: &Halt,
+    ) -> Self {
+        Self { peers, cpu: host.cpu.clone(), transfers, patience, halt: halt.clone() }
     }
 }
 
@@ -59,7 +66,13 @@ pub struct Connection {
 
 impl Connection {
     async fn campaign(&self, campaign: proto::Campaign) -> io::Result<VoteResponse<Types>> {
-        match self.via.peers.ask(self.peer, request::Kind::Campaign(campaign)).await? {
+        let (peers, question) = (&self.via.peers, request::Kind::Campaign(campaign));
+        let answer = match campaign.binding {
+            // A vote waits for the voter's disk, however slow that is.
+            true => peers.wait(self.peer, question).await,
+            false => peers.ask(self.peer, question).await,
+        };
+        match answer? {
             response::Kind::Ballot(ballot) => Wire::decode(ballot),
             _ => Err(unexpected()),
         }
@@ -105,6 +118,9 @@ impl NetVote<Types> for Connection {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if self.via.patience.is_waiting() {
+            return Err(unreachable(io::Error::other("the last election may yet succeed")));
+        }
         self.campaign(proto::Campaign { binding: false, ..request.encode() })
             .await
             .map_err(unreachable)
@@ -127,7 +143,7 @@ impl NetSnapshot<Types> for Connection {
         let index = export.position.index;
         let position = snapshot.meta.last_log_id.map(Wire::encode);
         let end = snapshot_part::End { vote: Some(vote.encode()), position };
-        let Connector { peers, cpu, transfers, halt } = self.via.clone();
+        let Connector { peers, cpu, transfers, halt, .. } = self.via.clone();
         let parts = snapshot::parts(export, end, cpu, halt.clone()).map(request::Kind::Snapshot);
         let responses = peers.exchange(self.peer, Link::Bulk, parts);
         let mut responses = responses.chain(stream::iter([Err(unexpected())]));

@@ -30,6 +30,11 @@ impl Buffer {
         self.fresh_bytes
     }
 
+    /// Whether earlier writes are still on their way to the disk.
+    pub fn is_writing(&self) -> bool {
+        !self.frozen.is_empty()
+    }
+
     /// Sets those writes aside for a checkpoint.
     pub fn freeze(&mut self) -> Arc<Changes> {
         let changes = Arc::new(std::mem::replace(&mut self.fresh, no_changes()));

@@ -42,7 +42,9 @@ impl Machine {
         rules.shed(DISPUTE_BYTES);
         let mut schedule = self.schedule.lock();
         schedule.handle_entry(entry.commands.len(), counts.open_games, now);
-        let left_bytes = schedule.poll_save(rules.store().fresh_bytes(), rules.unsaved_bytes());
+        let (buffer, unsaved_bytes) = (rules.store(), rules.unsaved_bytes());
+        let left_bytes =
+            schedule.poll_save(buffer.fresh_bytes(), unsaved_bytes, buffer.is_writing());
         left_bytes.inspect(|&left_bytes| rules.save_ahead(left_bytes));
         if !hash && left_bytes != Some(0) {
             return None;

@@ -58,8 +58,17 @@ impl Schedule {
     }
 
     /// If a checkpoint is due, how much may be left unsaved for now. It is made once that is nothing.
-    pub fn poll_save(&mut self, buffered_bytes: usize, unsaved_bytes: usize) -> Option<usize> {
-        let allowed = (self.usual_bytes + GAME_BYTES * self.peak_games).min(self.most_bytes);
+    ///
+    /// The rules would have to wait for the last one if it `is_writing`, so they put that off too.
+    pub fn poll_save(
+        &mut self,
+        buffered_bytes: usize,
+        unsaved_bytes: usize,
+        is_writing: bool,
+    ) -> Option<usize> {
+        let wanted =
+            if is_writing { u64::MAX } else { self.usual_bytes + GAME_BYTES * self.peak_games };
+        let allowed = wanted.min(self.most_bytes);
         let is_due = self.log_bytes.max((buffered_bytes + unsaved_bytes) as u64) >= allowed;
         let left_bytes = self.left_bytes.or(is_due.then_some(unsaved_bytes))?.min(unsaved_bytes);
         self.left_bytes = Some(left_bytes.saturating_sub(SAVED_AT_ONCE_BYTES));
@@ -83,20 +92,22 @@ mod tests {
             schedule.handle_entry(0, 0, LogTime(now));
             schedule
         };
-        assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(0, 0), None);
-        assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(MOST_BYTES as usize, 0), Some(0));
-        assert_eq!(in_aftermath(AFTERMATH_MS + 1).poll_save(0, 0), Some(0));
+        assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(0, 0, false), None);
+        assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(MOST_BYTES as usize, 0, false), Some(0));
+        assert_eq!(in_aftermath(AFTERMATH_MS + 1).poll_save(0, 0, false), Some(0));
     }
 
     #[test]
-    fn a_checkpoint_is_saved_in_portions_and_ends_however_much_each_entry_changes() {
-        let (mut schedule, changed_bytes) = (Schedule::new(0, u64::MAX), 4 * SAVED_AT_ONCE_BYTES);
-        let mut unsaved_bytes = MOST_BYTES as usize;
-        while unsaved_bytes > 0 {
-            let left_bytes = schedule.poll_save(0, unsaved_bytes + changed_bytes).unwrap();
-            assert!(unsaved_bytes.abs_diff(left_bytes) <= changed_bytes);
-            assert!(left_bytes < unsaved_bytes || unsaved_bytes == MOST_BYTES as usize);
-            unsaved_bytes = left_bytes;
-        }
+    fn a_slow_disk_is_given_no_second_checkpoint_until_memory_asks_for_it() {
+        let mut schedule = Schedule::new(0, u64::MAX);
+        assert_eq!(schedule.poll_save(MOST_BYTES as usize - 1, 0, true), None);
+        assert_eq!(schedule.poll_save(MOST_BYTES as usize, 0, true), Some(0));
+    }
+
+    #[test]
+    fn a_checkpoint_is_saved_in_portions_however_much_each_entry_changes() {
+        let mut schedule = Schedule::new(0, u64::MAX);
+        let left = [0; 4].map(|_| schedule.poll_save(0, MOST_BYTES as usize, false).unwrap());
+        assert_eq!(left, [1, 2, 3, 4].map(|nth| MOST_BYTES as usize - nth * SAVED_AT_ONCE_BYTES));
     }
 }

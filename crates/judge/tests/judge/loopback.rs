@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tollgate_client::{Client, Party};
 use tollgate_judge::{LocalJudge, Peers, Stopped};
 use tollgate_protocol::{
@@ -56,7 +58,7 @@ impl Bench {
 
     async fn get(&self, id: usize, path: &str) -> (u16, String) {
         let address = &self.judge.cluster().replicas[id].http;
-        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        let mut stream = TcpStream::connect(address).await.unwrap();
         stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await.unwrap();
         let mut response = String::new();
         stream.read_to_string(&mut response).await.unwrap();
@@ -229,4 +231,30 @@ async fn http_tells_of_answers_and_refuses_to_guess_without_a_quorum() {
     ];
     assert_eq!(statuses, [200, 503, 503]);
     assert!(bench.get(0, "/v1/status").await.1.contains(r#""role":"rejoining""#));
+}
+
+/// A partition tells neither end, and what is sent into one may be held for long after it heals.
+#[tokio::test]
+async fn a_connection_to_a_peer_that_goes_dead_while_idle_is_replaced_before_it_is_needed() {
+    let bench = Bench::new().await;
+    let (relay, mut cluster) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), bench.judge.cluster().clone());
+    let relayed = relay.local_addr().unwrap().to_string();
+    let direct = std::mem::replace(&mut cluster.replicas[0].peers, relayed);
+    let peers = Peers::dial(&cluster, bench.judge.secrets(1)).unwrap();
+    for _ in 0..2 {
+        let mut asking = std::pin::pin!(peers.report(0));
+        let (mut near, _) = tokio::select! {
+            accepted = relay.accept() => accepted.unwrap(),
+            answer = &mut asking => panic!("no new connection was made: {answer:?}"),
+        };
+        let mut far = TcpStream::connect(&direct).await.unwrap();
+        tokio::select! {
+            answer = asking => _ = answer.unwrap(),
+            ended = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("{ended:?}"),
+        }
+        let (mut nowhere, patience) = (tokio::io::sink(), Duration::from_secs(30));
+        let hung_up = tokio::time::timeout(patience, tokio::io::copy(&mut near, &mut nowhere));
+        let _ = hung_up.await.expect("the dead connection is given up");
+    }
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_judge::host::{
@@ -26,7 +27,8 @@ struct LogContents {
 #[derive(Default)]
 pub struct Log {
     written: Mutex<LogContents>,
-    flushed: Mutex<LogContents>,
+    flushed: Arc<Mutex<LogContents>>,
+    pub flush_time: Mutex<Duration>,
     stalled: Mutex<Option<Vec<Flushed>>>,
     pub failure: Mutex<Option<ErrorKind>>,
 }
@@ -43,7 +45,11 @@ impl Log {
 
     pub fn after_power_cut(&self) -> Self {
         let contents = self.flushed.lock().clone();
-        Self { written: contents.clone().into(), flushed: contents.into(), ..Self::default() }
+        Self {
+            written: contents.clone().into(),
+            flushed: Arc::new(contents.into()),
+            ..Self::default()
+        }
     }
 
     fn write(
@@ -94,8 +100,15 @@ impl LogDisk for Log {
         } else if let Some(kind) = *self.failure.lock() {
             flushed(Err(kind.into()));
         } else {
-            *self.flushed.lock() = self.written.lock().clone();
-            flushed(Ok(()));
+            let (disk, contents) = (self.flushed.clone(), self.written.lock().clone());
+            let finish = move || {
+                *disk.lock() = contents;
+                flushed(Ok(()));
+            };
+            match *self.flush_time.lock() {
+                Duration::ZERO => finish(),
+                time => _ = tokio::spawn(tokio::time::sleep(time).map(|()| finish())),
+            }
         }
         Ok(())
     }

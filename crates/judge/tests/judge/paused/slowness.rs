@@ -24,6 +24,34 @@ async fn a_leader_whose_state_hangs_is_replaced_and_later_catches_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn five_disks_that_flush_slower_than_an_election_times_out_still_elect_a_leader() {
+    for flush_time in [450, 900, 2000].map(Duration::from_millis) {
+        let bench = Bench::new().await;
+        bench.nodes.iter().for_each(|node| *node.log.flush_time.lock() = flush_time);
+        bench.unplug(bench.roles()[0].replica.status().leader.unwrap());
+        timeout(120 * SECOND, bench.sell(0)).await.expect("a leader is elected");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_state_is_slow_hands_over_unless_every_peer_is_as_slow() {
+    for (slow, is_replaced) in [(1, true), (5, false)] {
+        let bench = Bench::new().await;
+        let nodes = bench.roles();
+        let term = nodes[0].replica.status().term;
+        // Never for so long that it counts as stuck.
+        for _ in 0..10 {
+            nodes[..slow].iter().for_each(|node| node.cpu.stall(Pool::Rules));
+            sleep(SECOND).await;
+            nodes[..slow].iter().for_each(|node| node.cpu.resume());
+            sleep(MOMENT / 10).await;
+        }
+        assert_eq!(nodes[0].replica.status().role != Role::Leader, is_replaced);
+        assert_eq!(nodes[0].replica.status().term, term + u64::from(is_replaced));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_goes_on_while_it_waits_for_a_lagging_peers_entries() {
     let bench = Bench::new().await;
     let [leader, lagging, ..] = bench.roles();
