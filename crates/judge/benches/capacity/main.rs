@@ -6,6 +6,7 @@
 //! cargo bench -p tollgate-judge -- backlog [COUNT]  memory and disk, then restarts and wipes
 //! cargo bench -p tollgate-judge -- storm [ANSWERS]  50 games on each, all played to the last step
 //! cargo bench -p tollgate-judge -- failover [TIMES] the leader is killed, or paused, under claims
+//! cargo bench -p tollgate-judge -- refusals [PARTIES] how far moves that are refused slow log time
 //! ```
 //!
 //! After the count, `backlog` can be given the directory that `tollgate operator init` wrote for an
@@ -15,6 +16,7 @@
 
 mod backlog;
 mod goods;
+mod refusals;
 mod replicas;
 #[path = "../../tests/judge/stall.rs"]
 mod stall;
@@ -57,6 +59,7 @@ fn main() {
             "claims" => claims(&replicas, &market, size(500_000)).await,
             "backlog" => backlog::run(&mut replicas, &market, size(14_000_000)).await,
             "storm" => storm::run(&replicas, &market, size(8000)).await,
+            "refusals" => refusals::run(&replicas, &market, size(200) as usize).await,
             "failover" => failover(&mut replicas, &market, size(5)).await,
             other => panic!("there is no scenario `{other}`"),
         }

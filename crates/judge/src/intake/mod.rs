@@ -15,6 +15,7 @@ mod sequencer;
 mod twins;
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -58,6 +59,8 @@ pub(crate) struct Checked {
     sharer: Sharer,
     #[borsh(serialize_with = "write_lane", deserialize_with = "read_lane")]
     lane: Lane,
+    /// Whether ticks wait for it: it is timed, and its signer is bonded and not wasteful.
+    holds_clock: bool,
     acts: usize,
     command: Vec<u8>,
 }
@@ -112,11 +115,15 @@ impl Intake {
 pub(crate) struct Sender {
     room: Arc<Semaphore>,
     bonded: OnceLock<PartyKey>,
+    /// Whether its last timed batch proved unfit to hold the clock. Ticks then wait for the next only
+    /// once that has been checked, or forgeries could slow them.
+    is_suspect: AtomicBool,
 }
 
 impl Default for Sender {
     fn default() -> Self {
-        Self { room: Arc::new(Semaphore::new(SESSION_BYTES)), bonded: OnceLock::new() }
+        let room = Arc::new(Semaphore::new(SESSION_BYTES));
+        Self { room, bonded: OnceLock::new(), is_suspect: AtomicBool::new(false) }
     }
 }
 
@@ -154,8 +161,7 @@ impl Session {
             place = replica.intake.shared_room.clone().acquire_many_owned(bytes) => place,
         };
         let turn = checks.acquire_owned().await.expect("it is never closed");
-        let answering =
-            tokio::spawn(async move { replica.answer(batch, turn, &sender.bonded).await });
+        let answering = tokio::spawn(async move { replica.answer(batch, turn, &sender).await });
         async move {
             let response = answering.await.unwrap_or(Response::Elsewhere { leader: None });
             drop(place);
@@ -178,17 +184,12 @@ impl Replica {
             .buffer_unordered(usize::MAX)
     }
 
-    async fn answer(
-        &self,
-        bytes: Bytes,
-        turn: OwnedSemaphorePermit,
-        bonded: &OnceLock<PartyKey>,
-    ) -> Response {
+    async fn answer(&self, bytes: Bytes, turn: OwnedSemaphorePermit, sender: &Sender) -> Response {
         self.machine.meters.batches.add(1);
         let batch = Batch::decode(&bytes);
         drop(bytes);
         let outcomes = match batch {
-            Ok(batch) => self.outcomes(batch, turn, bonded).await,
+            Ok(batch) => self.outcomes(batch, turn, sender).await,
             Err(refusal) => Some(Err(refusal)),
         };
         match outcomes.filter(|_| self.halt.check().is_ok()) {
@@ -203,17 +204,23 @@ impl Replica {
         &self,
         batch: Signed<Batch>,
         turn: OwnedSemaphorePermit,
-        bonded: &OnceLock<PartyKey>,
+        sender: &Sender,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
         let (leading, lane) = (self.leader()? == self.id, batch.body.lane());
-        let ticket = (leading && is_timed(lane)).then(|| self.sequencer.ticket());
-        let Screened { refusals, rest, proving: _proving } =
-            match self.screen(batch, lane, turn).await.ok()? {
-                Ok(screened) => screened,
-                Err(refusal) => return Some(Err(refusal)),
-            };
+        let is_trusted = is_timed(lane) && !sender.is_suspect.load(Ordering::Relaxed);
+        let ticket = (leading && is_trusted).then(|| self.sequencer.ticket());
+        let screened = self.screen(batch, lane, turn).await.ok()?;
+        if is_timed(lane)
+            && let Some(is_fit) = screened.as_ref().map_or(Some(false), Screened::is_fit)
+        {
+            sender.is_suspect.store(!is_fit, Ordering::Relaxed);
+        }
+        let Screened { refusals, rest, proving: _proving } = match screened {
+            Ok(screened) => screened,
+            Err(refusal) => return Some(Err(refusal)),
+        };
         if let Some(party) = rest.as_ref().and_then(|rest| rest.sharer) {
-            bonded.get_or_init(|| party);
+            sender.bonded.get_or_init(|| party);
         }
         let fate = match rest {
             Some(rest) if leading => self.sequencer.admit(rest, ticket).await,

@@ -8,6 +8,7 @@ use tollgate_protocol::{Act, Batch, Lane, Outcome, Refusal, Signed, encode};
 use tollgate_rules::Entry;
 
 use super::Checked;
+use super::admission::is_timed;
 use super::twins::Proving;
 use crate::Replica;
 use crate::host::Pool;
@@ -40,6 +41,14 @@ pub struct Screened {
     /// The other acts, if there are any.
     pub rest: Option<Checked>,
     pub proving: Option<Proving>,
+}
+
+impl Screened {
+    /// Whether ticks were right to wait for it. A batch that came after a verdict tells nothing.
+    pub fn is_fit(&self) -> Option<bool> {
+        let is_moot = || self.refusals.0.iter().all(|(_, it)| matches!(it, Refusal::Settled(_)));
+        self.rest.as_ref().map(|rest| rest.holds_clock).or_else(|| (!is_moot()).then_some(false))
+    }
 }
 
 impl Replica {
@@ -83,6 +92,11 @@ impl Replica {
             let has_share =
                 signer == self.machine.genesis.operator || self.machine.is_bonded(signer).await?;
             rest.sharer = has_share.then_some(signer);
+            let now = self.machine.progress().borrow().now;
+            rest.holds_clock =
+                is_timed(lane) && has_share && !self.machine.waste.is_wasteful(signer, now);
+            // No proof may be kept waiting for one that the clock does not wait for.
+            proving = proving.filter(|_| rest.holds_clock);
         }
         Ok(Ok(Screened { refusals, rest, proving }))
     }
@@ -115,6 +129,7 @@ impl Replica {
         stopwatch.lap();
         let rest = (!acts.is_empty()).then(|| Checked {
             sharer: None,
+            holds_clock: false,
             lane,
             acts: acts.len(),
             command: encode(&Command::Rules(Entry::Acts { signer, acts })),

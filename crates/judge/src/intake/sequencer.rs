@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use tollgate_protocol::encode;
 use tollgate_rules::Entry;
 
-use super::admission::{Admission, is_timed};
+use super::admission::Admission;
 use super::{Checked, Fate};
 use crate::ReplicaId;
 use crate::raft::{Commands, Leadership, Raft, Types};
@@ -102,9 +102,9 @@ impl Sequencer {
         batch: Checked,
         ticket: Option<Ticket>,
     ) -> impl Future<Output = Fate> + use<> {
-        let (weight, Checked { sharer, lane, command, .. }) = (batch.weight(), batch);
+        let (weight, Checked { sharer, lane, holds_clock, command, .. }) = (batch.weight(), batch);
         let (fate, told) = oneshot::channel();
-        let ticket = ticket.or_else(|| is_timed(lane).then(|| self.ticket()));
+        let ticket = holds_clock.then(|| ticket.unwrap_or_else(|| self.ticket()));
         let waiting = Waiting { command, weight, fate, _ticket: ticket };
         let mut admission = self.0.admission.lock();
         let before = admission.weight();

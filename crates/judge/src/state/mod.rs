@@ -8,6 +8,7 @@ mod buffer;
 mod checkpoint;
 mod digest;
 mod schedule;
+mod waste;
 
 use std::io;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use self::checkpoint::{Checkpoint, Hashes};
 use self::digest::Digest;
 pub(crate) use self::schedule::ENTRY_WEIGHT_BYTES;
 use self::schedule::Schedule;
+use self::waste::Waste;
 use crate::feed::Feed;
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogEntry, Pool, Stopwatch};
@@ -62,6 +64,7 @@ pub(crate) struct Machine {
     schedule: Mutex<Schedule>,
     hashes: watch::Sender<Hashes>,
     pub digest: Digest,
+    pub waste: Waste,
     pub feed: Feed,
     pub genesis: Genesis,
     pub meters: Meters,
@@ -88,6 +91,7 @@ impl Machine {
             durable: watch::Sender::new(position),
             schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
             digest: Digest::default(),
+            waste: Waste::default(),
             hashes: watch::Sender::default(),
             feed: Feed::new(position.index, progress.now),
             genesis: config.genesis.clone(),
@@ -195,7 +199,11 @@ impl Machine {
                     }
                 }
                 stopwatch.lap();
-                self.digest.note_bond(*signer, rules.is_bonded(*signer));
+                let is_bonded = rules.is_bonded(*signer);
+                self.digest.note_bond(*signer, is_bonded);
+                if is_bonded && acts.iter().all(|act| act.answer().is_some()) {
+                    self.waste.note(*signer, &effects, rules.now());
+                }
                 effects
             }
         }

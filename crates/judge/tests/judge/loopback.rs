@@ -250,7 +250,7 @@ async fn a_connection_to_a_peer_that_goes_dead_while_idle_is_replaced_before_it_
         };
         let mut far = TcpStream::connect(&direct).await.unwrap();
         tokio::select! {
-            answer = asking => _ = answer.unwrap(),
+            answer = asking => assert!(answer.is_ok(), "{answer:?}"),
             ended = tokio::io::copy_bidirectional(&mut near, &mut far) => panic!("{ended:?}"),
         }
         let (mut nowhere, patience) = (tokio::io::sink(), Duration::from_secs(30));

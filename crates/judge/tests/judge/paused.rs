@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
@@ -14,7 +15,7 @@ use tollgate_judge::host::Pool;
 use tollgate_judge::{Boot, Config, Host, Peers, Replica, Role, Stopped};
 use tollgate_protocol::{
     Act, AnswerNo, AnswerRef, Batch, GUARANTEED_BATCHES, Genesis, Identity, LogTime, Query,
-    Refusal, Settings, Terms, Topics, encode,
+    Refusal, Settings, Signed, Terms, Topics, encode,
 };
 use tollgate_wire::{Ack, Dial, Judge, ReplicaId, Response, Submission, Unavailable};
 
@@ -126,7 +127,7 @@ impl Bench {
 impl Node {
     /// Sends `copies` of a batch on a session of their own.
     fn submit(&self, signer: &Identity, acts: Vec<Act>, copies: usize) -> BoxStream<'static, Ack> {
-        let batch = bytes::Bytes::from(encode(&signer.sign(genesis().cluster, Batch { acts })));
+        let batch = Bytes::from(encode(&signer.sign(genesis().cluster, Batch { acts })));
         let submissions = (0..copies as u64).map(move |id| Submission { id, batch: batch.clone() });
         self.replica.submit(stream::iter(submissions).boxed())
     }
@@ -218,6 +219,41 @@ async fn log_time_waits_for_a_move_whose_signature_has_yet_to_be_checked() {
     assert!(leader.now().since(sent_at) <= 2 * Settings::default().max_tick_ms);
     leader.cpu.resume();
     assert!(matches!(acks.next().await.unwrap().response, Response::Outcomes(_)));
+}
+
+/// Whether ticks wait for a batch of picks, once `copies` of it have been answered on its session.
+async fn holds_the_clock(bench: &Bench, batch: &Signed<Batch>, copies: u64) -> bool {
+    let [leader, ..] = bench.roles();
+    let (sending, submissions) = futures::channel::mpsc::unbounded();
+    let (mut acks, batch) =
+        (leader.replica.submit(submissions.boxed()), Bytes::from(encode(batch)));
+    let send = |id| sending.unbounded_send(Submission { id, batch: batch.clone() }).unwrap();
+    for id in 0..copies {
+        send(id);
+        acks.next().await;
+    }
+    leader.cpu.stall(Pool::Signatures);
+    let sent_at = leader.now();
+    send(copies);
+    assert!(timeout(SECOND, acks.next()).await.is_err());
+    let passed_ms = leader.now().since(sent_at);
+    leader.cpu.resume();
+    acks.next().await.expect("it is answered all the same");
+    passed_ms < 500
+}
+
+#[tokio::test(start_paused = true)]
+async fn ticks_do_not_wait_for_strangers_forgers_or_parties_that_keep_being_refused() {
+    let bench = Bench::new().await;
+    let sign = |signer: &Identity| signer.sign(genesis().cluster, Batch { acts: picks() });
+    let (bonded, stranger) = (sign(bench.server.identity()), sign(&identity(99)));
+    let forged = Signed { signer: bonded.signer, ..stranger.clone() };
+    assert!(!holds_the_clock(&bench, &stranger, 1).await);
+    assert!(!holds_the_clock(&bench, &forged, 100).await);
+    assert!(holds_the_clock(&bench, &bonded, 20).await);
+    assert!(!holds_the_clock(&bench, &bonded, 100).await);
+    sleep(20 * SECOND).await;
+    assert!(holds_the_clock(&bench, &bonded, 1).await);
 }
 
 #[tokio::test(start_paused = true)]
