@@ -12,6 +12,8 @@ use tollgate_protocol::{By, Credits, Interval, LogTime, Refusal, Status};
 
 use crate::answer::Answer;
 use crate::clock::{Allowance, Debt};
+use crate::dissections::Dissections;
+use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::roll::{Item, Roll, Weight};
 use crate::spot::{Queue, Spot, SpotNo};
@@ -25,11 +27,13 @@ pub(crate) struct Dispute {
     pub spots: Roll<Spot>,
     /// Lost games stay, so that a replayed challenge cannot start one again.
     pub games: Roll<Game>,
+    #[borsh(skip)]
+    pub dissections: Dissections,
     pub open_games: u32,
     /// One for each version of the terms under which games have started.
-    pub wagers: Vec<Wager>,
+    pub wagers: Few<Wager>,
     /// Spots that have changed under the games queued there.
-    pub stirred: Vec<SpotNo>,
+    pub stirred: Few<SpotNo>,
     /// What is left to undo, once the answer is settled.
     pub unwinding: Option<Unwinding>,
     /// No later than the next time that there is something to do.
@@ -116,10 +120,11 @@ impl Dispute {
             allowance: Allowance::default(),
             spots: Roll::new(answer.no),
             games: Roll::new(answer.no),
+            dissections: Dissections::default(),
             answer,
             open_games: 0,
-            wagers: Vec::new(),
-            stirred: Vec::new(),
+            wagers: Few::default(),
+            stirred: Few::default(),
             unwinding: None,
             alarm: None,
             unsaved: false,
@@ -145,7 +150,7 @@ impl Dispute {
     }
 
     pub fn weight(&self) -> Weight {
-        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES;
+        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES + self.dissections.unsaved_bytes();
         let own = Weight { held_bytes, unsaved_bytes: if self.unsaved { held_bytes } else { 0 } };
         own + self.spots.weight() + self.games.weight()
     }
@@ -158,6 +163,11 @@ impl Dispute {
 
     /// The spot at `interval`, if any game has reached it.
     pub fn locate(&self, store: &impl Store, interval: Interval) -> Result<SpotNo, Refusal> {
+        // Unless games have parted ways, every move is at the newest spot.
+        let newest = self.spots.fetch(store, self.spots.len().saturating_sub(1))?;
+        if newest.interval == interval {
+            return Ok(newest.no);
+        }
         let mut spot = self.spots.fetch(store, SpotNo::TOP.0)?;
         while spot.interval != interval {
             spot = self.spots.fetch(store, spot.toward(interval).ok_or(Refusal::OutOfTurn)?.0)?;
@@ -235,14 +245,6 @@ impl Dispute {
         let game = self.game(store, last)?;
         self[spot].queue = Queue { last: game.behind, len };
         Ok(Some(game))
-    }
-
-    /// The key of the row with a spot's dissection or proof.
-    pub fn key(&self, spot: SpotNo) -> [u8; 12] {
-        let mut key = [0; 12];
-        key[..8].copy_from_slice(&self.answer.key());
-        key[8..].copy_from_slice(&spot.0.to_be_bytes());
-        key
     }
 }
 

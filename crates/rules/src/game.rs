@@ -13,6 +13,7 @@ use tollgate_vm::{entry_root, halted_root};
 
 use crate::court::Court;
 use crate::dispute::{Dispute, Game, Standing, Wager};
+use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::roll::Item;
 use crate::spot::{Branch, Queue, Spot, SpotNo, SpotState};
@@ -109,8 +110,8 @@ impl<S: Store> Court<S> {
         // Or a server's duties would be looked for on every page where it has ever had one.
         dispute.spots.tighten(spot.0);
         dispute.stirred.push(spot);
-        self.store.write(Table::Dissections, &dispute.key(spot), roots);
         let (answer, roots) = (dispute.answer.no, roots.clone());
+        dispute.dissections.post(&mut self.store, answer, spot, roots.clone());
         self.events.push(Event::Dissected { answer, interval, roots });
         Ok(())
     }
@@ -161,7 +162,7 @@ impl<S: Store> Court<S> {
         let image = &self.manifest(dispute.answer.model).image;
         let after = image.check_step(dispute[spot].agreed, proof).map_err(|_| Refusal::BadProof)?;
 
-        self.store.write(Table::Proofs, &dispute.key(spot), proof);
+        self.store.write(Table::Proofs, &spot.key(dispute.answer.no), proof);
         if after == dispute[spot].disputed {
             dispute[spot].state = SpotState::Upheld;
             dispute.stirred.push(spot);
@@ -195,8 +196,6 @@ impl<S: Store> Court<S> {
         dispute.spots.find(&self.store, dispute.spots.len())?;
 
         let to = self.reach(dispute, Some(from), interval, ends, game.challenger);
-        // Most spots have one, and a storm has most of a million spots.
-        dispute[from].branches.reserve_exact(1);
         dispute[from].branches.push(Branch { segment, interval, to });
         if interval.lone_step().is_none() {
             game.fees_paid += 1;
@@ -234,7 +233,7 @@ impl<S: Store> Court<S> {
             disputed,
             state,
             parent,
-            branches: Vec::new(),
+            branches: Few::default(),
             round: parent.map_or(0, |parent| dispute[parent].round + 1),
             work,
             first,
@@ -276,8 +275,8 @@ impl<S: Store> Court<S> {
         dispute.games.put(game);
     }
 
-    /// The server's roots at a spot that it has dissected, which are kept until the answer is settled.
+    /// The server's roots at a spot that it has dissected.
     pub fn roots(&self, dispute: &Dispute, spot: SpotNo) -> Option<Arc<[Root]>> {
-        self.store.read_kept(Table::Dissections, &dispute.key(spot))
+        dispute.dissections.get(&self.store, dispute.answer.no, spot)
     }
 }

@@ -113,7 +113,7 @@ impl<S: Store> Rules<S> {
             };
             let mut rounds: Vec<_> = dispute.path(store, game.spot).map(round).collect();
             rounds.reverse();
-            let proof = store.read(Table::Proofs, &dispute.key(game.spot));
+            let proof = store.read(Table::Proofs, &game.spot.key(dispute.answer.no));
             Some(Story { game: self.game(dispute, game)?, rounds, proof })
         })?
     }

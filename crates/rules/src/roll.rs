@@ -9,6 +9,7 @@ use std::ops::{Add, Index, IndexMut, Sub};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{AnswerNo, LogTime, Refusal};
 
+use crate::few::Few;
 use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table};
 
 /// The deadline of whatever has none.
@@ -32,7 +33,7 @@ pub(crate) trait Item: BorshSerialize + BorshDeserialize {
 pub(crate) struct Roll<T> {
     answer: AnswerNo,
     /// There is always one, and the first starts at 0.
-    pages: Vec<Page<T>>,
+    pages: Few<Page<T>>,
     len: u32,
     /// The least of its pages'.
     earliest: LogTime,
@@ -53,6 +54,9 @@ struct Page<T> {
     /// What it counts for in the roll's figure. Zero if its row is up to date.
     #[borsh(skip)]
     unsaved_bytes: usize,
+    /// Where the last search ended.
+    #[borsh(skip)]
+    searched: Cell<usize>,
 }
 
 /// Roughly what something takes in memory, and what a save would add to the store.
@@ -64,7 +68,7 @@ pub(crate) struct Weight {
 
 impl<T: Item> Roll<T> {
     pub fn new(answer: AnswerNo) -> Self {
-        let (pages, held_bytes) = (vec![Page::new(0, Vec::new())], Cell::new(0));
+        let (pages, held_bytes) = (Page::new(0, Vec::new()).into(), Cell::new(0));
         Self { answer, pages, len: 0, earliest: NEVER, held_bytes, unsaved_bytes: 0 }
     }
 
@@ -207,7 +211,13 @@ impl<T: Item> Roll<T> {
 
 impl<T: Item> Page<T> {
     fn new(from: u32, items: Vec<T>) -> Self {
-        Self { from, earliest: earliest(&items), items: items.into(), unsaved_bytes: 0 }
+        Self {
+            from,
+            earliest: earliest(&items),
+            items: items.into(),
+            unsaved_bytes: 0,
+            searched: Cell::new(0),
+        }
     }
 
     fn key(&self, answer: AnswerNo) -> [u8; 13] {
@@ -226,12 +236,15 @@ impl<T: Item> Page<T> {
     }
 
     fn search(&self, key: u32) -> Result<usize, usize> {
-        // Spots are numbered without holes.
-        let guess = (key - self.from) as usize;
-        match self.items().get(guess) {
-            Some(item) if item.key() == key => Ok(guess),
-            _ => self.items().binary_search_by_key(&key, T::key),
-        }
+        let items = self.items();
+        // Spots are numbered without holes, and a move asks for the same game several times.
+        let guesses = [(key - self.from) as usize, self.searched.get()];
+        let has_key = |&place: &usize| items.get(place).is_some_and(|item| item.key() == key);
+        // Halving would wait for memory at each step. Counting asks for all of it at once.
+        let count = || items.iter().filter(|item| item.key() < key).count();
+        let place = guesses.into_iter().find(has_key).unwrap_or_else(count);
+        self.searched.set(place);
+        if has_key(&place) { Ok(place) } else { Err(place) }
     }
 }
 

@@ -133,6 +133,7 @@ impl Shelf {
             if let Some(old) = dispute.saved_in.replace(table).filter(|&old| old != table) {
                 store.delete(old, &key);
             }
+            dispute.dissections.save(store, no);
             store.write(table, &key, dispute);
             dispute.unsaved = false;
             self.unsaved.remove(&no);

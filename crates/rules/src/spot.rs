@@ -2,9 +2,10 @@
 //! belongs to a spot, so the server makes it once for all who come there.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Interval, LogTime, Root, Work};
+use tollgate_protocol::{AnswerNo, Interval, LogTime, Root, Work};
 
 use crate::clock::Debt;
+use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::roll::Item;
 
@@ -22,7 +23,7 @@ pub(crate) struct Spot {
     pub disputed: Root,
     pub state: SpotState,
     pub parent: Option<SpotNo>,
-    pub branches: Vec<Branch>,
+    pub branches: Few<Branch>,
     /// How many picks lead here.
     pub round: u8,
     /// The work of a challenger's move from here.
@@ -67,6 +68,14 @@ pub(crate) struct Queue {
 impl SpotNo {
     /// The whole run.
     pub const TOP: Self = Self(0);
+
+    /// The key of the row with its dissection or proof.
+    pub fn key(self, answer: AnswerNo) -> [u8; 12] {
+        let mut key = [0; 12];
+        key[..8].copy_from_slice(&answer.0.to_be_bytes());
+        key[8..].copy_from_slice(&self.0.to_be_bytes());
+        key
+    }
 }
 
 impl Spot {

@@ -9,7 +9,7 @@ use crate::dispute::{Dispute, Game, Standing, Unwinding, Wager};
 use crate::game::pending;
 use crate::ledger::AccountNo;
 use crate::spot::{SpotNo, SpotState};
-use crate::store::{Store, Table};
+use crate::store::Store;
 use crate::tick::Budget;
 
 impl<S: Store> Rules<S> {
@@ -141,7 +141,9 @@ impl<S: Store> Court<S> {
         left.spots_done += 1;
         match spot.state {
             SpotState::Demanded(debt) => self.ledger[server].clock.waive(debt),
-            SpotState::Dissected => self.store.delete(Table::Dissections, &dispute.key(spot.no)),
+            SpotState::Dissected => {
+                dispute.dissections.remove(&mut self.store, dispute.answer.no, spot.no)
+            }
             SpotState::Unproven | SpotState::Upheld => {}
         }
         Ok(())
