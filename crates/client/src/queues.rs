@@ -82,6 +82,14 @@ impl<T> Queues<T> {
         Some(lane)
     }
 
+    /// Whether the next batch of moves or challenges should go by way of a follower, to spare the
+    /// leader its signature. The judge's guarantee holds only at the leader, so this ends as soon as
+    /// the window has been narrowed.
+    pub(crate) fn may_detour(&self, lane: Lane) -> bool {
+        let queue = &self.lanes[lane as usize];
+        queue.waiting_room >= GATHERED && queue.window == WIDEST_WINDOW
+    }
+
     /// As many acts as fit in a batch; or one that is too large, for the judge to refuse.
     pub(crate) fn load(&mut self, lane: Lane) -> Vec<Queued<T>> {
         let queue = &mut self.lanes[lane as usize];
@@ -111,8 +119,8 @@ impl<T> Queues<T> {
         *window = WIDEST_WINDOW.min(*window + 1);
     }
 
-    /// The judge is busy. Tells whether this batch was beyond the guaranteed number, in which case
-    /// those ahead of it set the pace and it need not wait.
+    /// The judge is busy, or a detour has taken too long. Tells whether this batch was beyond the
+    /// guaranteed number, in which case those ahead of it set the pace and it need not wait.
     pub(crate) fn narrow(&mut self, lane: Lane) -> bool {
         let queue = &mut self.lanes[lane as usize];
         queue.window = GUARANTEED_BATCHES;

@@ -14,7 +14,7 @@ use crate::survey::{Standing, Survey};
 /// Where work should go. Any good replica will do if that kind cannot be had.
 #[derive(Clone, Copy)]
 pub(crate) enum Prefer {
-    /// For what a deadline hangs on: a follower would add a hop.
+    /// For what a deadline hangs on: the clock waits only for what the leader has.
     Leader,
     /// For the rest, whose signatures and reads would take the leader's time.
     Follower,
@@ -22,10 +22,7 @@ pub(crate) enum Prefer {
 
 impl From<Lane> for Prefer {
     fn from(lane: Lane) -> Self {
-        match lane {
-            Lane::Moves | Lane::Challenges => Self::Leader,
-            Lane::Claims | Lane::Other => Self::Follower,
-        }
+        if lane.is_timed() { Self::Leader } else { Self::Follower }
     }
 }
 

@@ -136,6 +136,13 @@ pub enum Lane {
     Other,
 }
 
+impl Lane {
+    /// Whether a deadline or a window hangs on its acts.
+    pub fn is_timed(self) -> bool {
+        self <= Self::Challenges
+    }
+}
+
 impl Act {
     /// The queue that it waits in.
     pub fn lane(&self) -> Lane {

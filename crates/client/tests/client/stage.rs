@@ -23,6 +23,8 @@ pub struct Script {
     pub frozen: Vec<ReplicaId>,
     /// Batches beyond this many in flight are refused as busy.
     pub room: Option<usize>,
+    /// These keep up with the log, and never get to a batch.
+    pub flooded: Vec<ReplicaId>,
     /// Batches are answered one after another.
     pub is_serial: bool,
     /// Every answer takes this much longer.
@@ -99,6 +101,9 @@ impl Replica {
     }
 
     async fn answer(self, Submission { id, batch }: Submission) -> Ack {
+        if self.stage.script.borrow().flooded.contains(&self.id) {
+            return std::future::pending().await;
+        }
         let batch = Batch::open(CLUSTER, &batch).unwrap().body;
         let (lane, acts) = (batch.lane() as usize, batch.acts);
         let outcomes = Response::Outcomes(vec![Ok(Done::Accepted); acts.len()]);

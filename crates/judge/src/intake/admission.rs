@@ -26,11 +26,6 @@ fn turn(lane: Lane) -> usize {
     }
 }
 
-/// Whether a deadline or a window hangs on this lane's batches.
-pub fn is_timed(lane: Lane) -> bool {
-    lane <= Lane::Challenges
-}
-
 pub struct Admission<T> {
     lanes: [Queue<T>; LANES.len()],
     lane_room: usize,
@@ -69,7 +64,7 @@ impl<T> Admission<T> {
         let held = queue.shares.get(&sharer);
         let (held_batches, held_weight) =
             held.map_or((0, 0), |share| (share.batches.len(), share.weight));
-        let guaranteed = is_timed(lane) && sharer.is_some() && held_batches < GUARANTEED_BATCHES;
+        let guaranteed = lane.is_timed() && sharer.is_some() && held_batches < GUARANTEED_BATCHES;
         if !guaranteed && held_weight + weight > self.lane_room.saturating_sub(queue.weight) {
             return Err(batch);
         }

@@ -25,7 +25,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_protocol::{Batch, Done, Lane, Outcome, PartyKey, Refusal, Signed};
 use tollgate_wire::{Ack, Response, Submission};
 
-use self::admission::{LANES, Sharer, is_timed};
+use self::admission::{LANES, Sharer};
 pub(crate) use self::forward::Forwarder;
 use self::screen::Screened;
 pub(crate) use self::sequencer::Sequencer;
@@ -207,10 +207,10 @@ impl Replica {
         sender: &Sender,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
         let (leading, lane) = (self.leader()? == self.id, batch.body.lane());
-        let is_trusted = is_timed(lane) && !sender.is_suspect.load(Ordering::Relaxed);
+        let is_trusted = lane.is_timed() && !sender.is_suspect.load(Ordering::Relaxed);
         let ticket = (leading && is_trusted).then(|| self.sequencer.ticket());
         let screened = self.screen(batch, lane, turn).await.ok()?;
-        if is_timed(lane)
+        if lane.is_timed()
             && let Some(is_fit) = screened.as_ref().map_or(Some(false), Screened::is_fit)
         {
             sender.is_suspect.store(!is_fit, Ordering::Relaxed);

@@ -8,7 +8,6 @@ use tollgate_protocol::{Act, Batch, Lane, Outcome, Refusal, Signed, encode};
 use tollgate_rules::Entry;
 
 use super::Checked;
-use super::admission::is_timed;
 use super::twins::Proving;
 use crate::Replica;
 use crate::host::Pool;
@@ -94,7 +93,7 @@ impl Replica {
             rest.sharer = has_share.then_some(signer);
             let now = self.machine.progress().borrow().now;
             rest.holds_clock =
-                is_timed(lane) && has_share && !self.machine.waste.is_wasteful(signer, now);
+                lane.is_timed() && has_share && !self.machine.waste.is_wasteful(signer, now);
             // No proof may be kept waiting for one that the clock does not wait for.
             proving = proving.filter(|_| rest.holds_clock);
         }

@@ -11,8 +11,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_protocol::{Act, AnswerNo, Lane};
 
-use super::admission::is_timed;
-
 type Step = (AnswerNo, u32, u32);
 
 #[derive(Clone, Default)]
@@ -40,7 +38,7 @@ impl Twins {
         acts: impl Iterator<Item = &'a Act>,
     ) -> Result<Option<Proving>, Twin> {
         let steps: Vec<_> = acts.filter_map(step).collect();
-        if steps.is_empty() || !is_timed(lane) {
+        if steps.is_empty() || !lane.is_timed() {
             return Ok(None);
         }
         let mut ahead = self.0.lock();
