@@ -48,6 +48,8 @@ struct Shared {
     admission: Mutex<Admission<Waiting>>,
     arrivals: Arc<Mutex<Arrivals>>,
     admitted: Notify,
+    /// When the proposer means to look again. Its timer can be over a millisecond late.
+    again_at: Mutex<Instant>,
     machine: Arc<Machine>,
 }
 
@@ -83,6 +85,7 @@ impl Sequencer {
             admission: Admission::new(lane_room).into(),
             arrivals: Arc::default(),
             admitted: Notify::new(),
+            again_at: Instant::now().into(),
             machine,
         }))
     }
@@ -110,8 +113,9 @@ impl Sequencer {
         let before = admission.weight();
         let offered = admission.offer(lane, sharer, weight, waiting);
         drop(admission);
+        let is_late = || Instant::now() >= *self.0.again_at.lock();
         match offered {
-            Ok(()) if before == 0 || before + weight >= ENTRY_WEIGHT => {
+            Ok(()) if before == 0 || before + weight >= ENTRY_WEIGHT || is_late() => {
                 self.0.admitted.notify_one()
             }
             // The proposer knows of the others and is waiting its turn; waking it costs more than a claim.
@@ -146,6 +150,7 @@ impl Sequencer {
                 true => proposer.propose(term).await,
                 false => proposer.stand_down(),
             };
+            *proposer.shared.again_at.lock() = again_at;
             tokio::select! {
                 biased;
                 _ = leadership.changed() => {}
