@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let plot = Plot { lie: Lie::Anywhere, play: Play::Prompt };
     let cheat = Cheat::new(model.clone(), 0, move |_, _| Some(plot));
     let (server, mut dice) = (arena.enlist("server"), Dice::new(0, &[]));
-    let (mut spent, mut rounds) = (<[Spent; 2]>::default(), 0);
+    let (mut spent, mut dissections) = (<[Spent; 2]>::default(), Vec::new());
     for _ in 0..games {
         let prompt: Vec<_> = (0..prompt_len).map(|_| dice.below(256)).collect();
         let (prompt_root, sampling) = (tokens_root(&prompt), Sampling::GREEDY);
@@ -48,10 +48,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         let answer =
             cheat.forge(order.id(arena.genesis.cluster), &task, &prompt).ok_or("no lie")?;
         let transcript = arena.claim(&server, order, &prompt, &answer)?;
-        rounds += play(&mut arena, &model, &cheat, &transcript, &mut spent)?;
+        dissections.extend(play(&mut arena, &model, &cheat, &transcript, &mut spent)?);
     }
 
-    println!("{:.1} rounds a game; {:?}", f64::from(rounds) / f64::from(games), arena.checks);
+    let each = |total: usize| total as f64 / f64::from(games);
+    let (rounds, roots) = (each(dissections.len()), each(dissections.iter().sum()));
+    println!("{rounds:.1} rounds and {roots:.0} roots a game; {:?}", arena.checks);
     for (side, spent) in ["server", "challenger"].into_iter().zip(spent) {
         let (replay, moves) = (spent.replay / games, spent.moves.map(|time| time / games));
         let replays = 1.0 + moves.iter().sum::<Duration>().div_duration_f64(replay);
@@ -65,16 +67,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// Plays a game in which each side starts with nothing, and returns its rounds.
+/// Plays a game in which each side starts with nothing, and returns each dissection's roots.
 fn play(
     arena: &mut Arena,
     model: &Arc<Model>,
     cheat: &Cheat,
     transcript: &Transcript,
     spent: &mut [Spent; 2],
-) -> Result<u32, Box<dyn Error>> {
+) -> Result<Vec<usize>, Box<dyn Error>> {
     let parties = [arena.enlist("server"), arena.enlist("challenger")];
-    let (answer, mut rounds) = (transcript.answer, 0);
+    let (answer, mut roots) = (transcript.answer, Vec::new());
     let course = Course::new(model.graph(), arena.genesis.settings.arity);
     let whole = course.whole(transcript.lengths());
     let mut traces =
@@ -98,14 +100,14 @@ fn play(
             Duration::from_micros(arena.manifest.floor.work(role, transcript.lengths(), steps).0);
         spent[side].moves[phase] += time;
         spent[side].of_floor = spent[side].of_floor.max((*replay + time).div_duration_f64(allowed));
-        rounds += u32::from(role == Side::Server);
+        roots.extend((role == Side::Server).then(|| course.cuts(duty.interval).count()));
         arena.act(&parties[side], act)?;
     }
     for (spent, (trace, replay)) in spent.iter_mut().zip(traces) {
         spent.replay += replay;
         spent.trace_bytes += trace.heap_bytes();
     }
-    Ok(rounds)
+    Ok(roots)
 }
 
 fn replay(
