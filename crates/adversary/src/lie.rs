@@ -180,7 +180,7 @@ impl Purchase<'_> {
         };
         let shape = self.model.shape();
         let nodes = (shape.first_node(self.prompt.len() - 1 + place).0..).map(NodeIndex);
-        let node = { nodes }.find(|&node| shape.node(node).kind == NodeKind::Close);
+        let node = { nodes }.find(|&node| shape.node(node).kind == NodeKind::Sample);
         let (node, xor) = (node.expect("every position samples"), token ^ truth.output[place]);
         let edit = Edit { node, step: Edit::END, word: Word::Token, xor };
         Forgery::of(self.edited(&truth.output, edit), Some(edit))
@@ -190,7 +190,7 @@ impl Purchase<'_> {
     fn cached_before(self, node: NodeIndex) -> Vec<Word> {
         let shape = self.model.shape();
         let earlier = (shape.first_node(shape.node(node).position).0..node.0).map(NodeIndex);
-        let writer = earlier.rev().find(|&node| shape.node(node).kind == NodeKind::Layer);
+        let writer = earlier.rev().find(|&node| shape.node(node).kind == NodeKind::Rotate);
         writer.map_or(Vec::new(), |writer| self.model.results(writer, self.prompt.len()))
     }
 

@@ -93,7 +93,7 @@ fn narrow(len: u32, draw: u64, mut dissect: impl FnMut(&[u32])) -> u32 {
 fn product() {
     let shape = Shape { layers: 1, hidden: 32, vocabulary: 32, ..Shape::LLAMA_2_7B };
     let model = Arc::new(Model::new(Weights::seeded(shape, 1).unwrap()).unwrap());
-    let is_product = |node: &NodeIndex| shape.node(*node).kind == NodeKind::Layer;
+    let is_product = |node: &NodeIndex| shape.node(*node).kind == NodeKind::AttentionOutput;
     let node = (0..).map(NodeIndex).find(is_product).unwrap();
     let steps = model.graph().steps(node);
     let mut replay =

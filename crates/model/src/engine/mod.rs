@@ -121,14 +121,7 @@ impl Engine {
 
     /// Takes `run` and its `scratch` from boundary `index`, where they must be, to the next.
     pub fn apply(&self, run: &mut Run, scratch: &mut Scratch, index: NodeIndex) {
-        let node = self.model.shape().node(index);
-        node.kind
-            .operators()
-            .iter()
-            .for_each(|&kind| self.operate(run, scratch, Node { kind, ..node }));
-    }
-
-    fn operate(&self, run: &mut Run, scratch: &mut Scratch, Node { position, layer, kind }: Node) {
+        let Node { position, layer, kind } = self.model.shape().node(index);
         let needs_logits =
             matches!(kind, NodeKind::OutputNorm | NodeKind::Logits | NodeKind::Sample);
         if run.is_finished() || needs_logits && run.sampled_at(position).is_none() {

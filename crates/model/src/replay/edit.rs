@@ -77,20 +77,16 @@ impl Model {
             }
             NodeKind::AttentionNorm | NodeKind::FeedNorm => input(shape.width),
             NodeKind::Qkv => wide(&scratch.product, shape.query_width() + 2 * shape.kv_width()),
-            NodeKind::Rotate | NodeKind::Layer => {
-                cached(node.layer * cache.layer_bytes, cache.layer_bytes)
-            }
+            NodeKind::Rotate => cached(node.layer * cache.layer_bytes, cache.layer_bytes),
             NodeKind::Attend => input(shape.query_width()),
             NodeKind::GateUp => wide(&scratch.product, 2 * shape.padded_hidden()),
             NodeKind::Activate => input(shape.hidden),
             NodeKind::OutputNorm if samples => input(shape.width),
             NodeKind::Logits if samples => wide(&scratch.logits, shape.vocabulary),
             NodeKind::Sample if samples => vec![Word::Token],
-            NodeKind::OutputNorm
-            | NodeKind::Logits
-            | NodeKind::Sample
-            | NodeKind::Finish
-            | NodeKind::Close => cached(0, cache.row_bytes),
+            NodeKind::OutputNorm | NodeKind::Logits | NodeKind::Sample | NodeKind::Finish => {
+                cached(0, cache.row_bytes)
+            }
         }
     }
 }

@@ -94,7 +94,7 @@ impl<'a> Stepper<'a> {
     ) -> Self {
         let (node, stride) = (model.shape().node(node), model.cache_layout().row_stride);
         let rows = node.position.min(run.position());
-        let rows_read = if node.kind == NodeKind::Layer { rows } else { 0 };
+        let rows_read = if node.kind == NodeKind::Attend { rows } else { 0 };
         let past = run.committed_rows(rows_read, stride / size_of::<i16>());
         Self { model, prompt_len: run.prompt().len(), rows, past, cache_tree, edit }
     }

@@ -49,18 +49,10 @@ struct Author<'r> {
 
 impl<'r> Author<'r> {
     fn node(&self, kind: NodeKind) {
-        for &kind in kind.operators() {
-            match kind {
-                NodeKind::OutputNorm | NodeKind::Logits | NodeKind::Sample => {
-                    self.after_prompt(|| self.operator(kind))
-                }
-                _ => self.operator(kind),
-            }
-        }
-    }
-
-    fn operator(&self, kind: NodeKind) {
         let (layer, scratch) = (&self.weights.layers[0], self.scratch);
+        if matches!(kind, NodeKind::OutputNorm | NodeKind::Logits | NodeKind::Sample) {
+            self.halt_within_prompt();
+        }
         match kind {
             NodeKind::Embed => self.embed(),
             NodeKind::AttentionNorm => self.normalise(&layer.attention_norm),
@@ -76,7 +68,6 @@ impl<'r> Author<'r> {
             NodeKind::Logits => self.project(&self.weights.output, &scratch.logits),
             NodeKind::Sample => self.sample(),
             NodeKind::Finish => self.finish(),
-            NodeKind::Layer | NodeKind::Close => unreachable!("not an operator"),
         }
     }
 

@@ -12,9 +12,9 @@ use crate::spec::layout::PANEL_ROWS;
 use crate::spec::sampling::{CUTOFF_BITS, RATE_AT_UNIT_TEMPERATURE, SPLITMIX};
 
 impl<'r> Author<'r> {
-    pub(super) fn after_prompt(&self, body: impl Fn()) {
+    pub(super) fn halt_within_prompt(&self) {
         let prompt_len = self.header(offset_of!(Header, prompt_len));
-        self.code.when((self.code.position() + 1).is_at_least(prompt_len), body);
+        self.code.halt_if((self.code.position() + 1).is_below(prompt_len));
     }
 
     pub(super) fn embed(&self) {

@@ -37,10 +37,6 @@ pub enum NodeKind {
     Sample,
     /// Applies the stop rule, and zeroes scratch.
     Finish,
-    /// A whole transformer block.
-    Layer,
-    /// All that follows the last block.
-    Close,
 }
 
 impl NodeKind {
@@ -48,12 +44,7 @@ impl NodeKind {
     pub const OPENING: [Self; 1] = [Self::Embed];
 
     /// The nodes of each layer.
-    pub const LAYER: [Self; 1] = [Self::Layer];
-
-    /// A position's nodes after its layers.
-    pub const CLOSING: [Self; 1] = [Self::Close];
-
-    const LAYER_OPERATORS: [Self; 9] = [
+    pub const LAYER: [Self; 9] = [
         Self::AttentionNorm,
         Self::Qkv,
         Self::Rotate,
@@ -65,14 +56,8 @@ impl NodeKind {
         Self::Down,
     ];
 
-    /// The operators that a node is made of.
-    pub const fn operators(self) -> &'static [Self] {
-        match self {
-            Self::Layer => &Self::LAYER_OPERATORS,
-            Self::Close => &[Self::OutputNorm, Self::Logits, Self::Sample, Self::Finish],
-            _ => &[Self::Embed],
-        }
-    }
+    /// A position's nodes after its layers.
+    pub const CLOSING: [Self; 4] = [Self::OutputNorm, Self::Logits, Self::Sample, Self::Finish];
 
     /// What people call it.
     pub const fn name(self) -> &'static str {
@@ -91,8 +76,6 @@ impl NodeKind {
             Self::Logits => "logits",
             Self::Sample => "sample",
             Self::Finish => "finish",
-            Self::Layer => "layer",
-            Self::Close => "close",
         }
     }
 }

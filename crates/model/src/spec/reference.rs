@@ -16,12 +16,8 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
     if memory.finished {
         return;
     }
-    let node = weights.shape().node(index);
-    node.kind.operators().iter().for_each(|&kind| operate(weights, memory, Node { kind, ..node }));
-}
-
-fn operate(weights: &Weights, memory: &mut Memory, node: Node) {
     let shape = weights.shape();
+    let node = shape.node(index);
     let layer = weights.layer(node.layer);
     let token = memory.token(node.position);
     let samples = node.position + 1 >= memory.prompt.len();
@@ -46,7 +42,6 @@ fn operate(weights: &Weights, memory: &mut Memory, node: Node) {
             let logits = &scratch.logits[..shape.vocabulary];
             output.push(sampling::sample(Tables::get(), logits, &task.sampling, output.len()));
         }
-        NodeKind::Layer | NodeKind::Close => unreachable!("not an operator"),
         NodeKind::Finish => {
             *finished = sampling::is_complete(task, output);
             *scratch = Scratch::zero(&ScratchLayout::new(shape));

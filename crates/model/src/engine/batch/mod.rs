@@ -96,7 +96,7 @@ impl<'a, 'b> Batch<'a, 'b> {
         self.apply(NodeKind::Embed, 0, self.slots.len());
         for layer in 0..layers {
             let live = if layer + 1 < layers { self.slots.len() } else { self.sampling };
-            for &kind in NodeKind::Layer.operators() {
+            for kind in NodeKind::LAYER {
                 match kind {
                     NodeKind::Rotate if is_run_by_run => {}
                     NodeKind::Attend if is_run_by_run => self.attend_run_by_run(layer),
@@ -129,7 +129,6 @@ impl<'a, 'b> Batch<'a, 'b> {
             NodeKind::Down => self.project_all(kind, layer.down, live),
             NodeKind::OutputNorm => self.normalise(weights.output_norm(), live),
             NodeKind::Logits => self.project_all(kind, weights.output(), live),
-            NodeKind::Layer | NodeKind::Close => unreachable!("not an operator"),
             NodeKind::Sample | NodeKind::Finish => unreachable!("{kind:?} changes a run's tokens"),
         }
     }
