@@ -25,6 +25,7 @@ from pathlib import Path
 from typing import Callable
 
 import tables
+from llama_cpp import Llama
 
 ROOT = Path(__file__).resolve().parent.parent
 RESULTS = ROOT / "bench/results.jsonl"
@@ -95,6 +96,15 @@ class Bench:
         return {name: float(match[1]) for name, match in found.items()}
 
 
+def buyers(threads):
+    """A server's output tokens, on 64-token prompts and answers."""
+    rate = lambda count: rf"as built, +{count} buyers: .* (\d+) output tokens/s"
+    return Bench(
+        f"-p tollgate-server --bench batching -- smollm2 {threads}",
+        {"one_per_s": rate(1), "sixteen_per_s": rate(16), "sixteen_times": r"16 buyers: .* ([\d.]+) times"},
+    )
+
+
 def tenfold(workload):
     """Its one server needs longer to sell that many."""
     storm = workload["storms"][0]
@@ -135,6 +145,15 @@ TRIALS = {
     "pending-14m": Load("storm", change=lambda workload: workload.update(backlog=14_000_000)),
     **{f"arity-{k}": Load("storm", ("--arity", k), suits_baseline=False) for k in ARITIES},
     "claims": Bench("-p tollgate-judge -- claims", {"per_s": r"(\d+) claims a second"}),
+    "llama-1": Llama(threads=1, turns=1),
+    # Where a virtual machine's host puts eight threads changes their memory's speed by half.
+    "llama-8": Llama(threads=8, turns=5),
+    "plain-read": Bench(
+        "-p tollgate-model --bench memory",
+        {f"gb_s_{threads}": rf"threads={threads} +([\d.]+) GB/s" for threads in [1, 8]},
+    ),
+    "buyers-8": buyers(8),
+    "buyers": buyers(os.cpu_count()),
     "dispute": Bench(
         "-p tollgate-adversary --bench dispute -- smollm2 800 200 3",
         {side: rf"{side}: .* ([\d.]+) replays' worth" for side in ["server", "challenger"]},

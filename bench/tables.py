@@ -27,6 +27,14 @@ GOALS = [
     ("14M pending: memory of a replica, MiB", "pending-14m", "rss_mib", 1024),
     ("A smollm2 dispute: the server's cost, in replays", "dispute", "server", 3),
     ("A smollm2 dispute: the challenger's", "dispute", "challenger", 3),
+    ("smollm2 on 1 thread: prefill, in times llama.cpp's", "llama-1", "prefill_times", 1.5),
+    ("The same: decode", "llama-1", "decode_times", 1.5),
+    ("The same: commitment, %", "llama-1", "commit_percent", 1),
+    ("smollm2 on 8 threads: prefill, in times llama.cpp's", "llama-8", "prefill_times", 1.5),
+    ("The same: decode", "llama-8", "decode_times", 1.5),
+    ("The same: commitment, %", "llama-8", "commit_percent", 1),
+    ("A server's tokens for 16 buyers, in times one's", "buyers", "sixteen_times", 3),
+    ("The same on 8 threads", "buyers-8", "sixteen_times", 3),
 ]
 
 COLUMNS = {
@@ -83,7 +91,7 @@ def judge(runs, goal):
     elif any("failed" in run for run in ours):
         result = "**a run failed**"
     else:
-        is_met = min(values) >= limit if figure == "per_s" else max(values) <= limit
+        is_met = min(values) >= limit if figure.endswith(("per_s", "_times")) else max(values) <= limit
         result = "met" if is_met else "**missed**"
     baseline = listed(figures(select(runs, trial, "baseline"), figure))
     limit = "" if limit is None else number(limit)

@@ -33,15 +33,17 @@ async fn main() {
         (0..count).map(|_| Batcher::new(&model, floor, threads)).collect()
     };
     for (layout, runners) in [("as built", batchers(1)), ("a lane a thread", batchers(threads))] {
+        let mut alone = None;
         for buyers in [1, 16, 64] {
             let started = Instant::now();
             let buy =
                 |buyer| buy_until(&runners[buyer % runners.len()], prompt, output, started + TRIAL);
             let answers: u32 = join_all((0..buyers).map(buy)).await.iter().sum();
             let rate = f64::from(answers) / started.elapsed().as_secs_f64();
-            let tokens = rate * f64::from(output);
+            let (tokens, times) = (rate * f64::from(output), rate / *alone.get_or_insert(rate));
             println!(
-                "{layout:>16}, {buyers:>2} buyers: {rate:>8.1} answers/s, {tokens:>7.0} output tokens/s"
+                "{layout:>16}, {buyers:>2} buyers: {rate:>8.1} answers/s, \
+                 {tokens:>7.0} output tokens/s, {times:.2} times one buyer's"
             );
         }
     }
