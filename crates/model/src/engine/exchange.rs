@@ -103,7 +103,11 @@ impl Member<'_> {
             }
             columns.len()
         };
-        let report = |count| _ = done[self.step].0.fetch_add(count, Release);
+        let report = |count| {
+            if count > 0 {
+                done[self.step].0.fetch_add(count, Release);
+            }
+        };
         // The last thread to finish its own share must not look for more before it says so.
         report(shares::own(shares, pieces, self.thread).map(&mut finish).sum());
         shares::stolen(shares, pieces, self.thread).map(finish).for_each(report);

@@ -214,8 +214,8 @@ impl Input<'_> {
         });
     }
 
-    /// SwiGLU of a panel of gates and the panel of their operands.
-    fn activate(&self, gate: Matrix, up: Matrix, activations: &mut [i32]) {
+    /// Leaves in `gates` the SwiGLU of a panel of gates and the panel of their operands.
+    fn activate(&self, gate: Matrix, up: Matrix, gates: &mut [i32]) {
         let [mut gate_sums, mut up_sums, mut ups] = [[0; PANEL_ROWS]; 3];
         let (panels, vector) =
             ([gate, up].map(|it| it.panels.as_chunks().0), self.vector(up.columns));
@@ -223,15 +223,9 @@ impl Input<'_> {
         self.isa.vectorised(
             #[inline(always)]
             || {
-                projection::scale(
-                    &gate_sums,
-                    gate.scales,
-                    self.shift,
-                    Effect::Replace,
-                    activations,
-                );
+                projection::scale(&gate_sums, gate.scales, self.shift, Effect::Replace, gates);
                 projection::scale(&up_sums, up.scales, self.shift, Effect::Replace, &mut ups);
-                elementwise::activate(Tables::get(), activations, &ups);
+                elementwise::activate(Tables::get(), gates, &ups);
             },
         );
     }

@@ -1,7 +1,7 @@
 //! Sharing independent pieces of work among threads.
 //!
 //! A decoding pass is some hundreds of steps of a few microseconds each, and waking a thread takes
-//! longer than a step. So during a pass the helpers poll for work, and between passes they sleep.
+//! longer than a step. So during a pass the helpers poll for work, and soon after it they sleep.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering};
