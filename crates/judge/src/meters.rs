@@ -59,5 +59,5 @@ meters! {
     snapshots_installed, true, "Snapshots taken over from a leader";
     largest_check_bytes, false, "The largest act applied";
     slowest_check_us, false, "The most processor time that one act has taken, before the log or in the rules";
-    longest_reading_us, false, "The same by the thread's clock alone, which goes on while the host has stopped the processor";
+    longest_reading_us, false, "The same by the thread's clock alone, which includes interrupts and stops of a virtual processor";
 }

@@ -1,10 +1,11 @@
 //! How long checks take.
 //!
-//! In a virtual machine a thread's clock goes on while the host has stopped the processor: for over
-//! a millisecond, now and then, in one store instruction. So the thread also has a *pulse*, a timer
-//! that interrupts it after every [`PULSE`] on that clock. Code that runs is interrupted on time, be
-//! it ours, the allocator's or the kernel's. A pulse comes late only if the processor was not there
-//! to take it, and then its period is left out.
+//! A thread's clock goes on while the kernel serves the machine's interrupts, and while the host of
+//! a virtual machine has stopped the processor. Either can take over a millisecond. So the thread
+//! also has a *pulse*, a timer that interrupts it after every [`PULSE`] on that clock. A period is
+//! left out if its pulse finds the kernel serving an interrupt, or if it comes late, which means that
+//! the processor was not there to take it. All else counts: our code, the allocator's, system calls
+//! and page faults.
 
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ pub const PULSE: Duration = Duration::from_micros(250);
 pub struct ThreadTime {
     /// Its processor clock.
     pub billed: Duration,
-    /// Its pulses that came on time. If the system gives it none at all, the whole bill counts.
+    /// The pulses that found it at its own work. Without a pulse, the whole bill counts.
     pub pulses: Option<u64>,
 }
 

@@ -6,6 +6,7 @@ mod footprint;
 mod log;
 mod network;
 mod pulse;
+mod softirq;
 mod state;
 #[cfg(test)]
 mod tests;

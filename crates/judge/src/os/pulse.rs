@@ -1,7 +1,9 @@
-//! A thread's clock, and its pulse: the kernel's profiling timer, whose samples say when they came.
+//! A thread's clock, and its pulse: the kernel's profiling timer, whose samples say when they came
+//! and what the kernel was doing.
 
 use std::cell::RefCell;
 use std::io;
+use std::ops::Range;
 use std::sync::Once;
 use std::time::Duration;
 
@@ -9,15 +11,16 @@ use perf_event::events::Software;
 use perf_event::{Builder, ReadFormat, SampleFlag, Sampler};
 use rustix::time::{ClockId, clock_getres, clock_gettime};
 
+use super::softirq;
 use crate::host::{PULSE, ThreadTime};
 
 /// An interrupt is seldom over 20 us late unless the host has been in its way.
 const SLACK: Duration = Duration::from_micros(50);
-/// Room for 256 samples, so a lap that overflows it counts as 64 ms.
-const BUFFER_BYTES: usize = 4096;
+/// Room for 60 samples with deep stacks, so a lap that overflows it counts as 15 ms or more.
+const BUFFER_BYTES: usize = 16 << 10;
 /// `PERF_RECORD_THROTTLE`: the kernel has begun to leave samples out.
 const THROTTLE: u32 = 5;
-/// `PERF_RECORD_SAMPLE`.
+/// `PERF_RECORD_SAMPLE`: the thread's clock, the depth of the kernel's stack, and that stack.
 const SAMPLE: u32 = 9;
 
 thread_local! {
@@ -39,7 +42,8 @@ struct Pulse {
     samples: Sampler,
     /// For how long the thread had had a processor at the last sample.
     last: Duration,
-    on_time: u64,
+    softirq: &'static [Range<u64>],
+    own: u64,
 }
 
 impl Pulse {
@@ -50,31 +54,35 @@ impl Pulse {
         }
         let mut timer = Builder::new(Software::TASK_CLOCK);
         timer.sample_period(PULSE.as_nanos() as u64).include_kernel().enabled(true);
-        timer.sample(SampleFlag::READ).read_format(ReadFormat::empty());
+        timer.sample(SampleFlag::READ | SampleFlag::CALLCHAIN);
+        timer.read_format(ReadFormat::empty()).exclude_callchain_user(true);
+        let softirq = softirq::code();
         let samples = timer.build()?.sampled(BUFFER_BYTES)?;
-        Ok(Self { samples, last: Duration::ZERO, on_time: 0 })
+        Ok(Self { samples, last: Duration::ZERO, softirq, own: 0 })
     }
 
     fn count(&mut self) -> io::Result<u64> {
         while let Some(record) = self.samples.next_record() {
-            match (record.ty(), record.to_contiguous().first_chunk()) {
+            let bytes = record.to_contiguous();
+            let (clock_ns, stack) = match (record.ty(), bytes.as_chunks().0) {
+                (SAMPLE, [clock_ns, _depth, stack @ ..]) => (u64::from_ne_bytes(*clock_ns), stack),
                 (THROTTLE, _) => return Err(io::Error::other("the kernel has throttled it")),
-                (SAMPLE, Some(&ns)) => {
-                    let at = Duration::from_nanos(u64::from_ne_bytes(ns));
-                    self.on_time += u64::from(at <= self.last + PULSE + SLACK);
-                    self.last = at;
-                }
-                _ => {}
-            }
+                _ => continue,
+            };
+            let at = Duration::from_nanos(clock_ns);
+            let is_late = at > std::mem::replace(&mut self.last, at) + PULSE + SLACK;
+            let mut stack = stack.iter().map(|&call| u64::from_ne_bytes(call));
+            let is_interrupt = stack.any(|call| self.softirq.iter().any(|it| it.contains(&call)));
+            self.own += u64::from(!is_late && !is_interrupt);
         }
-        Ok(self.on_time)
+        Ok(self.own)
     }
 }
 
 fn warn(why: &io::Error) {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {
-        tracing::info!("no profiling timer ({why}); checks are billed for the host's stops too");
+        tracing::info!("no profiling timer ({why}); checks are billed for interrupts too");
     });
 }
 
@@ -102,6 +110,16 @@ mod tests {
     #[test]
     fn the_pulse_hides_no_work_of_the_threads_own() {
         assert!(counts_as_slow(|steps| (0..steps).for_each(|step| _ = black_box(step))));
+    }
+
+    #[test]
+    fn a_pulse_that_has_started_goes_on_round_its_buffer() {
+        let has_pulse = Pulse::start().is_ok();
+        let mut random = std::fs::File::open("/dev/urandom").unwrap();
+        while thread_time().pulses.is_some_and(|pulses| pulses < 1000) {
+            random.read_exact(&mut [0; 4096]).unwrap();
+        }
+        assert_eq!(thread_time().pulses.is_some(), has_pulse);
     }
 
     #[test]

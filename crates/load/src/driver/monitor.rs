@@ -40,7 +40,7 @@ pub struct JudgeReport {
     pub peak_rss_mib: Option<f64>,
     pub largest_check_bytes: u64,
     pub slowest_check_us: u64,
-    /// The same by the clock alone, which goes on while the host has stopped the processor.
+    /// The same by the clock alone, which includes interrupts and stops of a virtual processor.
     pub longest_reading_us: u64,
     pub log_bytes: u64,
     /// The highest term: more than 1 means that the leader changed.
