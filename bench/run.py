@@ -141,7 +141,7 @@ TRIALS = {
     "small-caches": Load("storm", ("--cache-mib", 64), suits_baseline=False),
     "unshared": Load("storm", ("--watcher-shares", 50), unshared),
     "tenfold": Load("storm", change=tenfold),
-    "tenfold-cached": Load("storm", ("--cache-mib", 16384), tenfold, suits_baseline=False),
+    "tenfold-1gib": Load("storm", ("--cache-mib", 1024), tenfold, suits_baseline=False),
     "pending-14m": Load("storm", change=lambda workload: workload.update(backlog=14_000_000)),
     **{f"arity-{k}": Load("storm", ("--arity", k), suits_baseline=False) for k in ARITIES},
     "claims": Bench("-p tollgate-judge -- claims", {"per_s": r"(\d+) claims a second"}),

@@ -22,7 +22,7 @@ GOALS = [
     ("Held back: memory of a replica, MiB", "held-back", "rss_mib", 1024),
     ("Held back: settled after the first move, s", "held-back", "released_s", 10),
     ("Tenfold: verdict p99 within 12 times, s", "tenfold", "p99_s", (12, "storm", "p99_s", 0)),
-    ("The same with every trace cached", "tenfold-cached", "p99_s", (12, "storm", "p99_s", 0)),
+    ("The same with 1 GiB a side for traces", "tenfold-1gib", "p99_s", (12, "storm", "p99_s", 0)),
     ("Tenfold: memory of a replica, MiB", "tenfold", "rss_mib", 1024),
     ("14M pending: memory of a replica, MiB", "pending-14m", "rss_mib", 1024),
     ("A smollm2 dispute: the server's cost, in replays", "dispute", "server", 3),

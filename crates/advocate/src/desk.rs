@@ -18,6 +18,10 @@ use crate::post::{Inbox, Message, Post};
 use crate::workshop::Workshop;
 use crate::{Notice, Setup};
 
+/// What so many messages lead to is sent off before the next are read, so that the judge and the
+/// workers need not wait for the end of a burst.
+const MESSAGES_AT_ONCE: usize = 128;
+
 /// Transcripts are fetched this many at a time, so that work starts before the last has come.
 const TRANSCRIPTS_AT_ONCE: usize = 128;
 
@@ -76,7 +80,7 @@ impl<D: Docket + 'static> Desk<D> {
                 }
                 Some(message) = messages.recv() => self.handle_message(message),
             }
-            for _ in 0..messages.len() {
+            for _ in 0..messages.len().min(MESSAGES_AT_ONCE) {
                 messages.try_recv().into_iter().for_each(|message| self.handle_message(message));
             }
             self.flush();

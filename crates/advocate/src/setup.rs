@@ -1,12 +1,24 @@
 //! What an advocate is given to work with.
 
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
+use sysinfo::System;
 use tokio::runtime::Handle;
 use tollgate_client::{Listener, Party};
 use tollgate_player::Strategy;
 use tollgate_protocol::{Act, AnswerNo, By, Manifest, PartyKey, Refusal, Status};
+
+/// Where the system does not say.
+const ASSUMED_MEMORY_BYTES: usize = 8 << 30;
+
+/// The machine's, or the container's if that has less.
+static MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
+    let Ok(mut system) = System::new() else { return ASSUMED_MEMORY_BYTES };
+    system.refresh_memory();
+    let bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
+    bytes.try_into().unwrap_or(usize::MAX)
+});
 
 /// An advocate's model, means and audience.
 #[derive(Clone)]
@@ -26,17 +38,22 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// Every core and a gibibyte of cache, with nobody to notify. It needs a current runtime.
+    /// Every core and a sixteenth of the memory, with nobody to notify. It needs a current runtime.
     pub fn new(manifest: Manifest, strategy: Arc<dyn Strategy>) -> Self {
         let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         Self {
             manifest: Arc::new(manifest),
             strategy,
             workers: Arc::new(Threads::new(cores)),
-            cache_bytes: 1 << 30,
+            cache_bytes: *MEMORY_BYTES / 16,
             courier: Arc::new(Direct),
             notify: Arc::new(drop),
         }
+    }
+
+    /// The same, with a cache of `mib` mebibytes if that is given.
+    pub fn with_cache(self, mib: Option<u32>) -> Self {
+        Self { cache_bytes: mib.map_or(self.cache_bytes, |mib| (mib as usize) << 20), ..self }
     }
 }
 

@@ -44,8 +44,8 @@ pub struct Briefing {
 /// How the parties behave, where the workload leaves that open.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Conduct {
-    /// The memory that each share keeps traces in.
-    pub cache_mib: usize,
+    /// The memory that each share keeps traces in, if it is not to suit its machine.
+    pub cache_mib: Option<u32>,
     /// Whether a storm's servers make no move until all its games are open.
     pub hold_back: bool,
 }

@@ -45,9 +45,9 @@ pub struct Args {
     /// Processes for the watchers; only watchers in one process share their replays
     #[arg(long, value_name = "N", default_value = "1")]
     watcher_shares: NonZeroU32,
-    /// The memory that each process of parties keeps traces in
-    #[arg(long, value_name = "MIB", default_value = "1024")]
-    cache_mib: usize,
+    /// The memory that each process of parties keeps traces in [default: a sixteenth of all]
+    #[arg(long, value_name = "MIB")]
+    cache_mib: Option<u32>,
     /// Have a storm's servers make no move until all its games are open
     #[arg(long)]
     hold_back: bool,

@@ -65,9 +65,9 @@ pub struct Args {
     /// Threads for running orders, and as many for defending answers [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
-    /// Memory for runs kept in case they are challenged
-    #[arg(long, value_name = "MIB", default_value_t = 512)]
-    cache_mib: u32,
+    /// Memory for runs kept in case they are challenged [default: a sixteenth of all]
+    #[arg(long, value_name = "MIB")]
+    cache_mib: Option<u32>,
     /// Withdraw its offer and sell nothing more, but defend the answers that are still pending
     #[arg(long)]
     retire: bool,
@@ -168,9 +168,9 @@ impl Args {
         let threads = self.threads.map_or_else(std::thread::available_parallelism, Ok)?;
         let setup = Setup {
             workers: Arc::new(Threads::new(threads)),
-            cache_bytes: (self.cache_mib as usize) << 20,
             notify: Arc::new(log),
             ..Setup::new(manifest.clone(), Arc::new(Honest(model.clone())))
+                .with_cache(self.cache_mib)
         };
         Ok(Conduct { runner: Arc::new(Batcher::new(model, manifest.floor, threads)), setup })
     }

@@ -161,7 +161,7 @@ impl Stage {
 
     fn honest_setup(&self) -> Setup {
         let setup = Setup::new(self.manifest.clone(), Arc::new(Honest(self.model.clone())));
-        Setup { cache_bytes: self.briefing.conduct.cache_mib.saturating_mul(1 << 20), ..setup }
+        setup.with_cache(self.briefing.conduct.cache_mib)
     }
 
     /// The storms' answers that are `wanted`, by the ids that they will have.

@@ -71,6 +71,9 @@ impl Prosecution {
     /// behind the others' challenges, and one that leads all games fills its batches with picks.
     pub fn challenge(&mut self, answer: AnswerNo, lengths: Lengths, parties: &[PartyNo]) {
         let whole = self.clerk.course().whole(lengths);
+        if !parties.is_empty() {
+            self.cases.entry(answer).or_default().seats.reserve_exact(parties.len());
+        }
         let is_new = |&party: &PartyNo| self.admit(party, answer, whole, 0, SeatState::Challenging);
         let new: Vec<_> = parties.iter().copied().filter(is_new).collect();
         if let (Some((&first, seconds)), Some(case)) =

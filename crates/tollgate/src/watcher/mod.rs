@@ -61,9 +61,9 @@ pub struct Args {
     #[arg(long)]
     threads: Option<NonZeroUsize>,
 
-    /// Memory for runs that are in dispute
-    #[arg(long, default_value_t = 1024)]
-    cache_mib: u32,
+    /// Memory for runs that are in dispute [default: a sixteenth of all]
+    #[arg(long, value_name = "MIB")]
+    cache_mib: Option<u32>,
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {
@@ -94,9 +94,9 @@ async fn start(
     let manifest = registered(&client, &model).await?;
 
     // Games left over from before a restart must be played, whatever else is wrong.
-    let mut setup = Setup::new(manifest.clone(), Arc::new(Honest(model.clone())));
+    let strategy = Arc::new(Honest(model.clone()));
+    let mut setup = Setup::new(manifest.clone(), strategy).with_cache(args.cache_mib);
     setup.workers = args.threads.map_or(setup.workers, |count| Arc::new(Threads::new(count)));
-    setup.cache_bytes = (args.cache_mib as usize) << 20;
     setup.notify = Arc::new(listener(bookmark.clone(), probes));
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup.clone());
 
