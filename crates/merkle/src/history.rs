@@ -59,9 +59,8 @@ impl<'a> History<'a> {
     /// # Panics
     /// If the tail does not fit the tree, or the prefix leaves no room for one.
     pub fn record(&mut self, tail: &[u8]) {
-        let len = tail.len().div_ceil(LEAF_BYTES).max(self.tail.len()).max(1);
-        assert!(self.start + len <= 1 << self.depth, "the tail overflows the tree");
-        self.tail.resize(len, [0; LEAF_BYTES]);
+        let len = self.make_room(tail.len().div_ceil(LEAF_BYTES));
+        self.written.reserve(len.saturating_sub(self.written.len()));
         let (whole, _) = tail.as_chunks::<LEAF_BYTES>();
         for (first, leaves) in (0..).step_by(COMPARED_LEAVES).zip(whole.chunks(COMPARED_LEAVES)) {
             if self.changes.is_empty() || self.tail[first..][..leaves.len()] != *leaves {
@@ -71,6 +70,17 @@ impl<'a> History<'a> {
         for at in whole.len()..len {
             self.write(at, &leaf_at(tail, at));
         }
+        self.versions += 1;
+    }
+
+    /// [`History::record`], for a tail that differs from the last only at some of `suspects`, which
+    /// ascend. A first version is taken whole.
+    pub fn record_among(&mut self, tail: &[Leaf], suspects: impl Iterator<Item = usize>) {
+        if self.versions == 0 {
+            return self.record(tail.as_flattened());
+        }
+        self.make_room(tail.len());
+        suspects.for_each(|at| self.write(at, &tail[at]));
         self.versions += 1;
     }
 
@@ -108,6 +118,13 @@ impl<'a> History<'a> {
             }
         };
         (0..self.depth).map(sibling).collect()
+    }
+
+    fn make_room(&mut self, leaves: usize) -> usize {
+        let len = leaves.max(self.tail.len()).max(1);
+        assert!(self.start + len <= 1 << self.depth, "the tail overflows the tree");
+        self.tail.resize(len, [0; LEAF_BYTES]);
+        len
     }
 
     /// The tail's first leaf is always hashed once, so that every node which lies over both

@@ -62,7 +62,7 @@ impl Prover {
         let mut timeline = rom.timeline();
         let machines = legs.into_iter().map(|leg| {
             leg(self);
-            timeline.record(&self.ram);
+            timeline.follow(&mut self.ram);
             self.machine
         });
         let machines: Vec<_> = machines.collect();
@@ -150,6 +150,7 @@ impl Leaves for Arrays<'_> {
         if at >= ram.len() {
             ram.resize(at + 1, [0; LEAF_BYTES]);
         }
+        self.ram.marks[segment.index()].insert(at);
         &mut ram[at]
     }
 

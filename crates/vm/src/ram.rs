@@ -13,6 +13,8 @@ const OWN: [Segment; 5] =
 #[derive(Clone, Debug, Default)]
 pub struct Ram {
     pub(crate) segments: [Vec<Leaf>; Segment::ALL.len()],
+    /// The leaves of each that may have changed since a [`Timeline`] last followed it.
+    pub(crate) marks: [Marks; Segment::ALL.len()],
 }
 
 impl Ram {
@@ -23,6 +25,7 @@ impl Ram {
 
     /// What it holds of `segment`, in whole leaves.
     pub fn get_mut(&mut self, segment: Segment) -> &mut [u8] {
+        self.marks[segment.index()] = Marks::ALL;
         self.segments[segment.index()].as_flattened_mut()
     }
 
@@ -32,14 +35,48 @@ impl Ram {
     /// If the segment is the model's.
     pub fn set(&mut self, segment: Segment, bytes: &[u8]) {
         assert!(OWN.contains(&segment), "{segment:?} belongs to the model");
+        self.marks[segment.index()] = Marks::ALL;
         let (leaves, (whole, rest)) = (&mut self.segments[segment.index()], bytes.as_chunks());
         whole.clone_into(leaves);
         leaves.extend((!rest.is_empty()).then(|| merkle::leaf_at(rest, 0)));
     }
 
+    /// Each of the leaves that `other` holds which is otherwise here, as it is here.
+    pub fn differences(&self, other: &Self) -> Vec<(Segment, usize, Leaf)> {
+        let within = |segment: Segment| {
+            let theirs = other.segments[segment.index()].iter().enumerate();
+            theirs.filter_map(move |(index, theirs)| {
+                let ours = merkle::leaf_at(self.get(segment), index);
+                (ours != *theirs).then_some((segment, index, ours))
+            })
+        };
+        OWN.into_iter().flat_map(within).collect()
+    }
+
     /// The memory that it holds.
     pub fn bytes(&self) -> usize {
         self.segments.iter().map(|leaves| leaves.capacity() * LEAF_BYTES).sum()
+    }
+}
+
+/// A set of leaves, or more: those that are 64 apart share a bit.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Marks(u64);
+
+impl Marks {
+    const ALL: Self = Self(u64::MAX);
+
+    #[inline]
+    pub fn insert(&mut self, leaf: usize) {
+        self.0 |= 1 << (leaf % 64);
+    }
+
+    /// In ascending order.
+    fn below(self, len: usize) -> impl Iterator<Item = usize> {
+        let rest = |bits: &u64| Some(bits & (bits - 1)).filter(|&rest| rest != 0);
+        let bits = move || std::iter::successors(Some(self.0).filter(|&bits| bits != 0), rest);
+        let word = move |first| bits().map(move |bits| first + bits.trailing_zeros() as usize);
+        (0..len).step_by(64).flat_map(word).take_while(move |&leaf| leaf < len)
     }
 }
 
@@ -63,6 +100,15 @@ impl<'a> Timeline<'a> {
     /// Adds a moment.
     pub fn record(&mut self, ram: &Ram) {
         self.histories.iter_mut().zip(OWN).for_each(|(history, of)| history.record(ram.get(of)));
+    }
+
+    /// [`Self::record`] for a RAM that is followed from moment to moment, and by nothing else.
+    pub(crate) fn follow(&mut self, ram: &mut Ram) {
+        for (history, of) in self.histories.iter_mut().zip(OWN) {
+            let marks = std::mem::take(&mut ram.marks[of.index()]);
+            let tail = &ram.segments[of.index()];
+            history.record_among(tail, marks.below(tail.len()));
+        }
     }
 
     /// The root of the memory at each moment.

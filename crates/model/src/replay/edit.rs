@@ -1,7 +1,9 @@
 //! One wrong word in an otherwise right run: what any lie about a run comes down to.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
+use tollgate_merkle::Leaf;
 use tollgate_vm::{NodeIndex, Ram, Segment, StepIndex, Token};
 
 use crate::Model;
@@ -31,6 +33,12 @@ pub struct Edit {
     pub word: Word,
     /// The bits that flip.
     pub xor: u32,
+}
+
+/// An edit, and once it has been made, the leaves that it leaves otherwise than its node would.
+pub(super) struct Tampering {
+    pub edit: Edit,
+    pub effect: OnceCell<Vec<(Segment, usize, Leaf)>>,
 }
 
 impl Edit {

@@ -4,7 +4,7 @@ use bytemuck::{cast_slice, pod_collect_to_vec};
 use tollgate_merkle::{Tree, leaf_at};
 use tollgate_vm::{Header, Machine, NodeIndex, Prover, Ram, Segment, Token};
 
-use super::Edit;
+use super::edit::{Edit, Tampering};
 use super::steps::Stepper;
 use crate::{Engine, Run, Scratch};
 
@@ -12,7 +12,7 @@ use crate::{Engine, Run, Scratch};
 pub struct Position<'a> {
     engine: &'a Engine,
     run: &'a mut Run,
-    edit: Option<Edit>,
+    tampering: Option<&'a Tampering>,
     index: usize,
     next: NodeIndex,
     scratch: Scratch,
@@ -20,18 +20,18 @@ pub struct Position<'a> {
 
 impl<'a> Position<'a> {
     /// The start of the first position that `run` has not done.
-    pub fn enter(engine: &'a Engine, run: &'a mut Run, edit: Option<Edit>) -> Self {
+    pub fn enter(engine: &'a Engine, run: &'a mut Run, tampering: Option<&'a Tampering>) -> Self {
         let (model, index) = (engine.model(), run.position());
         let (next, scratch) =
             (model.shape().first_node(index), Scratch::zero(model.scratch_layout()));
-        Self { engine, run, edit, index, next, scratch }
+        Self { engine, run, tampering, index, next, scratch }
     }
 
     /// Runs the nodes before `boundary`.
     pub fn advance_to(&mut self, boundary: NodeIndex) {
         while self.next < boundary {
-            match self.edit.filter(|edit| edit.node == self.next) {
-                Some(edit) => self.apply_edited(edit),
+            match self.tampering.filter(|tampering| tampering.edit.node == self.next) {
+                Some(tampering) => self.apply_edited(tampering),
                 None => self.engine.apply(self.run, &mut self.scratch, self.next),
             }
             self.next.0 += 1;
@@ -62,23 +62,36 @@ impl<'a> Position<'a> {
         ram.set(Segment::Scratch, &self.scratch.to_bytes(model.scratch_layout()));
     }
 
-    /// The engine runs the node in any case, as it keeps the run's count of positions. Only an edit
-    /// between steps needs the VM as well.
-    fn apply_edited(&mut self, edit: Edit) {
-        let (model, node) = (self.engine.model(), self.next);
-        let mut prover = Prover { machine: Machine::entering(node), ram: self.ram() };
-        self.engine.apply(self.run, &mut self.scratch, node);
-        if edit.step == Edit::END {
-            prover.ram = self.ram();
-            edit.apply(model, self.run.prompt().len(), &mut prover.ram);
-        } else {
-            // No root is asked for, so any tree will do.
-            let row_depth = model.cache_layout().row_depth();
-            let tree = Tree::new(&[], row_depth, row_depth);
-            let stepper = Stepper::new(model, self.run, &tree, node, Some(edit));
-            stepper.run(&mut prover, 0..model.graph().steps(node));
+    /// The engine runs the node in any case, as it keeps the run's count of positions.
+    fn apply_edited(&mut self, Tampering { edit, effect }: &Tampering) {
+        let before = effect.get().is_none().then(|| self.ram());
+        self.engine.apply(self.run, &mut self.scratch, self.next);
+        let mut ram = self.ram();
+        if let Some(before) = before {
+            _ = effect.set(self.edited(before, *edit).differences(&ram));
         }
-        self.load(&prover.ram);
+        for &(segment, index, leaf) in effect.get().into_iter().flatten() {
+            ram.get_mut(segment).as_chunks_mut().0[index] = leaf;
+        }
+        self.load(&ram);
+    }
+
+    /// The memory after the node that has just been run, had `edit` happened in it. Only an edit
+    /// between steps needs the VM.
+    fn edited(&self, before: Ram, edit: Edit) -> Ram {
+        let model = self.engine.model();
+        if edit.step == Edit::END {
+            let mut ram = self.ram();
+            edit.apply(model, self.run.prompt().len(), &mut ram);
+            return ram;
+        }
+        // No root is asked for, so any tree will do.
+        let row_depth = model.cache_layout().row_depth();
+        let tree = Tree::new(&[], row_depth, row_depth);
+        let mut prover = Prover { machine: Machine::entering(edit.node), ram: before };
+        let stepper = Stepper::new(model, self.run, &tree, edit.node, Some(edit));
+        stepper.run(&mut prover, 0..model.graph().steps(edit.node));
+        prover.ram
     }
 
     fn load(&mut self, ram: &Ram) {

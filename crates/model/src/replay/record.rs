@@ -1,5 +1,6 @@
 //! What a run leaves behind, and the memory that this implies between its positions.
 
+use std::cell::OnceCell;
 use std::mem;
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use bytemuck::cast_slice;
 use tollgate_merkle::{self as merkle, History, Root, Tree};
 use tollgate_vm::{Header, MemoryRoots, NodeIndex, TOKEN_DEPTH};
 
-use super::Edit;
+use super::edit::{Edit, Tampering};
 use super::position::Position;
 use crate::{Engine, Kernels, Model, Run};
 
@@ -16,7 +17,7 @@ const INCOMPLETE: &str = "a replay completes its run before it answers";
 pub struct Record {
     pub engine: Engine,
     pub run: Run,
-    pub edit: Option<Edit>,
+    tampering: Option<Tampering>,
     /// The run stops after this many positions, finished or not.
     limit: usize,
     stage: Stage,
@@ -50,11 +51,16 @@ impl Stage {
 impl Record {
     pub fn new(model: Arc<Model>, run: Run, limit: usize, edit: Option<Edit>) -> Self {
         let engine = Engine::new(model, Kernels::best(), 1);
-        Self { engine, run, edit, limit, stage: Stage::Running }
+        let tampering = edit.map(|edit| Tampering { edit, effect: OnceCell::new() });
+        Self { engine, run, tampering, limit, stage: Stage::Running }
     }
 
     pub fn model(&self) -> &Model {
         self.engine.model()
+    }
+
+    pub fn edit(&self) -> Option<Edit> {
+        self.tampering.as_ref().map(|tampering| tampering.edit)
     }
 
     /// Runs one more batch, and says whether more is left.
@@ -75,7 +81,7 @@ impl Record {
     /// Hashes the cache of a run that has stopped, on the threads of `engine`.
     pub fn stop(&mut self, engine: &Engine) {
         let (shape, rows) = (self.model().shape(), self.run.position());
-        let edited = self.edit.map(|edit| shape.node(edit.node).position).filter(|&at| at < rows);
+        let edited = self.edit().map(|edit| shape.node(edit.node).position).filter(|&at| at < rows);
         let edited_row = edited.map(|position| (position, self.run.cache_row(position)));
         let tree = self.tree_over(engine.row_roots(&self.run, 0..rows));
         self.stage = Stage::Stopped { tree, edited_row };
@@ -108,8 +114,10 @@ impl Record {
     /// Shows `visit` the start of `position`, and the tree.
     pub fn revisit<T>(&mut self, position: usize, visit: impl FnOnce(Position, &Tree) -> T) -> T {
         while self.recall(position) {}
-        let Self { engine, run, edit, stage, .. } = self;
-        run.revisit(position, |run| visit(Position::enter(engine, run, *edit), stage.tree()))
+        let Self { engine, run, tampering, stage, .. } = self;
+        run.revisit(position, |run| {
+            visit(Position::enter(engine, run, tampering.as_ref()), stage.tree())
+        })
     }
 
     pub fn tree(&self) -> &Tree {
@@ -155,9 +163,9 @@ impl Record {
             Stage::Stopped { tree, edited_row } => (tree.bytes(), edited_row),
             Stage::Shed { row_roots, edited_row } => (size_of_val(&**row_roots), edited_row),
         };
-        self.run.heap_bytes()
-            + roots
-            + edited_row.as_ref().map_or(0, |(_, row)| size_of_val(&**row))
+        let row = edited_row.as_ref().map_or(0, |(_, row)| size_of_val(&**row));
+        let effect = self.tampering.as_ref().and_then(|tampering| tampering.effect.get());
+        self.run.heap_bytes() + roots + row + effect.map_or(0, |leaves| size_of_val(&**leaves))
     }
 
     fn tree_over(&self, row_roots: Vec<Root>) -> Tree {
@@ -168,9 +176,9 @@ impl Record {
     /// A batch stops short of the edit's position, which is then taken node by node.
     fn run_batch(&mut self) {
         let (shape, position) = (self.engine.model().shape(), self.run.position());
-        let edited = self.edit.map(|edit| shape.node(edit.node).position);
+        let edited = self.edit().map(|edit| shape.node(edit.node).position);
         match edited.filter(|&edited| edited >= position).unwrap_or(self.limit) - position {
-            0 => Position::enter(&self.engine, &mut self.run, self.edit)
+            0 => Position::enter(&self.engine, &mut self.run, self.tampering.as_ref())
                 .advance_to(shape.first_node(position + 1)),
             left => {
                 self.engine.advance(&mut [&mut self.run], left.min(self.engine.batch_positions()))

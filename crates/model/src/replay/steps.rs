@@ -69,7 +69,7 @@ impl Replay {
 impl Record {
     fn stepper(&self, node: NodeIndex) -> Stepper<'_> {
         let edit =
-            self.edit.filter(|edit| edit.node == node && self.clamp(NodeIndex(u32::MAX)) > node);
+            self.edit().filter(|edit| edit.node == node && self.clamp(NodeIndex(u32::MAX)) > node);
         Stepper::new(self.model(), &self.run, self.tree(), node, edit)
     }
 }
