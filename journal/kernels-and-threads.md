@@ -7,7 +7,8 @@ the same bits whatever the kernels, threads and batch.
 
 Figures are measured on a shared 32-core machine with AVX-512 VNNI, while other jobs ran. Those that
 depend on memory moved by half from one minute to the next, so only figures taken side by side are
-compared. `cargo bench -p tollgate-model --bench engine` and `bench/llama-cpp.py` repeat them.
+compared. `cargo bench -p tollgate-model --bench engine` and `bench/run.py llama-1 llama-8` repeat them.
+The last section has the latest design and figures.
 
 ## One product
 
@@ -128,3 +129,61 @@ outputs, three turns each on a shared machine (load average 20):
 The trials last two seconds, so first touches of memory weigh more than they would in a server that has run for a day. Eight lanes of
 one thread each did better still on the EPYC (715 to 906 for 16 buyers, against 481 to 606 for the old shared batch), but give a
 lone buyer 40% of the speed. A server that changes between the two by its load has not been tried.
+
+## Decoding on eight threads
+
+### The machine
+
+The quiet machine is a virtual EPYC whose host spreads its processors over several groups of cores, and moves them. Pinning inside
+it changed nothing. Small C programs measured:
+
+- A cache line's round trip is about 100 ns within a group and **450 ns** between two. Over half of the pairs are far.
+- Eight threads read 148 MB at 50 to 120 GB/s, mostly 60 to 80, by where they happened to lie. A token is 149 MB of weights and
+  cache, so **the wall is about 450 tokens a second**. The engine made 170 to 190 in that sitting, so memory was not yet the limit.
+- Huge pages, small pages and a mapped file could not be told apart. We had suspected the TLB.
+
+A clock around each node showed the rest. A layer took 160 us where memory needs 60. `attention-output` took 16 us for 5 us of
+reading. A step that is handed out and collected follows some twenty pointers, one after another, into other cores' caches; there
+are five such steps in a layer, and memory stands idle during all of that.
+
+Placement drowns small differences, so later variants were switched token by token, in random order, on the same threads.
+
+### Three designs
+
+Tokens a second on eight threads at position 550, on smollm2's shape. Each line is one sitting; the sittings differ.
+
+| Design | Against | |
+|---|---|---|
+| Each thread has its own share of a step and steals from the others', and helpers read ahead while they wait | the old engine | 188-210 against 174-191 |
+| The same, with rayon's queues replaced by a cache line for each helper | the same on rayon | 197-222 against 188-210; later, tuned, 292-333 against 259-276 |
+| **Every thread walks the whole graph** | handing out steps on rayon | 311-344 against 226-233 |
+
+The second is in the commit `model: lend steps to helpers that poll a line of their own, and read ahead`. It saves about 2.4 us a
+step, and needs `unsafe` to lend a closure. llama.cpp made 203 to 247 beside it, so it was not enough.
+
+The third is `engine/lone.rs`. Nothing is handed out. Each thread keeps its own scratch, repeats the norms and narrowings, takes
+pieces of the products, and leaves their results in an exchange. A step then costs a counter and one overlapped read. It is safe
+Rust, with one dispatch a token. Every step has its own place in the exchange, so a thread that loses its core between pieces holds up
+nobody, and catches up later. The price is a second forward pass, held to the first by tests, for one position only: repeating the
+cheap nodes for sixteen would cost more than the meetings (reasoned). Larger batches use the first design, without reading ahead.
+
+With 32 threads on 2 busy cores it decoded 33 to 71 tokens a second, and the old engine 10 to 17. With 8 it was 65 to 98 against 57
+to 69.
+
+### Smaller things
+
+| Tried on the EPYC | Result | Kept |
+|---|---|---|
+| Reading the next matrices while waiting | 7 to 9% more; 100, 256 and 400 KiB alike | Yes |
+| Two distant panels at once, for one vector (in a C copy of the kernel) | 16 to 20% more on 8 threads, 9 to 36% on one; three panels little better | Yes |
+| Four streams within one panel | 3% more on 8 threads, up to 19% less on one | No |
+| Prefetching 1 KiB ahead for one vector, not 4 | 13 to 17% more on one thread | Yes |
+| Non-temporal reads for two thirds of the weights, so that the rest stay in the third-level cache | Nothing | No |
+| Fetching a head's keys and values during the step before | At most a few per cent | No |
+| AVX2's multiply and add as one `asm!`, since LLVM regrouped them and spilled sums | Prefill 478-523 to 542-549 on one thread | Yes |
+| Twelve blocks a thread, not four | Prefill up to 17% more; sixteen decoding runs 2% less | Eight |
+| A batch's tiles prefetching the next panel evenly | 1 to 3% for sixteen runs; 3% worse for `tiny` on the Xeon's AVX2 | No |
+| Rotating, attending and narrowing run by run, in one step | 5% for sixteen runs | Yes |
+
+Attention also prefetched only every other line of keys and values. That is mended, and was not timed alone.
+
