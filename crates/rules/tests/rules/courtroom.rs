@@ -5,7 +5,7 @@ use tollgate_protocol::{
     Duty, Genesis, Identity, LogTime, Order, Overview, PartyKey, Query, Refusal, Reply, Scope,
     Settings, Status, Tariff, Task, Terms, Token, Turn, Verdict,
 };
-use tollgate_rules::{MemoryStore, Quote, Rules};
+use tollgate_rules::{MemoryStore, Quote, Rules, Store};
 use tollgate_vm::tokens_root;
 
 use crate::toy::{LENGTHS, OUTPUT, PROMPT, Run, TOY, task};
@@ -45,8 +45,8 @@ impl Party {
     }
 }
 
-pub struct Courtroom {
-    pub rules: Rules<MemoryStore>,
+pub struct Courtroom<S = MemoryStore> {
+    pub rules: Rules<S>,
     pub genesis: Genesis,
     parties: u32,
     orders: u128,
@@ -68,27 +68,7 @@ impl Courtroom {
     }
 
     pub fn with(settings: Settings, parties: u32) -> Self {
-        let (operator, terms) = (OPERATOR.key(), Terms::default());
-        let genesis = Genesis { cluster: CLUSTER, operator, judge: operator, settings, terms };
-        let rules = Rules::open(MemoryStore::default(), &genesis).unwrap();
-        let mut room = Self { rules, genesis, parties, orders: 0 };
-        room.must(OPERATOR, Act::Register(Box::new(TOY.manifest.clone())));
-        for party in (1..parties).map(Party) {
-            room.must(OPERATOR, Act::Issue { to: party.key(), total: STAKE });
-            if party != USER {
-                room.must(party, Act::Stake { total: STAKE });
-            }
-        }
-        room
-    }
-
-    pub fn act(&mut self, party: Party, act: &Act) -> Result<Done, Refusal> {
-        act.check(CLUSTER, party.key())?;
-        self.rules.act(party.key(), act)
-    }
-
-    pub fn must(&mut self, party: Party, act: Act) -> Done {
-        self.act(party, &act).unwrap_or_else(|refusal| panic!("{refusal}: {act:?}"))
+        Self::over(MemoryStore::default(), settings, parties)
     }
 
     /// The refusal that `act` must get, having changed nothing.
@@ -107,6 +87,32 @@ impl Courtroom {
 
     pub fn restart(&mut self) {
         self.rules = Rules::open(self.rows(), &self.genesis).unwrap();
+    }
+}
+
+impl<S: Store> Courtroom<S> {
+    pub fn over(store: S, settings: Settings, parties: u32) -> Self {
+        let (operator, terms) = (OPERATOR.key(), Terms::default());
+        let genesis = Genesis { cluster: CLUSTER, operator, judge: operator, settings, terms };
+        let rules = Rules::open(store, &genesis).unwrap();
+        let mut room = Self { rules, genesis, parties, orders: 0 };
+        room.must(OPERATOR, Act::Register(Box::new(TOY.manifest.clone())));
+        for party in (1..parties).map(Party) {
+            room.must(OPERATOR, Act::Issue { to: party.key(), total: STAKE });
+            if party != USER {
+                room.must(party, Act::Stake { total: STAKE });
+            }
+        }
+        room
+    }
+
+    pub fn act(&mut self, party: Party, act: &Act) -> Result<Done, Refusal> {
+        act.check(CLUSTER, party.key())?;
+        self.rules.act(party.key(), act)
+    }
+
+    pub fn must(&mut self, party: Party, act: Act) -> Done {
+        self.act(party, &act).unwrap_or_else(|refusal| panic!("{refusal}: {act:?}"))
     }
 
     pub fn wait(&mut self, ms: u64) {

@@ -1,0 +1,50 @@
+//! Promise 6 without a clock: what the worst check of each kind allocates, reads and executes.
+//!
+//! `cargo test --release -p tollgate-rules --test work -- --nocapture` prints the figures.
+
+#[path = "../rules/courtroom.rs"]
+#[expect(dead_code, unused_imports, reason = "the other tests use the rest")]
+mod courtroom;
+mod instructions;
+mod ordeal;
+mod store;
+#[path = "../rules/toy.rs"]
+mod toy;
+
+use std::collections::BTreeMap;
+
+/// The most that any check of one kind did.
+#[derive(Clone, Copy, Debug, Default)]
+struct Worst {
+    allocated_bytes: u64,
+    freed_blocks: u64,
+    reads: u64,
+}
+
+/// 64 pages, which take about a seventh of the budget if none has been touched before.
+const MOST_ALLOCATED_BYTES: u64 = 256 << 10;
+/// Each may be a miss in the cache, of some 100 ns.
+const MOST_FREED_BLOCKS: u64 = 1024;
+/// Each may go to a file, for some 20 us.
+const MOST_READS: u64 = 8;
+
+#[test]
+fn among_a_million_games_no_check_moves_frees_or_reads_much() {
+    let mut worst = BTreeMap::<_, Worst>::new();
+    ordeal::run(1_000_000, &mut |kind, check| {
+        let before = store::reads();
+        let heap = allocation_counter::measure(check);
+        let freed_blocks = heap.count_total.strict_sub_signed(heap.count_current);
+        let worst = worst.entry(kind).or_default();
+        worst.allocated_bytes = worst.allocated_bytes.max(heap.bytes_total);
+        worst.freed_blocks = worst.freed_blocks.max(freed_blocks);
+        worst.reads = worst.reads.max(store::reads() - before);
+    });
+    worst.iter().for_each(|(kind, worst)| println!("{kind:40} {worst:?}"));
+    worst.retain(|_, worst| {
+        worst.allocated_bytes > MOST_ALLOCATED_BYTES
+            || worst.freed_blocks > MOST_FREED_BLOCKS
+            || worst.reads > MOST_READS
+    });
+    assert!(worst.is_empty(), "{worst:#?}");
+}

@@ -1,0 +1,207 @@
+//! Every kind of check, with the largest inputs, in a state that is as crowded as can be.
+
+use std::ops::Range;
+
+use tollgate_protocol::{
+    Act, AnswerNo, Claim, Contradiction, Course, Credits, Excerpt, Manifest, Offer, Order, Root,
+    Settings, Status, Task, Terms, encoded_len,
+};
+use tollgate_rules::Rules;
+use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
+
+use crate::courtroom::{
+    CLUSTER, Courtroom, OPERATOR, Party, SERVER, SETTINGS, STAKE, USER, WATCHER,
+};
+use crate::store::Counting;
+use crate::toy::{OUTPUT, Run, TOY, task};
+
+/// Makes a check of the named kind, once, and measures it.
+pub type Meter<'a> = &'a mut dyn FnMut(&'static str, &mut dyn FnMut());
+
+/// The most that a replica puts in one entry, and so does before it takes the events.
+const ENTRY_BYTES: usize = 384 << 10;
+const WATCHERS: Range<u32> = 3..53;
+
+struct Ordeal<'a> {
+    room: Courtroom<Counting>,
+    meter: Meter<'a>,
+    entry_bytes: usize,
+    /// Those who all challenge one answer.
+    mob: Range<u32>,
+}
+
+/// Opens `games` games in a storm, and among them a tenth as many on each of four single answers.
+pub fn run(games: u32, meter: Meter) {
+    let settings = Settings { arity: Settings::MAX_ARITY, ..SETTINGS };
+    let room = Courtroom::over(Counting::default(), settings, WATCHERS.end);
+    let mob = WATCHERS.end..WATCHERS.end + games / 10;
+    let mut ordeal = Ordeal { room, meter, entry_bytes: 0, mob };
+    ordeal.accounts();
+    ordeal.storm(games / WATCHERS.len() as u32);
+    ordeal.siege("proof that overturns a crowd", &Run::lying(9, 20), &Run::honest());
+    ordeal.siege("proof that dismisses a crowd", &Run::honest(), &Run::lying(9, 20));
+    ordeal.contradiction();
+    let longest = ordeal.longest_claim();
+    ordeal.scatter(longest);
+}
+
+impl Ordeal<'_> {
+    fn act(&mut self, kind: &'static str, party: Party, act: Act) {
+        let (key, rules) = (party.key(), &mut self.room.rules);
+        (self.meter)(kind, &mut || assert_eq!(rules.act(key, &act).err(), None, "{kind}"));
+        self.entry_bytes += encoded_len(&act);
+        if self.entry_bytes >= ENTRY_BYTES {
+            self.entry_bytes = 0;
+            rules.events();
+        }
+    }
+
+    /// The stateless checks too, which another thread makes before the log.
+    fn screen_and_act(&mut self, kind: &'static str, party: Party, act: Act) {
+        let key = party.key();
+        (self.meter)("before the log", &mut || act.check(CLUSTER, key).unwrap());
+        self.act(kind, party, act);
+    }
+
+    /// Whatever the rules keep in memory is gone, and may have to be read inside a check.
+    fn restart(&mut self) {
+        self.room.rules.save();
+        let store = std::mem::take(self.room.rules.store_mut());
+        self.room.rules = Rules::open(store, &self.room.genesis).unwrap();
+    }
+
+    fn accounts(&mut self) {
+        for party in self.mob.clone().map(Party) {
+            self.act("issue", OPERATOR, Act::Issue { to: party.key(), total: STAKE });
+            self.act("stake", party, Act::Stake { total: STAKE });
+        }
+        for party in [USER, SERVER].into_iter().chain(WATCHERS.map(Party)) {
+            let total = STAKE.times(1000);
+            self.act("issue", OPERATOR, Act::Issue { to: party.key(), total });
+            self.act("stake", party, Act::Stake { total: STAKE.times(500) });
+        }
+        let (model, tariff) = (TOY.manifest.root(), self.room.order(task()).tariff);
+        let offer = Offer { name: "n".repeat(64), endpoint: "e".repeat(256), model, tariff };
+        self.screen_and_act("offer", SERVER, Act::Offer { version: 1, offer: Some(offer.into()) });
+        self.act("unstake", SERVER, Act::Unstake { total: Credits(1) });
+        let terms = Terms::default().into();
+        self.screen_and_act("amend", OPERATOR, Act::Amend { version: 1, terms });
+    }
+
+    /// The rules never look at the order's signature, so one serves for all.
+    fn sell(&mut self, answers: u32, run: &Run) -> Range<u64> {
+        let first = self.room.overview().counts.claimed;
+        let mut claim = crate::courtroom::claim(self.room.order(task()), &OUTPUT, run);
+        for _ in 0..answers {
+            claim.order.body = self.room.order(task());
+            self.act("claim", SERVER, claim.pieces(&crate::toy::PROMPT, &OUTPUT).remove(0));
+        }
+        first..first + u64::from(answers)
+    }
+
+    fn storm(&mut self, answers: u32) {
+        let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+        let answers = self.sell(answers, &lie).map(AnswerNo);
+        for party in WATCHERS.map(Party) {
+            answers
+                .clone()
+                .for_each(|answer| self.act("challenge", party, Act::Challenge { answer }));
+        }
+        self.restart();
+        for answer in answers.step_by(1000) {
+            self.play_out("proof", answer, (&lie, &honest), WATCHERS);
+        }
+    }
+
+    /// The `challengers` go in step, to the end of their games.
+    fn play_out(
+        &mut self,
+        proof: &'static str,
+        answer: AnswerNo,
+        runs: (&Run, &Run),
+        challengers: Range<u32>,
+    ) {
+        let first = Party(challengers.start);
+        while let Some(dissection) = self.room.next_move(SERVER, answer, runs.0) {
+            self.act("dissection", SERVER, dissection);
+            let pick = self.room.next_move(first, answer, runs.1).unwrap();
+            challengers.clone().for_each(|party| self.act("pick", Party(party), pick.clone()));
+        }
+        self.act(proof, WATCHER, self.room.next_move(first, answer, runs.1).unwrap());
+    }
+
+    fn besiege(&mut self, answer: AnswerNo) {
+        for party in self.mob.clone().map(Party) {
+            self.act("challenge in a crowd", party, Act::Challenge { answer });
+        }
+    }
+
+    fn siege(&mut self, proof: &'static str, server: &Run, mob: &Run) {
+        let answer = AnswerNo(self.sell(1, server).start);
+        self.besiege(answer);
+        self.play_out(proof, answer, (server, mob), self.mob.clone());
+    }
+
+    fn contradiction(&mut self) {
+        let answer = AnswerNo(self.sell(1, &Run::honest()).start);
+        self.besiege(answer);
+        let id = self.room.answer(answer).receipt.id;
+        let excerpt =
+            SERVER.identity().sign(CLUSTER, Excerpt { id, start: 0, tokens: vec![1; 256] });
+        let evidence = Contradiction::find(answer, &excerpt, &OUTPUT).unwrap();
+        self.restart();
+        self.screen_and_act("contradiction", USER, Act::Contradict(evidence.into()));
+        assert_ne!(self.room.status(answer), Status::Pending);
+    }
+
+    /// As many tokens as any model may have, in the worst order, on the largest graph.
+    fn longest_claim(&mut self) -> (AnswerNo, Manifest) {
+        let mut manifest = TOY.manifest.clone();
+        manifest.image = Image::new(manifest.image.depths, made_up(), made_up());
+        manifest.graph.stages =
+            vec![Stage { repeat: 1, nodes: vec![StepBound { base: 1000, per_position: 1 }] }; 240];
+        manifest.context = MAX_TOKENS as u32;
+        self.screen_and_act("register", OPERATOR, Act::Register(manifest.clone().into()));
+
+        let tokens = vec![0; MAX_TOKENS / 2];
+        let (len, tokens_root, stop) =
+            (tokens.len() as u32, tokens_root(&tokens), vec![9; MAX_STOP_TOKENS]);
+        let task =
+            Task { prompt_len: len, prompt_root: tokens_root, stop, max_tokens: len, ..task() };
+        let root = manifest.image.final_root(&task, len, tokens_root, made_up());
+        let order = USER
+            .identity()
+            .sign(CLUSTER, Order { model: manifest.root(), ..self.room.order(task) });
+        let claim =
+            Claim { order, output_len: len, output_root: tokens_root, cache_root: made_up(), root };
+        let mut pieces = claim.pieces(&tokens, &tokens);
+        let (last, answer) = (pieces.remove(0), AnswerNo(self.room.overview().counts.claimed));
+        pieces.into_iter().rev().for_each(|piece| self.screen_and_act("piece", SERVER, piece));
+        self.screen_and_act("last piece", SERVER, last);
+        (answer, manifest)
+    }
+
+    /// Every challenger heads for a place of its own, and the server makes up its roots.
+    fn scatter(&mut self, (answer, manifest): (AnswerNo, Manifest)) {
+        self.besiege(answer);
+        let course = Course::new(&manifest.graph, Settings::MAX_ARITY);
+        let top = self.room.duties(SERVER, answer)[0].interval;
+        let mut crowds = vec![(top, Vec::from_iter(self.mob.clone()))];
+        for round in 0..3 {
+            for (interval, crowd) in std::mem::take(&mut crowds) {
+                let roots = course.cuts(interval).map(|_| made_up()).collect();
+                self.act("widest dissection", SERVER, Act::Dissect { answer, interval, roots });
+                let parts = crowd.chunks(crowd.len().div_ceil(course.segments(interval).into()));
+                for (segment, part) in (0..).zip(parts) {
+                    let pick = Act::Pick { answer, round, segment };
+                    part.iter().for_each(|&no| self.act("lone pick", Party(no), pick.clone()));
+                    crowds.push((course.segment(interval, segment).unwrap(), part.to_vec()));
+                }
+            }
+        }
+    }
+}
+
+fn made_up() -> Root {
+    Root::from([1; 32])
+}
