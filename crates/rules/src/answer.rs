@@ -1,9 +1,10 @@
 //! Answers. There can be hundreds of millions, so they live in the store and not in memory.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tollgate_protocol::{
     AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Refusal, Root, Status, Task, Token,
-    Transcript,
+    Transcript, encoded_len,
 };
 
 use crate::court::{Court, ModelNo};
@@ -44,6 +45,16 @@ pub(crate) struct Tokens {
     pub prompt: Vec<Token>,
     #[borsh(serialize_with = "packed::write", deserialize_with = "packed::read")]
     pub output: Vec<Token>,
+}
+
+impl Tokens {
+    /// The tokens can be half a megabyte, and a check has no time to copy that more than once.
+    pub fn row(&self) -> Bytes {
+        let len = encoded_len(&self.task) + packed::len(&self.prompt) + packed::len(&self.output);
+        let mut row = Vec::with_capacity(len);
+        self.serialize(&mut row).expect("writing to memory cannot fail");
+        row.into()
+    }
 }
 
 impl Answer {

@@ -69,7 +69,7 @@ impl<S: Store> Court<S> {
         self.ledger[answer.server].record.claimed += 1;
         self.head.counts.claimed += 1;
         self.store.write(Table::Answers, &answer.key(), answer);
-        self.store.write(Table::Tokens, &answer.key(), &tokens);
+        self.store.put(Table::Tokens, &answer.key(), tokens.row());
         self.store.write(Table::Purchases, answer.id.purchase(), &answer.no);
         self.events.push(Event::Claimed(Arc::new(self.transcript(answer, tokens))));
     }

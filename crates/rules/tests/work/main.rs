@@ -13,6 +13,8 @@ mod toy;
 
 use std::collections::BTreeMap;
 
+use tollgate_vm::{MAX_TOKENS, Token};
+
 /// The most that any check of one kind did.
 #[derive(Clone, Copy, Debug, Default)]
 struct Worst {
@@ -23,6 +25,8 @@ struct Worst {
 
 /// 64 pages, which take about a seventh of the budget if none has been touched before.
 const MOST_ALLOCATED_BYTES: u64 = 256 << 10;
+/// A claim's last piece gathers all its tokens, once for the feed and once, packed, for the store.
+const MOST_GATHERED_BYTES: u64 = 2 * size_of::<[Token; MAX_TOKENS]>() as u64;
 /// Each may be a miss in the cache, of some 100 ns.
 const MOST_FREED_BLOCKS: u64 = 1024;
 /// Each may go to a file, for some 20 us.
@@ -41,8 +45,9 @@ fn among_a_million_games_no_check_moves_frees_or_reads_much() {
         worst.reads = worst.reads.max(store::reads() - before);
     });
     worst.iter().for_each(|(kind, worst)| println!("{kind:40} {worst:?}"));
-    worst.retain(|_, worst| {
-        worst.allocated_bytes > MOST_ALLOCATED_BYTES
+    worst.retain(|&kind, worst| {
+        let room = if kind == "last piece" { MOST_GATHERED_BYTES } else { MOST_ALLOCATED_BYTES };
+        worst.allocated_bytes > room
             || worst.freed_blocks > MOST_FREED_BLOCKS
             || worst.reads > MOST_READS
     });

@@ -160,10 +160,10 @@ impl Ordeal<'_> {
         manifest.image = Image::new(manifest.image.depths, made_up(), made_up());
         manifest.graph.stages =
             vec![Stage { repeat: 1, nodes: vec![StepBound { base: 1000, per_position: 1 }] }; 240];
-        manifest.context = MAX_TOKENS as u32;
+        (manifest.context, manifest.vocabulary) = (MAX_TOKENS as u32, 1 << 24);
         self.screen_and_act("register", OPERATOR, Act::Register(manifest.clone().into()));
 
-        let tokens = vec![0; MAX_TOKENS / 2];
+        let tokens = vec![manifest.vocabulary - 1; MAX_TOKENS / 2];
         let (len, tokens_root, stop) =
             (tokens.len() as u32, tokens_root(&tokens), vec![9; MAX_STOP_TOKENS]);
         let task =
