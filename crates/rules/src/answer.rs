@@ -1,10 +1,9 @@
 //! Answers. There can be hundreds of millions, so they live in the store and not in memory.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use tollgate_protocol::{
     AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Refusal, Root, Status, Task, Token,
-    Transcript, encoded_len,
+    Transcript,
 };
 
 use crate::court::{Court, ModelNo};
@@ -38,23 +37,10 @@ pub(crate) struct Answer {
 }
 
 /// What only a replay needs.
-#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tokens {
     pub task: Task,
-    #[borsh(serialize_with = "packed::write", deserialize_with = "packed::read")]
     pub prompt: Vec<Token>,
-    #[borsh(serialize_with = "packed::write", deserialize_with = "packed::read")]
     pub output: Vec<Token>,
-}
-
-impl Tokens {
-    /// The tokens can be half a megabyte, and a check has no time to copy that more than once.
-    pub fn row(&self) -> Bytes {
-        let len = encoded_len(&self.task) + packed::len(&self.prompt) + packed::len(&self.output);
-        let mut row = Vec::with_capacity(len);
-        self.serialize(&mut row).expect("writing to memory cannot fail");
-        row.into()
-    }
 }
 
 impl Answer {
@@ -116,7 +102,7 @@ impl<S: Store> Court<S> {
 
     pub fn tokens(&self, no: AnswerNo) -> Option<Tokens> {
         let table = if no < self.head.pruning_cursor { Table::KeptTokens } else { Table::Tokens };
-        self.store.read(table, &no.0.to_be_bytes())
+        self.store.get(table, &no.0.to_be_bytes()).map(|row| packed::read(&row))
     }
 
     pub fn transcript(&self, answer: &Answer, tokens: Tokens) -> Transcript {

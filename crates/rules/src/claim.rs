@@ -1,13 +1,12 @@
 //! Filing a claim.
 
-use std::sync::Arc;
-
+use bytes::Bytes;
 use tollgate_protocol::{
-    AnswerNo, Done, Event, Fund, Manifest, Piece, Refusal, Status, Stream, Task, Token,
+    AnswerNo, Done, Fund, Manifest, Piece, Refusal, Status, Stream, Task, Token,
 };
 
 use crate::Quote;
-use crate::answer::{Answer, Tokens};
+use crate::answer::Answer;
 use crate::court::Court;
 use crate::ledger::AccountNo;
 use crate::store::{Rows, Store, Table};
@@ -63,15 +62,15 @@ impl<S: Store> Court<S> {
         Ok(Done::Claimed(Box::new(answer.receipt())))
     }
 
-    fn file(&mut self, answer: &Answer, tokens: Tokens) {
+    fn file(&mut self, answer: &Answer, tokens: Bytes) {
         self.ledger.escrow(answer.user, answer.price);
         self.ledger.lock(answer.server, answer.collateral);
         self.ledger[answer.server].record.claimed += 1;
         self.head.counts.claimed += 1;
         self.store.write(Table::Answers, &answer.key(), answer);
-        self.store.put(Table::Tokens, &answer.key(), tokens.row());
+        self.store.put(Table::Tokens, &answer.key(), tokens.clone());
         self.store.write(Table::Purchases, answer.id.purchase(), &answer.no);
-        self.events.push(Event::Claimed(Arc::new(self.transcript(answer, tokens))));
+        self.events.push_claim(answer.clone(), tokens);
     }
 }
 

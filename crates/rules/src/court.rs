@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerNo, Counts, Course, Event, Genesis, LogTime, Manifest, Refusal, Root, Terms, encode,
+    AnswerNo, Counts, Course, Genesis, LogTime, Manifest, Refusal, Root, Terms, encode,
 };
 
 use crate::ForeignStore;
 use crate::drafts::Drafts;
 use crate::ledger::{AccountNo, Ledger};
-use crate::pages::Pages;
+use crate::news::News;
 use crate::store::{FIRST_TOKENS, Rows, Store, Table};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 7;
+pub const FORMAT: u32 = 8;
 
 pub(crate) struct Court<S> {
     pub store: S,
@@ -24,7 +24,7 @@ pub(crate) struct Court<S> {
     pub drafts: Drafts,
     /// When each dispute next needs attention. It mirrors their alarms.
     pub agenda: BTreeSet<(LogTime, AnswerNo)>,
-    pub events: Pages<Event>,
+    pub events: News,
 }
 
 /// The small part of the state that is saved whole.
@@ -62,7 +62,7 @@ impl<S: Store> Court<S> {
             ledger: Ledger::open(&store),
             drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
             agenda: BTreeSet::new(),
-            events: Pages::default(),
+            events: News::default(),
             store,
         })
     }

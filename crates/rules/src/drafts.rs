@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{
-    AnswerId, CHUNK_TOKENS, Chunk, LogTime, Piece, Refusal, Root, Stream, Token,
-};
+use bytes::Bytes;
+use tollgate_protocol::{AnswerId, CHUNK_TOKENS, Chunk, LogTime, Piece, Refusal, Root, Stream};
 
-use crate::answer::Tokens;
 use crate::ledger::AccountNo;
+use crate::packed;
 
 /// How long pieces wait for the rest of their claim.
 const LIFE_MS: u64 = 60_000;
@@ -19,7 +18,8 @@ const CROWDED_TOKENS: u64 = 4 << 20;
 
 /// The claimed root is part of the key, so that pieces of two different claims never mix.
 type Key = (AccountNo, AnswerId, Root);
-type Chunks = BTreeMap<(Stream, u32), Vec<Token>>;
+/// Each is [packed](packed::chunk).
+type Chunks = BTreeMap<(Stream, u32), Vec<u8>>;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Drafts {
@@ -36,20 +36,20 @@ struct Draft {
 }
 
 impl Drafts {
-    /// Takes in a piece, and gives back all its claim's tokens if none is missing any more.
+    /// Takes in a piece, and gives back the row of its claim's tokens if none is missing any more.
     pub fn add(
         &mut self,
         now: LogTime,
         server: AccountNo,
         id: AnswerId,
         piece: &Piece,
-    ) -> Result<Option<Tokens>, Refusal> {
+    ) -> Result<Option<Bytes>, Refusal> {
         let (key, lengths) = ((server, id, piece.claim.root), piece.claim.lengths());
         let whole = (Chunk::count(lengths.prompt) + Chunk::count(lengths.output)) as usize;
-        let arrived = piece.chunks.iter().map(|c| ((c.stream, c.index), c.tokens.clone()));
+        let arrived = piece.chunks.iter().map(|c| ((c.stream, c.index), packed::chunk(&c.tokens)));
         if piece.chunks.len() == whole {
             self.remove(key);
-            return Ok(Some(assemble(piece, arrived)));
+            return Ok(Some(packed::row(&piece.claim, arrived.map(|(_, chunk)| chunk))));
         }
         if !self.drafts.contains_key(&key) {
             // In whole chunks, since even a draft of two tokens takes about a chunk's worth of memory.
@@ -60,7 +60,7 @@ impl Drafts {
         if chunks.len() < whole {
             return Ok(None);
         }
-        Ok(self.remove(key).map(|chunks| assemble(piece, chunks)))
+        Ok(self.remove(key).map(|chunks| packed::row(&piece.claim, chunks.into_values())))
     }
 
     /// Drops the oldest draft if its time is up, and says whether it did.
@@ -88,22 +88,4 @@ impl Drafts {
         self.promised_tokens -= draft.promised_tokens;
         Some(draft.chunks)
     }
-}
-
-/// Joins a whole claim's chunks, which are in order.
-fn assemble(
-    piece: &Piece,
-    chunks: impl IntoIterator<Item = ((Stream, u32), Vec<Token>)>,
-) -> Tokens {
-    let task = piece.claim.order.body.task.clone();
-    let [prompt, output] =
-        [task.prompt_len, piece.claim.output_len].map(|len| Vec::with_capacity(len as usize));
-    let mut tokens = Tokens { task, prompt, output };
-    for ((stream, _), chunk) in chunks {
-        match stream {
-            Stream::Prompt => tokens.prompt.extend(chunk),
-            Stream::Output => tokens.output.extend(chunk),
-        }
-    }
-    tokens
 }

@@ -22,6 +22,7 @@ mod drafts;
 mod few;
 mod game;
 mod ledger;
+mod news;
 mod packed;
 mod pages;
 mod query;
@@ -145,7 +146,9 @@ impl<S: Store> Rules<S> {
 
     /// Takes what has happened since this was last called, in order.
     pub fn events(&mut self) -> Vec<Event> {
-        std::mem::take(&mut self.court.events).into_vec()
+        std::mem::take(&mut self.court.events).into_events(|answer, tokens| {
+            Event::Claimed(self.court.transcript(answer, packed::read(tokens)).into())
+        })
     }
 
     /// Whether `party` is owed a share of the judge under overload: it has the least stake, or had

@@ -1,45 +1,51 @@
-//! Tokens in a row, each in as many bytes as the largest of them needs.
+//! The row with an answer's tokens, each in as many bytes as the largest in its chunk needs.
 //!
 //! Tokens are most of a replica's disk, and few vocabularies need more than two of their four bytes.
+//! A chunk is packed when its piece arrives, so the last piece has only to put them end to end.
 
-use std::array;
-use std::io::{self, Read, Write};
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use tollgate_protocol::{CHUNK_TOKENS, Claim, Task, Token, encode};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::Token;
+use crate::answer::Tokens;
 
-/// How many bytes [`write`] makes of `tokens`.
-pub fn len(tokens: &[Token]) -> usize {
-    size_of::<u8>() + size_of::<u32>() + width(tokens) * tokens.len()
-}
-
-pub fn write(tokens: &[Token], writer: &mut impl Write) -> io::Result<()> {
-    let (width, (blocks, rest)) = (width(tokens), tokens.as_chunks::<64>());
-    (width as u8, (width * tokens.len()) as u32).serialize(writer)?;
+pub fn chunk(tokens: &[Token]) -> Vec<u8> {
+    let largest = tokens.iter().fold(1, |bits, token| bits | token);
+    let width = largest.ilog2() as usize / 8 + 1;
+    let mut bytes = Vec::with_capacity(1 + width * tokens.len());
+    bytes.push(width as u8);
     // A byte of every token at a time, which the compiler turns into vector instructions.
     for place in 0..width {
-        let byte = |token: Token| (token >> (8 * place)) as u8;
-        for block in blocks {
-            writer.write_all(&array::from_fn::<_, 64, _>(|at| byte(block[at])))?;
-        }
-        rest.iter().try_for_each(|&token| writer.write_all(&[byte(token)]))?;
+        bytes.extend(tokens.iter().map(|token| (token >> (8 * place)) as u8));
     }
-    Ok(())
+    bytes
 }
 
-pub fn read(reader: &mut impl Read) -> io::Result<Vec<Token>> {
-    let (width, bytes) = <(u8, Vec<u8>)>::deserialize_reader(reader)?;
-    let mut tokens = vec![0; bytes.len() / usize::from(width)];
-    for (place, bytes) in bytes.chunks(tokens.len().max(1)).enumerate() {
-        for (token, &byte) in tokens.iter_mut().zip(bytes) {
-            *token |= Token::from(byte) << (8 * place);
-        }
-    }
-    Ok(tokens)
+/// `chunks` are all those of the prompt and then of the output, in order.
+pub fn row(claim: &Claim, chunks: impl Iterator<Item = Vec<u8>>) -> Bytes {
+    let head = encode(&(&claim.order.body.task, claim.output_len));
+    Vec::from_iter([head].into_iter().chain(chunks)).concat().into()
 }
 
-fn width(tokens: &[Token]) -> usize {
-    tokens.iter().fold(1, |bits, token| bits | token).ilog2() as usize / 8 + 1
+pub fn read(mut row: &[u8]) -> Tokens {
+    let (task, output_len) =
+        <(Task, u32)>::deserialize(&mut row).expect("a row holds what the rules wrote to it");
+    let [prompt, output] = [task.prompt_len, output_len].map(|len| stream(&mut row, len));
+    Tokens { task, prompt, output }
+}
+
+fn stream(row: &mut &[u8], len: u32) -> Vec<Token> {
+    let mut tokens = vec![0; len as usize];
+    for chunk in tokens.chunks_mut(CHUNK_TOKENS as usize) {
+        let (bytes, rest) = row[1..].split_at(usize::from(row[0]) * chunk.len());
+        for (place, bytes) in bytes.chunks(chunk.len()).enumerate() {
+            for (token, &byte) in chunk.iter_mut().zip(bytes) {
+                *token |= Token::from(byte) << (8 * place);
+            }
+        }
+        *row = rest;
+    }
+    tokens
 }
 
 #[cfg(test)]
@@ -56,11 +62,9 @@ mod tests {
             width in 1..=4_usize,
         ) {
             let tokens = Vec::from_iter(wide.iter().map(|token| token >> (32 - 8 * width)));
-            let mut row = vec![];
-            write(&tokens, &mut row).unwrap();
-            prop_assert!(row.len() <= 5 + width * tokens.len());
-            prop_assert_eq!(row.len(), len(&tokens));
-            prop_assert_eq!(read(&mut &row[..]).unwrap(), tokens);
+            let row = Vec::from_iter(tokens.chunks(CHUNK_TOKENS as usize).flat_map(chunk));
+            prop_assert!(row.len() <= 3 + width * tokens.len());
+            prop_assert_eq!(stream(&mut &row[..], tokens.len() as u32), tokens);
         }
     }
 }

@@ -22,10 +22,8 @@ impl<T> Pages<T> {
         }
     }
 
-    pub fn into_vec(self) -> Vec<T> {
-        let mut items = Vec::with_capacity(self.len() as usize);
-        self.0.into_iter().for_each(|page| items.extend(page));
-        items
+    pub fn into_items(self) -> impl Iterator<Item = T> {
+        self.0.into_iter().flatten()
     }
 }
 

@@ -25,8 +25,8 @@ struct Worst {
 
 /// 64 pages, which take about a seventh of the budget if none has been touched before.
 const MOST_ALLOCATED_BYTES: u64 = 256 << 10;
-/// A claim's last piece gathers all its tokens, once for the feed and once, packed, for the store.
-const MOST_GATHERED_BYTES: u64 = 2 * size_of::<[Token; MAX_TOKENS]>() as u64;
+/// A claim's last piece puts all its packed chunks end to end.
+const MOST_GATHERED_BYTES: u64 = size_of::<[Token; MAX_TOKENS]>() as u64;
 /// Each may be a miss in the cache, of some 100 ns.
 const MOST_FREED_BLOCKS: u64 = 1024;
 /// Each may go to a file, for some 20 us.
