@@ -143,7 +143,7 @@ it changed nothing. Small C programs measured:
 - Huge pages, small pages and a mapped file could not be told apart. We had suspected the TLB.
 
 A clock around each node showed the rest. A layer took 160 us where memory needs 60. `attention-output` took 16 us for 5 us of
-reading. A step that is handed out and collected follows some twenty pointers, one after another, into other cores' caches; there
+reading. A step that is handed out and collected follows, by our count, some twenty pointers, one after another, into other cores' caches; there
 are five such steps in a layer, and memory stands idle during all of that.
 
 Placement drowns small differences, so later variants were switched token by token, in random order, on the same threads.
@@ -175,9 +175,9 @@ to 69.
 | Tried on the EPYC | Result | Kept |
 |---|---|---|
 | Reading the next matrices while waiting | 7 to 9% more; 100, 256 and 400 KiB alike | Yes |
-| Two distant panels at once, for one vector (in a C copy of the kernel) | 16 to 20% more on 8 threads, 9 to 36% on one; three panels little better | Yes |
+| Two distant panels at once, for one vector (in a C copy of the kernel) | 11 to 17% more on 8 threads, 6 to 24% on one; three panels little better | Yes |
 | Four streams within one panel | 3% more on 8 threads, up to 19% less on one | No |
-| Prefetching 1 KiB ahead for one vector, not 4 | 13 to 17% more on one thread | Yes |
+| Prefetching 1 KiB ahead for one vector, not 4 | 8 to 17% more on one thread | Yes |
 | Non-temporal reads for two thirds of the weights, so that the rest stay in the third-level cache | Nothing | No |
 | Fetching a head's keys and values during the step before | At most a few per cent | No |
 | AVX2's multiply and add as one `asm!`, since LLVM regrouped them and spilled sums | Prefill 478-523 to 542-549 on one thread | Yes |
