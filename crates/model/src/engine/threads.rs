@@ -20,9 +20,9 @@ const WORTH_SHARING_CYCLES: usize = 15_000;
 /// How often a waiting thread polls before it offers its core to another.
 const POLLS: usize = 64;
 
-/// How often a helper polls after a pass: for some hundreds of microseconds, which spans the gap
+/// How often a helper polls after a pass: for a hundred microseconds or more, which spans the gap
 /// between two batches.
-const LINGERING_POLLS: usize = 2048;
+const LINGERING_POLLS: usize = 4096;
 
 /// The caller's thread, and any helpers.
 #[derive(Clone)]
@@ -30,8 +30,18 @@ pub struct Threads(Option<Arc<Helpers>>);
 
 struct Helpers {
     pool: ThreadPool,
+    signals: Arc<Signals>,
+}
+
+/// What helpers poll. If they polled the pool's queues, each job put there would have to take the
+/// cache lines back from all of them.
+#[derive(Default)]
+#[repr(align(64))]
+struct Signals {
     /// The passes under way.
-    passes: Arc<AtomicUsize>,
+    passes: AtomicUsize,
+    /// The steps that have been put in the queues so far.
+    steps: AtomicUsize,
 }
 
 impl Threads {
@@ -39,7 +49,7 @@ impl Threads {
     pub fn new(count: usize) -> Self {
         let builder = ThreadPoolBuilder::new().thread_name(|index| format!("engine-{index}"));
         let pool = (count > 1).then(|| builder.num_threads(count - 1).build().ok()).flatten();
-        Self(pool.map(|pool| Arc::new(Helpers { pool, passes: Arc::default() })))
+        Self(pool.map(|pool| Arc::new(Helpers { pool, signals: Arc::default() })))
     }
 
     pub fn count(&self) -> usize {
@@ -58,7 +68,7 @@ pub struct Pass<'a>(Option<&'a Helpers>);
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
         if let Some(helpers) = self.0 {
-            helpers.passes.fetch_sub(1, Ordering::Relaxed);
+            helpers.signals.passes.fetch_sub(1, Ordering::Relaxed);
         }
     }
 }
@@ -98,7 +108,7 @@ impl Pass<'_> {
     /// Calls `work` up to `calls` times at once, each with the number of its thread, and returns
     /// the result on the caller's, which is 0. A helper may be called again when it is done.
     pub fn on_each_thread<T>(&self, calls: usize, work: impl Fn(usize) -> T + Sync) -> T {
-        let Some(Helpers { pool, .. }) = self.0 else {
+        let Some(Helpers { pool, signals }) = self.0 else {
             return work(0);
         };
         // Each helper drops its clone when it is done, even by a panic.
@@ -111,6 +121,7 @@ impl Pass<'_> {
                     work(1 + rayon::current_thread_index().expect("only helpers take jobs"));
                 });
             }
+            signals.steps.fetch_add(1, Ordering::Release);
             let result = work(0);
             // The scope would wait too, but asleep.
             wait_until(|| Arc::strong_count(&working) == 1);
@@ -126,20 +137,29 @@ impl Helpers {
 
     fn wake(&self) {
         thread_local!(static IS_POLLING: Cell<bool> = const { Cell::new(false) });
-        self.passes.fetch_add(1, Ordering::Relaxed);
-        let passes = self.passes.clone();
+        self.signals.passes.fetch_add(1, Ordering::Relaxed);
+        let signals = self.signals.clone();
         self.pool.spawn_broadcast(move |_| {
             // A helper that is still polling for the last pass finds this job too.
             if !IS_POLLING.replace(true) {
-                let mut idle_polls = 0;
-                wait_until(|| {
-                    while rayon::yield_now() == Some(Yield::Executed) {}
-                    idle_polls =
-                        if passes.load(Ordering::Relaxed) == 0 { idle_polls + 1 } else { 0 };
-                    idle_polls > LINGERING_POLLS
-                });
+                signals.serve();
                 IS_POLLING.set(false);
             }
+        });
+    }
+}
+
+impl Signals {
+    /// Does the pool's jobs as they come, until there has been no pass for a while.
+    fn serve(&self) {
+        let (mut seen, mut idle_polls) = (None, 0);
+        wait_until(|| {
+            let steps = self.steps.load(Ordering::Acquire);
+            if seen.replace(steps) != Some(steps) {
+                while rayon::yield_now() == Some(Yield::Executed) {}
+            }
+            idle_polls = if self.passes.load(Ordering::Relaxed) == 0 { idle_polls + 1 } else { 0 };
+            idle_polls > LINGERING_POLLS
         });
     }
 }
