@@ -184,6 +184,8 @@ to 69.
 | Twelve blocks a thread, not four | Prefill up to 17% more; sixteen decoding runs 2% less | Eight |
 | A batch's tiles prefetching the next panel evenly | 1 to 3% for sixteen runs; 3% worse for `tiny` on the Xeon's AVX2 | No |
 | Rotating, attending and narrowing run by run, in one step | 5% for sixteen runs | Yes |
+| Helpers polling one counter, not rayon's queues (on the busy Xeon) | 6 to 18% for sixteen runs | Yes |
 
-Attention also prefetched only every other line of keys and values. That is mended, and was not timed alone.
+Attention also prefetched only every other line of keys and values. That is mended, and a lone run's cache now grows on all
+threads too. Neither was timed alone.
 

@@ -138,10 +138,15 @@ impl Cache {
 
     /// Drops rows, or adds rows of zeros.
     pub fn resize(&mut self, positions: usize) {
+        self.resizing(positions).for_each(|piece| piece());
+    }
+
+    /// The same, as pieces of work that must all be done.
+    pub fn resizing(&mut self, positions: usize) -> impl Iterator<Item = impl FnOnce() + Send> {
         let before = std::mem::replace(&mut self.positions, positions);
-        if positions < before || positions > before.next_multiple_of(PANEL_ROWS) {
-            self.heads.iter_mut().for_each(|head| head.resize(before, positions));
-        }
+        let changes = positions < before || positions > before.next_multiple_of(PANEL_ROWS);
+        let heads = if changes { &mut self.heads[..] } else { &mut [] };
+        heads.iter_mut().map(move |head| move || head.resize(before, positions))
     }
 
     /// Adds rows of zeros, if it has fewer than `positions`.

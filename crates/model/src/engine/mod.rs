@@ -97,8 +97,8 @@ impl Engine {
         batch.sample()
     }
 
-    /// Gives each slot a row of its run's cache. A cache that grows is copied to fresh memory, and
-    /// runs that started together grow together, so one thread doing it all would hold up the rest.
+    /// Gives each slot a row of its run's cache. A cache that grows is copied to fresh memory, whose
+    /// first touch is slow, so one thread doing it all would hold up the rest.
     fn make_room(&self, runs: &mut [&mut Run], slots: &[Slot]) {
         let mut ends: Vec<_> = runs.iter().map(|run| run.position()).collect();
         slots.iter().for_each(|slot| ends[slot.run] += 1);
@@ -108,8 +108,8 @@ impl Engine {
         });
         let shape = self.model.shape();
         let cycles = growth.sum::<usize>() * shape.layers * shape.kv_width() * 4;
-        let (pass, ends) = (self.threads.begin_pass(cycles), runs.iter_mut().zip(ends));
-        pass.for_each(cycles, ends, |(run, end)| run.cache.resize(end));
+        let pieces = runs.iter_mut().zip(ends).flat_map(|(run, end)| run.cache.resizing(end));
+        self.threads.begin_pass(cycles).for_each(cycles, pieces, |piece| piece());
     }
 
     /// Advances `run` until the stop rule fires.
