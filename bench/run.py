@@ -86,10 +86,12 @@ class Bench:
 
     arguments: str
     patterns: dict
+    # A further argument that cuts it down, if it has one.
+    short: str = ""
     suits_baseline = False
 
-    def run(self, _binary, _seed, _is_short):
-        done = call("cargo", "bench", *self.arguments.split())
+    def run(self, _binary, _seed, is_short):
+        done = call("cargo", "bench", *f"{self.arguments} {self.short if is_short else ''}".split())
         found = {name: re.search(pattern, done.stdout) for name, pattern in self.patterns.items()}
         if done.returncode != 0 or not all(found.values()):
             return {"failed": last_line(done)}
@@ -142,7 +144,19 @@ TRIALS = {
     "unshared": Load("storm", ("--watcher-shares", 50), unshared),
     "tenfold": Load("storm", change=tenfold),
     "tenfold-1gib": Load("storm", ("--cache-mib", 1024), tenfold, suits_baseline=False),
-    "pending-14m": Load("storm", change=lambda workload: workload.update(backlog=14_000_000)),
+    # It needs 50 GB of disk and a quarter of an hour. Cut down, 10 GB and three minutes.
+    "pending-14m": Bench(
+        "-p tollgate-judge -- backlog",
+        {
+            "rss_mib": r"peak memory (\d+)",
+            "growth_mib": r"memory grew by (-?\d+)",
+            "answer_bytes": r"(\d+) beside its",
+            "restart_s": r"worst restart: ([\d.]+)",
+            "wipe_s": r"worst wipe: ([\d.]+)",
+            "wipe_ms": r"worst wipe: .* p99 ([\d.]+)",
+        },
+        short="2100000",
+    ),
     **{f"arity-{k}": Load("storm", ("--arity", k), suits_baseline=False) for k in ARITIES},
     "claims": Bench("-p tollgate-judge -- claims", {"per_s": r"(\d+) claims a second"}),
     "llama-1": Llama(threads=1, turns=1),
@@ -188,7 +202,7 @@ def run_trial(name, args):
     trial, builds = TRIALS[name], {"this": args.tollgate}
     if args.baseline and trial.suits_baseline:
         builds = {"baseline": args.baseline, **builds}
-    form = "short" if args.short and isinstance(trial, Load) else "full"
+    form = "short" if args.short and (isinstance(trial, Load) or trial.short) else "full"
     for _ in range(args.runs):
         seed = random.randrange(1_000_000)
         for build, binary in builds.items():

@@ -18,6 +18,8 @@ const PARTS: u64 = 14;
 const SAMPLE: u64 = 5000;
 const PEAK_PER_SECOND: u32 = 2300;
 const OUTAGES: usize = 3;
+/// No token of the stall's vocabulary fits in less.
+const TOKEN_BYTES: f64 = 2.0;
 const MIB: f64 = (1 << 20) as f64;
 
 struct Backlog {
@@ -31,26 +33,7 @@ struct Backlog {
 pub async fn run(replicas: &mut Replicas, market: &Arc<Market>, answers: u64) {
     let goods = Arc::new(Goods::fund(market).await);
     let mut backlog = Backlog { market: market.clone(), goods, tokens: 0, sample: vec![] };
-    let (part, mut memory_mib, mut state) = (answers.div_ceil(PARTS), vec![], 0.0);
-    for filed in (1..=PARTS).map(|parts| parts * part) {
-        let rate = backlog.file(part, answers.div_ceil(SAMPLE)).await;
-        memory_mib.push(replicas.highest("judge_resident_bytes").await / MIB);
-        state = replicas.highest("judge_state_disk_bytes").await;
-        let (memory_mib, state_mib) = (memory_mib[memory_mib.len() - 1], state / MIB);
-        println!(
-            "{filed} pending: {memory_mib:.0} MiB, state {state_mib:.0} MiB, {rate:.0} a second"
-        );
-    }
-    let (filed, log) = ((PARTS * part) as f64, replicas.highest("judge_log_disk_bytes").await);
-    let (bytes, tokens) = ((state + log) / filed, backlog.tokens as f64 / filed);
-    // No token of this vocabulary fits in less.
-    let beside_tokens = bytes - 2.0 * tokens;
-    println!(
-        "disk an answer, log included: {bytes:.0} bytes, {beside_tokens:.0} beside its {tokens:.0} tokens"
-    );
-    let growth_mib = memory_mib[memory_mib.len() - 1] - memory_mib[memory_mib.len() / 2 - 1];
-    println!("memory grew by {growth_mib:.0} MiB over the second half");
-
+    backlog.fill(replicas, answers).await;
     let ((), times) = backlog.trade(tokio::time::sleep(Duration::from_secs(20))).await;
     println!("receipts with all five up: {times}");
     backlog.read_tokens(&Client::connect(&replicas.founding.cluster)).await;
@@ -70,6 +53,28 @@ pub async fn run(replicas: &mut Replicas, market: &Arc<Market>, answers: u64) {
 }
 
 impl Backlog {
+    /// Files `answers`, and prints what they take of the worst replica.
+    async fn fill(&mut self, replicas: &Replicas, answers: u64) {
+        let mib = async |gauge| replicas.highest(gauge).await / MIB;
+        let part = answers.div_ceil(PARTS);
+        let (mut halfway, mut memory, mut state) = (0.0, 0.0, 0.0);
+        for parts in 1..=PARTS {
+            let (rate, filed) = (self.file(part, answers.div_ceil(SAMPLE)).await, parts * part);
+            memory = mib("judge_resident_bytes").await;
+            state = mib("judge_state_disk_bytes").await;
+            println!("{filed} pending: {memory:.0} MiB, state {state:.0} MiB, {rate:.0} a second");
+            if parts == PARTS / 2 {
+                halfway = memory;
+            }
+        }
+        println!("memory grew by {:.0} MiB over the second half", memory - halfway);
+        let [bytes, tokens] =
+            [state * MIB, self.tokens as f64].map(|it| it / (PARTS * part) as f64);
+        let rest = bytes - TOKEN_BYTES * tokens;
+        println!("an answer takes {bytes:.0} bytes, {rest:.0} beside its {tokens:.0} tokens");
+        println!("the log takes {:.0} MiB", mib("judge_log_disk_bytes").await);
+    }
+
     /// Files `count` claims as fast as they will go, and says how many that was a second.
     async fn file(&mut self, count: u64, sample_every: u64) -> f64 {
         let (first, started) =
