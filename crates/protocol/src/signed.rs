@@ -1,9 +1,11 @@
 //! Signatures, each bound to one purpose and one cluster.
 
 use std::fmt;
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
 
 use crate::{ClusterId, PartyKey, Refusal, encode};
 
@@ -31,15 +33,25 @@ pub struct Signed<T> {
 impl<T: Signable> Signed<T> {
     /// Checks that `signer` signed `body` for `cluster`.
     pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
-        let signature = Signature::from_bytes(&self.signature);
-        VerifyingKey::from_bytes(&self.signer.0)
-            .and_then(|key| key.verify_strict(&self.digest(cluster), &signature))
-            .map_err(|_| Refusal::BadSignature)
+        let (signature, digest) = (Signature::from_bytes(&self.signature), self.digest(cluster));
+        let key = VerifyingKey::from_bytes(&self.signer.0);
+        let is_valid = key.is_ok_and(|key| is_strictly_valid(&key, &digest, &signature));
+        if is_valid { Ok(()) } else { Err(Refusal::BadSignature) }
     }
 
     fn digest(&self, cluster: ClusterId) -> [u8; 32] {
         digest(cluster, self.signer, &self.body)
     }
+}
+
+/// What `verify_strict` says, without the square root that it takes to see whether R has small
+/// order. `verify` accepts R only in its canonical encoding, and so eight comparisons will do.
+fn is_strictly_valid(key: &VerifyingKey, message: &[u8], signature: &Signature) -> bool {
+    static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
+        LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().to_bytes()));
+    !key.is_weak()
+        && !SMALL_ORDER.contains(signature.r_bytes())
+        && key.verify(message, signature).is_ok()
 }
 
 fn digest<T: Signable>(cluster: ClusterId, signer: PartyKey, body: &T) -> [u8; 32] {
@@ -77,5 +89,43 @@ impl Identity {
 impl fmt::Debug for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Identity({:.12})", self.key())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use sha2::{Digest, Sha512};
+
+    use super::*;
+
+    /// Signs as Ed25519 does, but with whatever points of small order in the key and in R.
+    fn forge(
+        secrets: [u8; 2],
+        torsion: [EdwardsPoint; 2],
+        message: &[u8],
+    ) -> (VerifyingKey, Signature) {
+        let [a, r] = secrets.map(Scalar::from);
+        let key = VerifyingKey::from(EdwardsPoint::mul_base(&a) + torsion[0]);
+        let nonce = (EdwardsPoint::mul_base(&r) + torsion[1]).compress().to_bytes();
+        let hash = Sha512::digest([&nonce[..], key.as_bytes(), message].concat());
+        let s = r + Scalar::from_bytes_mod_order_wide(&hash.into()) * a;
+        (key, Signature::from_components(nonce, s.to_bytes()))
+    }
+
+    #[test]
+    fn points_of_small_order_are_refused_exactly_as_the_strict_check_refuses_them() {
+        for secrets in [[0, 0], [0, 7], [5, 0], [5, 7]] {
+            let mut tempting = 0;
+            for torsion in EIGHT_TORSION.map(|a| EIGHT_TORSION.map(|r| [a, r])).as_flattened() {
+                for message in [[0], [1], [2], [3]] {
+                    let (key, signature) = forge(secrets, *torsion, &message);
+                    let strictly = key.verify_strict(&message, &signature).is_ok();
+                    assert_eq!(is_strictly_valid(&key, &message, &signature), strictly);
+                    tempting += usize::from(key.verify(&message, &signature).is_ok());
+                }
+            }
+            assert!(tempting > 8, "the lax check must accept some, or this shows nothing");
+        }
     }
 }
