@@ -108,6 +108,17 @@ test but the workload.
   windows: its runs had from 3,840 to 721,000 games. Read `games` before taking a pass for much. The judge refused batches
   as busy by the thousand only in the one-core run; otherwise servers and flow control held the load back before it did.
 
+## Found with 14 million answers
+
+[backlog.md](backlog.md) has the figures.
+
+**Pruned tokens never left the disk.** They were deleted row by row, and the store's compaction never brought a tombstone to its row,
+so a replica would have filled its disk at the full rate for ever. Tests had only asked whether the tokens could still be read. They
+now go a file at a time. Tests: judge `pruned_tokens_leave_every_export_at_once`, rules `paying_and_pruning_an_undisputed_answer`.
+
+**The store spun through every compaction, and pinned memory for every file.** Both were settings of ours that `fjall` takes badly.
+No test but the benchmark, since they cost only time and memory.
+
 ## Found on separate machines
 
 [docs/machines.md](../docs/machines.md) has the runs. None of these was in the rules or the replica.

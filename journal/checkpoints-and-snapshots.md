@@ -62,6 +62,4 @@ need no spare disk, but a crash would then leave neither state. The price is roo
 | Serving again after a kill | 1.2 s (0.7 s with 400,000 answers at load 20) |
 | Serving again after a wipe, by snapshot, under 2,300 claims a second | 11.1 s, peak 201 MiB; receipts meanwhile p99 37 ms |
 
-14 million were not run: five copies did not fit on the disk. A restart reads at most the retained log and
-one checkpoint's worth of entries, whatever the backlog. The index by id needs 10 bits of filter an answer,
-so the 96 MiB cache holds them all up to about 70 million; beyond that each claim costs a disk read.
+Those claims were all alike, and too few to show a trend. [backlog](backlog.md) has 14 million real ones, and what they found.

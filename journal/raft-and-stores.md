@@ -55,7 +55,8 @@ Entries that have left the cache are read on [a thread of their own](stuck-repli
 ## The state: fjall
 
 Chosen from the trials: it builds without libclang and noticed a flipped bit. It is never written on the
-rules' thread (see [checkpoints](checkpoints-and-snapshots.md)), so its stalls delay nobody.
+rules' thread (see [checkpoints](checkpoints-and-snapshots.md)), so its write stalls delay nobody. A read can wait while it
+records a new file, which takes a few flushes. [backlog](backlog.md) has what it did wrong at scale, and how it is set up now.
 
 ## The slowest check was the allocator
 

@@ -69,3 +69,22 @@ whether an order was signed. The other way is to define validity with the cofact
 One run of `market.json` at `ef61f69`, backlog and all, on a 32-core Xeon with nothing else running: receipt p50 4.4 ms, **p99 15.8 ms**
 (the goal is 15), slowest 231 ms, none refused. The worst replica used 202 CPU-seconds in 195 s and 701 MiB; its slowest check was
 584 us, and its longest single reading 1,841. The p99 of over a second that short runs gave on a busy machine did not recur.
+
+## What the store has to do with it
+
+The full market had a backlog and the short ones none, so it alone met [a store that spun](backlog.md#a-core-spent-on-nothing)
+through its compactions. That is fixed. To see what else the store could give, the judge alone was sent 2,300 claims a second in
+the market's bursts, with all five replicas on one quiet 8-core machine and one disk. On the leader, at p50 and p99, a claim waited
+1.2 and 1.7 ms for its entry, and the entry took 1.7 and 5.5 ms to be applied. A flush of the log was 0.8 and 4.0 of that, and the
+rules 0.3 and 1.0. Each pair below is from one machine, one run each, and is the p99 from admission to the rules' answer.
+
+| Tried | As it is | Changed |
+|---|---|---|
+| Checkpoints of 2 MiB | 10.3, 8.0 ms | 8.3, 9.4 ms |
+| One checkpoint in the whole run | 7.2, 8.6 | 9.6, 8.8 |
+| Memtables of 4 MiB | 10.3, 8.0 | 7.9, 8.6 |
+| The store's threads at nice 10 | 7.2, 8.6 | 6.7, 7.3 |
+
+Only the last was better both times, by less than runs differ, and it would still starve checkpoints on a busy machine. None was
+kept. The wait for an entry was the timer, which rounds 1 ms of spacing up to 2.2. The flush could be made cheaper by writing
+into files that are already allocated, which `raft-log` does not do; that was not tried.
