@@ -12,7 +12,14 @@ users. It reads 4,667 of them back, restarts a follower three times and empties 
 Every figure here is *measured*, one run each, on AMD EPYC virtual machines: a replica to a machine, pinned to two cores, with
 1 ms between machines. Those differ in speed, so rates from different columns say little.
 
-RESULTS
+| | As it was | The store changed | And the allocator, and pruning |
+|---|---|---|---|
+| Memory at 1, 2, 7 and 14 million, MiB | 476, 555, 789, 844 | 457, 556, 642, 682 | 320, 370, 389, 388 |
+| State at 14 million, MiB | 11,098 | 7,583 | 7,568 |
+| Claims a second, at first and from 7 to 13 million | 20,700, then 16,000 | 20,700, then 19,700 | 19,600, then 18,900 |
+| Refill | 105 s | 72, 69, 77 s | |
+
+[Capacity](../docs/capacity.md) has the rest of the last column.
 
 ## Where the memory went
 
@@ -93,4 +100,4 @@ after the snapshot and 100 s of log behind. The replica rightly refused the read
 - An answer's own row and its place in the index, some 225 bytes, are kept for ever.
 - A transfer starts again if the leader changes, and the leader keeps all its log meanwhile.
 - The tokens are one file for each 16 to 40 MB, and `fjall` compares every pair of a level's files when it adds one. That is
-  nothing at the 400 files measured. At 140 million answers of 7B it would be seconds for each flush (reasoned).
+  nothing at the few hundred files measured. At 140 million answers of 7B it would be seconds for each flush (reasoned).
