@@ -10,6 +10,14 @@ impl Meter {
         self.0.fetch_add(amount, Ordering::Relaxed);
     }
 
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub fn set(&self, level: u64) {
+        self.0.store(level, Ordering::Relaxed);
+    }
+
     pub fn raise(&self, to: u64) {
         self.0.fetch_max(to, Ordering::Relaxed);
     }
@@ -57,6 +65,8 @@ meters! {
     log_bytes, true, "Bytes of log applied";
     checkpoints, true, "Checkpoints written";
     snapshots_installed, true, "Snapshots taken over from a leader";
+    connection_bytes, false, "What parties' connections are charged for holding";
+    dispute_bytes, false, "The memory that disputes take";
     largest_check_bytes, false, "The largest act applied";
     slowest_check_us, false, "The most processor time that one act has taken, before the log or in the rules";
     longest_reading_us, false, "The same by the thread's clock alone, which includes interrupts and stops of a virtual processor";

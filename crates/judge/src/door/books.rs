@@ -64,6 +64,10 @@ impl<T> Books<T> {
         Self { room_bytes, held_bytes: 0, tabs, holdings, opened: 0 }
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
     pub fn open(&mut self, owner: Owner, handle: T) -> TabNo {
         self.opened += 1;
         self.enter(TabNo(self.opened), owner, handle, 0);

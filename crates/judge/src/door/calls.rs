@@ -40,6 +40,7 @@ pub async fn serve_parties(
     tls: ServerTlsConfig,
     door: Door,
 ) -> Result<(), tonic::transport::Error> {
+    door.report_to(&replica);
     let service = tower::service_fn(move |request: Request<Body>| {
         let guest = Guest::of(request.extensions()).clone();
         let decoder = Arc::new(guest.charge(CALL_BYTES));

@@ -29,6 +29,7 @@ use tonic::transport::server::{Connected, TlsConnectInfo};
 pub(crate) use self::books::Owner;
 use self::books::{Books, TabNo};
 pub(crate) use self::calls::serve_parties;
+use crate::Replica;
 
 /// Half of a replica's gibibyte: some 3,300 parties that each have a connection of their own.
 const PARTIES_ROOM_BYTES: usize = 512 << 20;
@@ -38,6 +39,7 @@ const CONNECTION_BYTES: usize = 96 << 10;
 const FEW_CONNECTIONS: usize = 128;
 /// Accepting fails for want of files or memory, which takes a moment to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
+const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
 /// A listening socket, and the room that its connections share.
 pub(crate) struct Door {
@@ -64,6 +66,17 @@ impl Door {
 
     fn new(listener: TcpListener, room_bytes: usize, connection_bytes: usize) -> Self {
         Self { listener, books: Arc::new(Books::new(room_bytes).into()), connection_bytes }
+    }
+
+    /// Keeps `replica` told of what the connections hold.
+    fn report_to(&self, replica: &Replica) {
+        let (books, machine) = (self.books.clone(), replica.machine.clone());
+        replica.halt.spawn(async move {
+            loop {
+                machine.meters.connection_bytes.set(books.lock().held_bytes() as u64);
+                tokio::time::sleep(REPORT_PAUSE).await;
+            }
+        });
     }
 
     pub fn incoming(self) -> impl Stream<Item = io::Result<Socket>> {

@@ -45,6 +45,9 @@ pub fn options(table: Table) -> KeyspaceCreateOptions {
         options
             .filter_block_pinning_policy(PinningPolicy::new([true, false]))
             .compaction_strategy(Arc::new(levels))
+    } else if matches!(table, Table::Disputes | Table::Pages) {
+        // These are rewritten, so many files span a key and most of them lack it.
+        options
     } else {
         // A filter finds out quickly that a key is absent, which only a new purchase usually is.
         options

@@ -18,10 +18,6 @@ const KEPT_HASHES: usize = 8;
 /// How many rows are hashed in one job, so that checkpoints get a turn in between.
 const HASHED_AT_ONCE: usize = 4096;
 
-/// The memory for disputes. Beyond it they are read from the store as they are needed. It holds
-/// some four million games that keep together, or 200,000 that each go their own way.
-const DISPUTE_BYTES: usize = 288 << 20;
-
 /// The writes since the last checkpoint, which leave the rows equal to the state at `position`.
 pub struct Checkpoint {
     changes: Arc<Changes>,
@@ -39,8 +35,9 @@ impl Machine {
         let Reply::Overview(Overview { counts, now, .. }) = rules.query(&Query::Overview) else {
             unreachable!("a reply is of its query's kind");
         };
-        rules.shed(DISPUTE_BYTES);
         let mut schedule = self.schedule.lock();
+        rules.shed(schedule.poll_room(self.meters.connection_bytes.get() as usize));
+        self.meters.dispute_bytes.set(rules.held_bytes() as u64);
         schedule.handle_entry(entry.commands.len(), counts.open_games, now);
         let (buffer, unsaved_bytes) = (rules.store(), rules.unsaved_bytes());
         let left_bytes =

@@ -1,4 +1,6 @@
-//! When to make a checkpoint.
+//! When to make a checkpoint, and how much to keep in memory meanwhile.
+
+use std::ops::RangeInclusive;
 
 use tollgate_protocol::LogTime;
 
@@ -19,12 +21,18 @@ const STAGGER_BYTES: u64 = USUAL_BYTES / 16;
 /// each open game puts it off by about the log that a whole game takes, up to a limit. Memory must
 /// hold that limit three times: one checkpoint's rows, the store's copy of them, and the next's.
 const GAME_BYTES: u64 = 512;
-const MOST_BYTES: u64 = 96 << 20;
+const MOST_BYTES: u64 = 80 << 20;
 /// A checkpoint that is due is saved over many entries, or it would stop the rules for every account
 /// and dispute. After each, this much less is unsaved than before it: about a millisecond's worth.
 const SAVED_AT_ONCE_BYTES: usize = 512 << 10;
 /// Games go on counting for this long, or the checkpoint would fall on a storm's last verdicts.
 const AFTERMATH_MS: u64 = 2000;
+
+/// The memory for disputes, beyond which they are read from the store. The most holds four million
+/// games that keep together, and the least a storm of 400,000.
+const DISPUTE_BYTES: RangeInclusive<usize> = 64 << 20..=288 << 20;
+/// They give way to parties' connections, which have no store to fall back on.
+const SHARED_BYTES: usize = 384 << 20;
 
 pub struct Schedule {
     usual_bytes: u64,
@@ -36,6 +44,7 @@ pub struct Schedule {
     peak_at: LogTime,
     /// While a checkpoint is being saved, how much of it the last entry left.
     left_bytes: Option<usize>,
+    dispute_bytes: usize,
 }
 
 impl Schedule {
@@ -43,7 +52,8 @@ impl Schedule {
         let usual_bytes = USUAL_BYTES - id * STAGGER_BYTES;
         let most_bytes = MOST_BYTES.min(log_retention_bytes / 2);
         let (log_bytes, peak_games, peak_at, left_bytes) = Default::default();
-        Self { usual_bytes, most_bytes, log_bytes, peak_games, peak_at, left_bytes }
+        let dispute_bytes = *DISPUTE_BYTES.end();
+        Self { usual_bytes, most_bytes, log_bytes, peak_games, peak_at, left_bytes, dispute_bytes }
     }
 
     /// Takes an entry that has been applied, and the games that it has left open.
@@ -75,6 +85,14 @@ impl Schedule {
         self.left_bytes
     }
 
+    /// How much memory disputes may take after this entry. It shrinks by no more than is saved at once.
+    pub fn poll_room(&mut self, connection_bytes: usize) -> usize {
+        let wanted = SHARED_BYTES.saturating_sub(connection_bytes);
+        let wanted = wanted.clamp(*DISPUTE_BYTES.start(), *DISPUTE_BYTES.end());
+        self.dispute_bytes = wanted.max(self.dispute_bytes - SAVED_AT_ONCE_BYTES);
+        self.dispute_bytes
+    }
+
     pub fn handle_checkpoint(&mut self) {
         (self.log_bytes, self.left_bytes) = (0, None);
     }
@@ -88,13 +106,21 @@ mod tests {
     fn a_storm_puts_a_checkpoint_off_until_it_is_over_but_not_without_limit() {
         let in_aftermath = |now| {
             let mut schedule = Schedule::new(0, u64::MAX);
-            schedule.handle_entry(80 << 20, 400_000, LogTime(0));
+            schedule.handle_entry(60 << 20, 400_000, LogTime(0));
             schedule.handle_entry(0, 0, LogTime(now));
             schedule
         };
         assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(0, 0, false), None);
         assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(MOST_BYTES as usize, 0, false), Some(0));
         assert_eq!(in_aftermath(AFTERMATH_MS + 1).poll_save(0, 0, false), Some(0));
+    }
+
+    #[test]
+    fn disputes_give_way_to_connections_little_by_little_but_keep_room_for_a_storm() {
+        let mut schedule = Schedule::new(0, u64::MAX);
+        assert_eq!(schedule.poll_room(usize::MAX), DISPUTE_BYTES.end() - SAVED_AT_ONCE_BYTES);
+        assert_eq!((0..1000).map(|_| schedule.poll_room(usize::MAX)).min(), DISPUTE_BYTES.min());
+        assert_eq!(schedule.poll_room(0), *DISPUTE_BYTES.end());
     }
 
     #[test]
