@@ -99,14 +99,18 @@ test but the workload.
 
 - *The 1 ms is not always kept.* Since that fix, of nine runs two had one replica report one slow check: 1,255 us in
   `flood` and 1,448 us in `amnesia`, at load averages of 160 and 70. The cause is unknown. They count as failures.
-- *Ticks wait for every move that is let in*, even one that the rules go on to refuse, and those are free. `flood.json` with
-  `--judge-cores 1` once missed its limit, with log time at a twelfth of real time. It has [passed three times since](second-check.md),
-  with up to 615,000 games, but that has not been changed.
-- *Memory grows with the games that are open*, and only their bonds bound it. `flood.json` took 1,380 MiB for 514,000 games, and
-  now takes 331 for 615,000. But `overload.json` takes 815 MiB for 127,000, whose games share fewer dissections.
 - *How hard `flood.json` hits depends on the machine.* False challengers that are starved of processor time miss the
   windows: its runs had from 3,840 to 721,000 games. Read `games` before taking a pass for much. The judge refused batches
   as busy by the thousand only in the one-core run; otherwise servers and flow control held the load back before it did.
+
+**Anyone could slow log time for nothing**, with moves that ticks waited for and the rules then refused. [They no longer wait](log-time.md#refused-moves).
+Test: judge `ticks_do_not_wait_for_strangers_forgers_or_parties_that_keep_being_refused`.
+
+**Only their bonds bounded the memory of games**, open or lost. [Disputes are now rows](dispute-memory.md), and memory is a cache of
+them. Tests: rules `a_judge_that_keeps_nothing_in_memory`, `a_dispute_whose_games_are_all_lost_leaves_memory`.
+
+**The judge's own storm benchmark stopped after a round.** It took every event but a dissection for a verdict, and the feed had since come
+to carry demands too. It showed as 32 million picks in 1.3 million acts. No test but the benchmark.
 
 ## Found with 14 million answers
 
@@ -128,8 +132,9 @@ milliseconds or one tick. A share set its clock by the driver's once, and vouche
 was recorded as sent 1 ms after another machine had heard the verdict that it caused. Monotonic clocks drift, which one machine
 cannot show. A share now sets its clock every 5 s, and reports the most that it was ever out, which was under 0.9 ms in the two runs
 where it was looked at. The checker is unchanged, and neither check has failed since. Test: load `a_clock_that_has_drifted_is_set_again`.
-A review accepted this, with two things **still open**. The checker widens every line by the reported error, which it neither caps nor
-prints, so one bad reading loosens a whole run. And a clock that is set back can swap two bulletins, and fail `feed` for nothing.
+A review accepted this, and found two more things. The checker widened every line by the reported error, so one bad reading loosened a
+whole run unseen; it now prints the error, and fails past 20 ms. And a clock that was set back could swap two bulletins, and fail `feed`
+for nothing; it now stands still. Tests: check `a_clock_that_is_too_far_out`; load `a_clock_that_is_set_back`.
 
 **Four right answers timed out in a 27 s cut-off, with an allowance of 30.** The first guess was slow reconnection, but the
 servers were back within a second. All four belonged to a server that also had wrong answers, and played them `silent`. A missed
@@ -151,3 +156,9 @@ reading over 0.3 ms seemed to clear the machines, but it had too few laps: a den
 
 **Ten of 451 shares died waiting for the driver.** It listens from the start but accepts only once the backlog has loaded, and
 the kernel queued 128 connections. It now asks for 4,096. Test: load `hundreds_of_shares_can_wait`.
+
+**Five slow disks could elect no leader**, and a slow leader kept the lead. See [stuck-replicas](stuck-replicas.md#five-slow-disks). Tests: judge
+`five_disks_that_flush_slower_than_an_election_times_out`, `a_leader_whose_state_is_slow_hands_over`.
+
+**Claims waited 3 s after a partition healed**, most likely on [a connection that had died while idle](stuck-replicas.md#after-a-partition).
+Test: judge `a_connection_to_a_peer_that_goes_dead_while_idle`.

@@ -26,7 +26,7 @@ GB to record 32 MB of change.
 
 The first rule was every 32 MiB of log or of buffer (it is now [about 8](receipt-time.md)). A save rewrites every live game, on the rules' thread,
 and a storm's 79 MB of log brought several. Each open game now puts the checkpoint off by 512 bytes, up to
-192 MiB, and goes on doing so for 2 s after it ends, or the save would land on the last verdicts.
+192 MiB ([now 80](dispute-memory.md#saving)), and goes on doing so for 2 s after it ends, or the save would land on the last verdicts.
 
 *Measured* with that and the changes in [admission](admission.md) together, and huge pages off, so the
 shares are unknown: peak memory in the storm fell from 461-490 MiB (366-390 with only huge pages off) to

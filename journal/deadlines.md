@@ -65,8 +65,10 @@ Reasoned, not measured:
   large as the number of games.
 - A heap with lazy deletion is cheap to push to, but keeps every stale entry until its deadline,
   which in production is hours away.
-- **Chosen:** each dispute has its own small ordered set, and the global agenda has one alarm for each
-  dispute, which may ring early. Deadlines almost always grow, so a move rarely touches the agenda.
+- Each dispute with a small ordered set of its own, and the global agenda with one alarm for each dispute. This was built, but
+  such a set cannot be read [a page at a time](dispute-memory.md).
+- **Chosen:** the same alarm, which may ring early, and for each page of games a bound that may be early too. Deadlines almost
+  always grow, so a move rarely touches either. A bound is made exact when its time comes.
 
 A move that arrives after its deadline is refused even if the forfeit has not been processed yet, so
 the outcome does not depend on how far behind the chores are.

@@ -48,3 +48,35 @@ The checker breaks each of these mistakes:
 | A tick whose outcome is unknown is sent again | Log time outruns real time |
 
 The model has one queue, the leader's. Time that a batch spends on its way there is not protected.
+
+## Refused moves
+
+Ticks waited for every move and challenge from the moment that it was read, whoever had signed it and whatever became of it. A
+refusal is free, so anyone could slow the clock for nothing: with forgeries, with keys that have no stake, or with a stake that is
+never put at risk. That makes nobody late, but it keeps servers unpaid and silent cheaters alive.
+
+| Option | Verdict |
+|---|---|
+| A fee for a refused act | A refusal would change the state, and a retry would no longer be harmless (reasoned) |
+| Wait only for the guaranteed batches | Too little (reasoned): each stake still buys four full batches a tick |
+| Wait only for parties that owe a move | One challenge buys that for hours, and a challenger owes nothing yet (reasoned) |
+| Wait only once the signature has been checked | A flood of forgeries would then run an honest party's deadline (reasoned) |
+| **Stop waiting for whoever keeps being refused** | Chosen |
+
+Each refused act is held against a bonded party for a millisecond of log time, and each accepted one takes a millisecond off. Past
+16 s, ticks do not wait for it. It is still admitted and served in its turn. That is eight times what a player can have in flight, and so
+repeat after a failover. A move that a verdict overtook is not counted, since an accomplice can bring that about. Strangers are
+not waited for at all. Before the signature is checked there is only the session to go by: it is trusted until a batch proves unfit,
+and again once one proves fit, so an honest party's first batch is waited for.
+
+*Measured* with `cargo bench -p tollgate-judge -- refusals`, where 200 bonded parties send refused picks as fast as they are
+answered. One run each, on a busy machine; log time as a share of real time:
+
+| | First 5 s | Second | Third |
+|---|--:|--:|--:|
+| Ticks wait for all | 0.15 | 0.18 | 0.22 |
+| Now | 0.64 | 1.00 | 1.00 |
+
+What is left. Each stake still buys 1,000 refused acts a second that are waited for, where it bought about 25,000. Each new session gets
+eight signature checks waited for. A cheater that sends garbage loses the protection for its honest games too. And games that are
+paid for slow the clock as they did, which is the guarantee at work: `flood.json` is mostly those.

@@ -43,8 +43,6 @@ returns every bond. Each act does at most 128 of those and leaves the rest to ti
 clock has not started yet may still move, and loses nothing: its deadline is counted from when it is
 told.
 
-## Known limit
+## Memory
 
-A dispute whose games have all been lost stays in memory until its answer's window closes, at about
-150 bytes for each interval and 70 for each game (from the types' sizes). Loading it on demand would
-put work without a bound inside one check. Every byte of it has been paid for by a lost bond.
+The tree stays, but not in memory: see [dispute-memory](dispute-memory.md).

@@ -25,3 +25,34 @@ A lagging peer's entries were read from disk on Raft's threads. Moving the read 
 entry at a time was written and dropped, because a truncation in between would splice two logs. The reading thread now
 draws the entry's file into the system's cache with no lock held, and then reads. If the system drops those pages again
 at once, an append can still wait for one read of 256 KiB.
+
+## Five slow disks
+
+On [separate machines](../docs/machines.md), with every disk at about 450 ms a flush, receipts stopped for 12 s. I took it for a
+slow leader that should have handed over, but all five were as slow. With that flush time in the machine made of memory, receipts came every
+450 ms for as long as the leader lasted. Without it, **no leader was ever elected**: 133 terms in 120 s. A vote takes two flushes and
+an election is given 200 to 400 ms, so each was cut short by the next. What unseated the leader on those machines was not recorded;
+a checkpoint that waited for the last one, and so counted as stuck, would do it (reasoned).
+
+It took four changes, each found by the last one's not being enough:
+
+1. After flushing a vote, a replica starts no election for eight times as long as that took. It withholds its own pre-votes, which
+   is only lost messages to Raft. Longer timeouts for everyone would have slowed every ordinary failover. Four times was too
+   little: a winner whose votes took longer than a lease is made to keep silent for 1.2 s.
+2. A vote is not flushed again when its candidate wins. The term and the candidate are all that must survive.
+3. A vote is waited for as long as the connection lives, and not for 1 s.
+4. A checkpoint is put off while the last is being written, until memory asks for it.
+
+*Measured* on the paused clock, from the loss of the leader to the next receipt: 2.5, 4.3 and 8.7 s at 0.45, 0.9 and 2 s a flush, so 0.7 s and four
+flushes. A few of some 300 elections took over twice that, presumably for a split vote. It has not been run again on real disks.
+
+**One slow leader** that is never stuck for 2 s on end now hands over. It proposes only a few milliseconds' work ahead of its rules, so
+if it keeps taking 250 ms to apply what is committed, the fault is its own. It asks first whether a peer has got further, so five slow
+replicas do not pass the lead round.
+
+## After a partition
+
+On those machines, half of the claims waited about 3 s after two followers came back. A follower passes claims on over a connection
+to the leader, which fell idle when it lost its leader, and an idle connection was not pinged. So it was still in use after 8 s, with TCP
+backing off: retransmissions fall at about 6 and 13 s, and a ping gives up after 4. That fits, but is reasoned; what the test shows is that such a
+connection was never given up. Idle ones are now pinged too.
