@@ -5,10 +5,11 @@
 //! is the state, and every other is deleted when it is no longer read, or at the next start.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+use std::{io, thread};
 
 use bytes::Bytes;
 use fjall::{AbstractTree, Database, Keyspace, PersistMode, SeqNo};
@@ -27,6 +28,7 @@ const POSITION: &str = "position";
 const FORGOTTEN_AT_ONCE: u64 = 1 << 14;
 /// How much of a snapshot is gathered in memory to make one file.
 const RUN_BYTES: usize = 32 << 20;
+const FLUSH_POLL: Duration = Duration::from_millis(5);
 
 pub struct FileState {
     directory: PathBuf,
@@ -152,6 +154,12 @@ impl Generation {
     }
 
     fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
+        // `fjall` would let four checkpoints wait in memory for their turn to be sorted into files.
+        while self.tables.iter().any(|table| table.tree.sealed_memtable_count() > 0) {
+            // This fails if they never will be.
+            self.database.persist(PersistMode::Buffer).map_err(explain)?;
+            thread::sleep(FLUSH_POLL);
+        }
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
         for (table, rows) in self.tables.iter().zip(changes) {
             for (key, value) in rows {
