@@ -159,6 +159,12 @@ TRIALS = {
     ),
     **{f"arity-{k}": Load("storm", ("--arity", k), suits_baseline=False) for k in ARITIES},
     "claims": Bench("-p tollgate-judge -- claims", {"per_s": r"(\d+) claims a second"}),
+    "scatter": Load("overload"),
+    "every-pick": Bench(
+        "-p tollgate-judge -- storm 80000",
+        {f"rss_mib_{replica}": rf"replica {replica}: .* peak (\d+) MiB" for replica in range(5)},
+    ),
+    "refusals": Bench("-p tollgate-judge -- refusals", {"log_time_times": r"third .* at ([\d.]+)"}),
     "llama-1": Llama(threads=1, turns=1),
     # Where a virtual machine's host puts eight threads changes their memory's speed by half.
     "llama-8": Llama(threads=8, turns=5),
