@@ -5,6 +5,7 @@
 //! cargo bench -p tollgate-judge -- claims [COUNT]   throughput
 //! cargo bench -p tollgate-judge -- backlog [COUNT]  memory and disk, then restarts and wipes
 //! cargo bench -p tollgate-judge -- storm [ANSWERS]  50 games on each, all played to the last step
+//! cargo bench -p tollgate-judge -- moves [ANSWERS]  picks, then whole games, then the same for etcd
 //! cargo bench -p tollgate-judge -- failover [TIMES] the leader is killed, or paused, under claims
 //! cargo bench -p tollgate-judge -- refusals [PARTIES] how far moves that are refused slow log time
 //! ```
@@ -17,6 +18,8 @@
 mod backlog;
 mod goods;
 mod refusals;
+mod etcd;
+mod moves;
 mod replicas;
 #[path = "../../tests/judge/stall.rs"]
 mod stall;
@@ -60,6 +63,7 @@ fn main() {
             "backlog" => backlog::run(&mut replicas, &market, size(14_000_000)).await,
             "storm" => storm::run(&replicas, &market, size(8000)).await,
             "refusals" => refusals::run(&replicas, &market, size(200) as usize).await,
+            "moves" => moves::run(replicas, &market, size(8000)).await,
             "failover" => failover(&mut replicas, &market, size(5)).await,
             other => panic!("there is no scenario `{other}`"),
         }

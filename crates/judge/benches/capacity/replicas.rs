@@ -22,9 +22,6 @@ const POLL: Duration = Duration::from_millis(20);
 
 /// Serves until the parent closes stdin.
 pub fn be_replica(id: u64, directory: &Path) {
-    let mut cores = CpuSet::new();
-    (0..CORES).for_each(|core| cores.set(id as usize * CORES + core));
-    sched_setaffinity(None, &cores).unwrap();
     let cluster = Cluster::read(&Founding::cluster_path(directory)).unwrap();
     let secrets = ReplicaSecrets::read(&Founding::replica_path(directory, id)).unwrap();
     let listeners = Listeners::bind(&cluster.replicas[id as usize], None).unwrap();
@@ -34,10 +31,30 @@ pub fn be_replica(id: u64, directory: &Path) {
     let _ = std::io::stdin().read(&mut [0]);
 }
 
+/// A process keeps to the cores of the thread that starts it.
+pub fn on_cores_of<T>(id: usize, start: impl FnOnce() -> T) -> T {
+    let (own, mut its) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (0..CORES).for_each(|core| its.set(id * CORES + core));
+    sched_setaffinity(None, &its).unwrap();
+    let started = start();
+    sched_setaffinity(None, &own).unwrap();
+    started
+}
+
 pub fn leave_their_cores() {
     let mut cores = sched_getaffinity(None).unwrap();
     (0..REPLICAS * CORES).for_each(|core| cores.unset(core));
     sched_setaffinity(None, &cores).expect("there are cores left for the parties");
+}
+
+/// A new cluster on free ports, below those that outgoing connections take.
+pub fn found() -> Founding {
+    let mut free =
+        (20_000 + std::process::id() % 500 * 20..).map(|port| format!("127.0.0.1:{port}"));
+    let mut port = || free.find(|address| TcpListener::bind(address).is_ok()).unwrap();
+    let addresses =
+        (0..REPLICAS).map(|_| Addresses { parties: port(), peers: port(), http: port() });
+    tollgate_wire::found(addresses.collect(), Settings::default(), Terms::default()).unwrap()
 }
 
 pub struct Replicas {
@@ -48,15 +65,7 @@ pub struct Replicas {
 
 impl Replicas {
     pub fn start() -> Self {
-        // Below the ports that outgoing connections take.
-        let mut free =
-            (20_000 + std::process::id() % 500 * 20..).map(|port| format!("127.0.0.1:{port}"));
-        let mut port = || free.find(|address| TcpListener::bind(address).is_ok()).unwrap();
-        let addresses =
-            (0..REPLICAS).map(|_| Addresses { parties: port(), peers: port(), http: port() });
-        let founding =
-            tollgate_wire::found(addresses.collect(), Settings::default(), Terms::default());
-        let (founding, directory) = (founding.unwrap(), TempDir::new().unwrap());
+        let (founding, directory) = (found(), TempDir::new().unwrap());
         founding.write(directory.path()).unwrap();
         let children = (0..REPLICAS).map(|id| spawn(id, directory.path())).collect();
         Self { founding, children, directory }
@@ -186,5 +195,6 @@ impl Drop for Replicas {
 
 fn spawn(id: usize, directory: &Path) -> Child {
     let mut command = Command::new(std::env::current_exe().unwrap());
-    command.args(["replica", &id.to_string()]).arg(directory).stdin(Stdio::piped()).spawn().unwrap()
+    command.args(["replica", &id.to_string()]).arg(directory).stdin(Stdio::piped());
+    on_cores_of(id, || command.spawn()).unwrap()
 }

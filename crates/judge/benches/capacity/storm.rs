@@ -16,7 +16,7 @@ use crate::{Market, SERVERS, Times};
 
 const WATCHERS: u32 = 50;
 
-struct Ear(mpsc::UnboundedSender<Vec<(Act, Outcome)>>);
+pub struct Ear(pub mpsc::UnboundedSender<Vec<(Act, Outcome)>>);
 
 impl Listener for Ear {
     fn hear(&self, answered: Vec<(Act, Outcome)>) {

@@ -1,0 +1,169 @@
+//! How many moves the judge takes, beside how many puts of their size etcd does.
+//!
+//! Parties send what is due in all their games, wait for every outcome, and go on to the next round.
+//! Nobody follows the feed, just as nobody watches etcd's keys.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tokio::sync::mpsc;
+use tollgate_client::{Client, Listener, Party};
+use tollgate_protocol::{Act, AnswerNo, AnswerRef, By, Refusal, Status, encode};
+
+use crate::replicas::Replicas;
+use crate::stall::{OUTPUT, PROMPT, Stall};
+use crate::storm::Ear;
+use crate::{Market, SERVERS, etcd};
+
+const WATCHERS: usize = 50;
+/// Each answer has fifty games' picks, but only one whole game, so that takes this many times more.
+const GAMES_PER_ANSWER: u64 = 5;
+const PACKED_BYTES: usize = 4096;
+
+/// A server and a watcher, and the answers that only the one has sold and the other challenges.
+struct Table {
+    server: Party,
+    watcher: Party,
+    answers: Vec<AnswerNo>,
+}
+
+pub async fn run(replicas: Replicas, market: &Arc<Market>, answers: u64) {
+    let clients = [(); 8].map(|()| Client::connect(&replicas.founding.cluster));
+    let watchers = (SERVERS..).zip(clients.iter().cycle()).take(WATCHERS);
+    let watchers = join_all(watchers.map(|(n, client)| market.stall.party(client, n))).await;
+    let tables = seat(market, &watchers, 0..answers).await;
+    let picks = picks(&replicas, market, &tables).await;
+    let tables = seat(market, &watchers, answers..(1 + GAMES_PER_ANSWER) * answers).await;
+    let games = games(&replicas, market, &tables).await;
+    drop(replicas);
+
+    let game: Vec<_> = game(&market.stall, AnswerNo(0)).map(|act| encode(&act).len()).collect();
+    let pick = encode(&pick(AnswerNo(0), 0)).len();
+    for (what, sizes, moves) in [("picks", &[pick][..], picks), ("whole games", &game, games)] {
+        let bytes = sizes.iter().sum::<usize>() / sizes.len();
+        let puts = etcd::best_rate(sizes).await;
+        let times = moves / puts;
+        println!(
+            "{what}, {bytes} bytes a move: judge {moves:.0}, etcd {puts:.0}, {times:.2} times"
+        );
+    }
+    // etcd need not look inside a value, so this is no store of games. It is what its log can carry.
+    let packed = etcd::rate(&[PACKED_BYTES], 128, 16).await * PACKED_BYTES as f64;
+    println!("etcd with moves packed into values of 4 KiB: {:.0} MB a second", packed / 1e6);
+}
+
+/// Sells an answer for each of `nonces`, in equal shares.
+async fn seat(market: &Market, watchers: &[Party], nonces: std::ops::Range<u64>) -> Vec<Table> {
+    let table = async |(index, (server, watcher)): (u64, (&Party, &Party))| {
+        let sell = async |nonce| {
+            let claim = market.stall.claim(server.key(), nonce);
+            server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body.answer
+        };
+        let share = stream::iter((nonces.start + index..nonces.end).step_by(WATCHERS));
+        let answers = share.map(sell).buffered(32).collect().await;
+        Table { server: server.clone(), watcher: watcher.clone(), answers }
+    };
+    join_all((0..).zip(market.servers.iter().zip(watchers)).map(table)).await
+}
+
+fn pick(answer: AnswerNo, round: u8) -> Act {
+    Act::Pick { answer, round, segment: 0 }
+}
+
+/// Every act of one game, in order.
+fn game(stall: &Stall, answer: AnswerNo) -> impl Iterator<Item = Act> {
+    let rounds = (0..).zip(&stall.path).filter(|(_, interval)| interval.lone_step().is_none());
+    let rounds =
+        rounds.flat_map(move |(round, &at)| [stall.dissection(answer, at), pick(answer, round)]);
+    [Act::Challenge { answer }].into_iter().chain(rounds).chain([stall.proof(answer)])
+}
+
+/// The cheapest moves: picks that follow another game to intervals that are dissected already.
+async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
+    let rounds = market.stall.path.len() as u8 - 1;
+    let up_to_the_proof = |table| script(&market.stall, table, 2 * usize::from(rounds) + 1);
+    perform(tables.iter().map(up_to_the_proof).collect()).await;
+    let follow = |acts: &dyn Fn(AnswerNo, u8) -> Act, rounds: u8| -> Vec<Script> {
+        let script = |own: &Table| {
+            let others = || tables.iter().filter(|it| it.watcher.key() != own.watcher.key());
+            let answers = || others().flat_map(|table| &table.answers);
+            let turn =
+                |round| (own.watcher.clone(), answers().map(|&no| acts(no, round)).collect());
+            (0..rounds).map(turn).collect()
+        };
+        tables.iter().map(script).collect()
+    };
+    perform(follow(&|answer, _| Act::Challenge { answer }, 1)).await;
+
+    let (scripts, before) = (follow(&pick, rounds), replicas.cpu());
+    let rate = perform(scripts).await;
+    replicas.print(&before).await;
+    read_back(tables, Status::Pending, WATCHERS, rounds).await;
+    rate
+}
+
+/// The dearest mix: each game is alone on its answer, so it has every dissection and a proof to itself.
+async fn games(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
+    let scripts = tables.iter().map(|table| script(&market.stall, table, usize::MAX)).collect();
+    let before = replicas.cpu();
+    let rate = perform(scripts).await;
+    replicas.print(&before).await;
+    read_back(tables, Status::Overturned(By::Step), 1, market.stall.path.len() as u8 - 1).await;
+    rate
+}
+
+/// Turns that must follow one another. The acts of one turn may land in any order.
+type Script = Vec<(Party, Vec<Act>)>;
+
+/// The first `turns` of all the games at a table.
+fn script(stall: &Stall, table: &Table, turns: usize) -> Script {
+    let mut games: Vec<_> = table.answers.iter().map(|&answer| game(stall, answer)).collect();
+    let turn = || {
+        let acts: Vec<_> = games.iter_mut().filter_map(Iterator::next).collect();
+        let is_servers = matches!(acts.first()?, Act::Dissect { .. });
+        Some((if is_servers { &table.server } else { &table.watcher }.clone(), acts))
+    };
+    std::iter::from_fn(turn).take(turns).collect()
+}
+
+/// Runs scripts side by side, sees that the judge took every act, and gives the acts a second.
+async fn perform(scripts: Vec<Script>) -> f64 {
+    let acts: usize = scripts.iter().flatten().map(|(_, acts)| acts.len()).sum();
+    let started = Instant::now();
+    let perform = async |script: Script| {
+        let (ear, mut heard) = mpsc::unbounded_channel();
+        let ear: Arc<dyn Listener> = Arc::new(Ear(ear));
+        for (party, acts) in script {
+            let mut unheard = acts.len();
+            party.send(acts, &ear);
+            while unheard > 0 {
+                for (act, outcome) in heard.recv().await.unwrap() {
+                    assert!(
+                        matches!(outcome, Ok(_) | Err(Refusal::Repeated)),
+                        "{act:?}: {outcome:?}"
+                    );
+                    unheard -= 1;
+                }
+            }
+        }
+    };
+    for performance in join_all(scripts.into_iter().map(|it| tokio::spawn(perform(it)))).await {
+        performance.unwrap();
+    }
+    acts as f64 / started.elapsed().as_secs_f64()
+}
+
+/// Asks the judge about every answer: each must have `games` games, all `rounds` picks along.
+async fn read_back(tables: &[Table], status: Status, games: usize, rounds: u8) {
+    let read = async |table: &Table| {
+        let check = async |&answer| {
+            let view = table.watcher.client().answer_in_full(AnswerRef::No(answer)).await.unwrap();
+            let along = view.games.items.iter().filter(|game| game.rounds == rounds).count();
+            assert_eq!((view.status, along), (status, games), "answer {answer}");
+        };
+        stream::iter(&table.answers).for_each_concurrent(8, check).await;
+    };
+    join_all(tables.iter().map(read)).await;
+}
