@@ -43,6 +43,7 @@ FIGURES = {
     "storm_ms": "storm_receipt_ms.p99",
     "refused": "answers.refused",
     "outage_s": "longest_outage_s",
+    "cpu_s": "judge.cpu_s",
     "rss_mib": "judge.peak_rss_mib",
     "log_bytes": "judge.log_bytes",
     "check_us": "judge.slowest_check_us",
@@ -120,6 +121,12 @@ def unshared(workload):
     workload.update(rate=[[200, workload["rate"][0][1] / 10]], limit_s=600)
 
 
+def scattered(workload):
+    """One watcher to an answer, and 49 accomplices who each go their own way. Sharing gains least."""
+    storm = workload["storms"][0]
+    storm.update(answers=2000, honest_challengers=1, false_challengers=49, false_play=["scatter"])
+
+
 def shorten(workload):
     """No backlog, a storm that comes four times as soon, and no trade after it. Else half a minute."""
     storms, (_, rate) = workload["storms"], workload["rate"][-1]
@@ -142,6 +149,7 @@ TRIALS = {
     "held-back": Load("storm", ("--hold-back",), suits_baseline=False),
     "small-caches": Load("storm", ("--cache-mib", 64), suits_baseline=False),
     "unshared": Load("storm", ("--watcher-shares", 50), unshared),
+    "scatter": Load("storm", change=scattered),
     "tenfold": Load("storm", change=tenfold),
     "tenfold-1gib": Load("storm", ("--cache-mib", 1024), tenfold, suits_baseline=False),
     # It needs 50 GB of disk and a quarter of an hour. Cut down, 10 GB and three minutes.
@@ -174,6 +182,19 @@ TRIALS = {
     ),
     "buyers-8": buyers(8),
     "buyers": buyers(os.cpu_count()),
+    # It needs `etcd` on the path: Debian's package is `etcd-server`.
+    "etcd": Bench(
+        "-p tollgate-judge -- moves",
+        {
+            "picks_per_s": r"picks, .* judge (\d+)",
+            "small_puts_per_s": r"picks, .* etcd (\d+)",
+            "picks_times": r"picks, .* ([\d.]+) times",
+            "moves_per_s": r"games, .* judge (\d+)",
+            "mixed_puts_per_s": r"games, .* etcd (\d+)",
+            "moves_times": r"games, .* ([\d.]+) times",
+            "packed_mb_per_s": r"(\d+) MB a second",
+        },
+    ),
     "dispute": Bench(
         "-p tollgate-adversary --bench dispute -- smollm2 800 200 3",
         {side: rf"{side}: .* ([\d.]+) replays' worth" for side in ["server", "challenger"]},

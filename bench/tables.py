@@ -5,7 +5,7 @@ import re
 import statistics
 
 # A goal is a trial's figure and its limit. A limit of (times, trial, figure, plus) is relative to
-# the median of that other figure. Each is an upper limit, except for a rate.
+# the median of that other figure. Each is an upper limit, except for a rate or a ratio of rates.
 GOALS = [
     ("Storm: verdict p99, s", "storm", "p99_s", 3),
     ("Storm: slowest verdict, s", "storm", "max_s", 15),
@@ -19,6 +19,8 @@ GOALS = [
     ("Siege: clearing p99 within 30 s beyond the cut-off of 25", "siege", "clearing_s", 55),
     ("Market: receipt p99, ms", "market", "receipt_ms", 15),
     ("The judge alone: claims a second", "claims", "per_s", 25_000),
+    ("The judge alone: picks, in times etcd's batched puts", "etcd", "picks_times", 10),
+    ("The same for the moves of whole games", "etcd", "moves_times", 10),
     ("Held back: memory of a replica, MiB", "held-back", "rss_mib", 1024),
     ("Held back: settled after the first move, s", "held-back", "released_s", 10),
     ("Tenfold: verdict p99 within 12 times, s", "tenfold", "p99_s", (12, "storm", "p99_s", 0)),

@@ -16,10 +16,10 @@
 //! It reads `/proc` and needs a dozen cores, so it is for Linux.
 
 mod backlog;
-mod goods;
-mod refusals;
 mod etcd;
+mod goods;
 mod moves;
+mod refusals;
 mod replicas;
 #[path = "../../tests/judge/stall.rs"]
 mod stall;
