@@ -47,6 +47,7 @@ FIGURES = {
     "rss_mib": "judge.peak_rss_mib",
     "log_bytes": "judge.log_bytes",
     "check_us": "judge.slowest_check_us",
+    "reading_us": "judge.longest_reading_us",
     "check_bytes": "judge.largest_check_bytes",
     "games_s": "games_s",
     "replays_s": "replays_s",

@@ -92,13 +92,14 @@ for 2.3 million lines; that history now takes 19 s.
 **Checks of 2 to 8 ms, on every replica, once it held some hundreds of megabytes.** The first guesses were a growing
 vector and a read from disk. A profile of the rules' thread showed runs of up to 5 ms in the allocator, which walks a
 thread's whole heap at every 10,000th slow allocation. The replica now sets that to the most it can be, a million. The
-slowest check of `overload.json` on one core went from 5,580 us to 880 us, one run each. The walk is rarer, not gone. No
-test but the workload.
+slowest check of `overload.json` on one core went from 5,580 us to 880 us, one run each. That left the walk rarer, and
+[another allocator](slow-checks.md#the-allocator) has since ended it. No test but the workload.
+
+**One challenge could move 2.6 MB**, when the list of its entry's events doubled, **and a claim's last piece 3.7 MB.** Events are
+in pages now, and chunks are packed as they arrive. Test: rules `among_a_million_games_no_check_moves`.
 
 **Still open.**
 
-- *The 1 ms is not always kept.* Since that fix, of nine runs two had one replica report one slow check: 1,255 us in
-  `flood` and 1,448 us in `amnesia`, at load averages of 160 and 70. The cause is unknown. They count as failures.
 - *How hard `flood.json` hits depends on the machine.* False challengers that are starved of processor time miss the
   windows: its runs had from 3,840 to 721,000 games. Read `games` before taking a pass for much. The judge refused batches
   as busy by the thousand only in the one-core run; otherwise servers and flow control held the load back before it did.
@@ -152,7 +153,7 @@ no setting, but one in flight at a time is what makes a stall cost no log time (
 
 **Checks of 5 to 20 ms on every replica.** That build still had the allocator's walk of its heap, above. A control loop with no
 reading over 0.3 ms seemed to clear the machines, but it had too few laps: a denser one, beside busy replicas, read up to 14 ms for
-15 us of arithmetic. How much was which is not known, and one check of 1,024 us since is **still open**.
+15 us of arithmetic. How much was which is not known, nor the cause of one check of 1,024 us since. A [pulse](slow-checks.md) now tells them apart.
 
 **Ten of 451 shares died waiting for the driver.** It listens from the start but accepts only once the backlog has loaded, and
 the kernel queued 128 connections. It now asks for 4,096. Test: load `hundreds_of_shares_can_wait`.

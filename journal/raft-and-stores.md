@@ -70,7 +70,8 @@ A check may take 1 ms. The first benchmark said 6 to 23 ms of processor time, on
 | | purging off as well | claims: 6-20 ms became 0.2-1.5 ms, for about 35 MiB more |
 
 So a replica turns off both. What remains is over 1 ms on some replicas at load 100 and more. It may be
-interrupts and the hypervisor, which this clock bills to the thread; [slow-checks](slow-checks.md) follows that up.
+interrupts and the hypervisor, which this clock bills to the thread; [slow-checks](slow-checks.md) follows that up,
+and ends by changing the allocator.
 
 ## Where it stands
 

@@ -21,7 +21,8 @@ overload of a known size, and the hostile workloads once more on the finished co
 the new one let one quick replica excuse four slow ones; an entry now counts for what a majority took. And it would have passed
 both of the allocator's stalls in [bugs.md](bugs.md), which struck every replica, each at another entry. So `check-readings` fails
 a history in which three replicas have any reading over 1 ms. That can still fail for nothing on a contended host. A stall on
-one replica alone, such as the leader, fails nothing now, so the longest single reading is given below.
+one replica alone, such as the leader, fails nothing now, so the longest single reading is given below. (Both rules have since been
+[replaced](slow-checks.md#the-measure-in-a-run).)
 
 ## Ten times the load
 

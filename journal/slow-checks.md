@@ -2,60 +2,117 @@
 
 ## The problem
 
-With huge pages, purging and most of the allocator's heap walks [turned off](raft-and-stores.md), a busy machine still
-showed a check of 1.1 to 2.7 ms on one replica now and then, which failed the whole run.
+A check may take 1 ms of processor time. Large runs had single readings of 1 to 7 ms, and nobody knew whose they were. All
+figures here are *measured* in a Firecracker VM with 32 cores and no instruction counters, at load averages of 20 to 100.
 
-## What the clock bills
+## Whose they were
 
-A check is timed by its thread's processor clock. *Measured* with a loop in C that reads that clock after each lap, in a
-virtual machine at load 160:
+A throwaway build logged every long reading. A profiler sampled the checking threads, with page faults and kernel stacks, and
+the two were matched by time.
 
-| A lap is | Laps | Mean | Over 0.5 ms | Over 1 ms | Longest |
-|---|---|---|---|---|---|
-| arithmetic | 1,200,000 | 17 us | 0 | 0 | 215 us |
-| one store to a fresh page | 1,500,000 | 2 us | 118 | 2 | 1,409 us |
+| What the samples showed | Longest | Whose | Now |
+|---|--:|---|---|
+| mimalloc walking the thread's heap (`mi_theap_collect`), inside a dissection | 1.5 ms | Ours | [Another allocator](#the-allocator) |
+| The kernel finishing disk writes, or freeing what RCU had put off, on our thread (`handle_softirqs`) | 2.8 ms | The machine's | Not counted |
+| No sample at all, for milliseconds | 3.8 ms | The host's | Not counted |
+| Samples late, and again and again in one place. Once, ten threads in two separate clusters had this within 10 ms | 17 ms | The host's | Not counted |
 
-So one instruction can read as over the limit. It is probably the hypervisor finding memory for the page, which the
-guest cannot tell from work. This kernel also bills interrupts to whichever thread they strike.
+Interrupts were the commonest. This machine takes all those of its disk on one core. The heap walk was seen in a storm with four million
+games that never got to its end. So it is still only the likeliest cause of the earlier 7.4 ms.
 
-Then in the replica, with page faults counted for each reading over 0.5 ms. A short market and two short storms had five:
-two with one and four faults (691 and 770 us), and three with none. Two of those three were plain signature checks (571
-and 998 us, on a quiet machine), which touch no store and take some 50 us every other time.
+The [test of work](#a-bound-that-noise-cannot-touch) then found what no run had shown:
 
-## What was ours
+| In one check | Was | Is |
+|---|---|---|
+| The list of an entry's events doubled | 2.6 MB | In pages: 25 KB |
+| The list of games waiting at a spot doubled | 512 KB for 100,000 | Gone with the paging of disputes |
+| The last piece of a claim of 131,072 tokens gathered them | 3.7 MB, 4.0M instructions | 415 KB, 0.29M |
 
-The list of accounts to save was a vector, and with 300,000 of them one act moved a megabyte. It is a tree now. That was
-found by reading, not seen in a run.
+For the last piece, exact sizes alone left 926 KB and 1.2M instructions (`rules: a claim's last piece copies its tokens twice, not
+six times`). Now each piece packs its own chunks, and the last puts them end to end. The tokens are unpacked for the feed when the
+entry's events are taken. That work has moved, on the same thread, and has not gone. A draft that is filled in place would have
+let 4 KiB reserve a megabyte.
 
-Left as they are, and only reasoned about:
+**Wrong guesses.** First touches of fresh pages were the first suspect. One store to a fresh page does read up to 1.07 ms, once in two
+million, but few long readings had a fault in them, and the time is the host's. So no reserve of touched pages was built. Nor was a
+read ahead: over two million answers, no long reading was of a read from a file. A cold disk under a larger backlog was not tried.
 
-- Touching the heap beforehand would cost every idle replica its peak memory.
-- The last piece of a claim gathers and stores all its tokens, half a megabyte at the longest that the protocol allows.
-- The allocator still walks its heap, at every millionth slow allocation.
-- A claim reads one filter from the store, and from the disk if the cache is cold.
+## The allocator
 
-## Telling the two apart
+mimalloc walks a thread's pages at every so many slow allocations. A setting makes that rare, and none turns it off. To give it
+that setting and stop it purging, a replica used to start itself a second time.
+
+jemalloc walks nothing, and gives memory back from threads of its own. It is now the allocator of the whole binary, since choosing
+by role would take `unsafe`. It costs a minute's build, and `make`. No difference in speed showed above the noise: six simulated runs
+took 2.55 and 1.58 s against 2.49 and 1.76. A short storm peaked at 329 and 332 MiB against 312 to 319.
+
+## A bound that noise cannot touch
+
+`cargo test --release -p tollgate-rules --test work -- --nocapture` plays every kind of act with the largest inputs, among a million
+games, with 100,000 more on each of four answers, and across restarts. It counts what every one of those checks allocates, frees and
+reads. It then runs again at a tenth of the size under Callgrind, for a sample of each kind.
+
+| The worst | Instructions | Allocated | Rows read |
+|---|--:|--:|--:|
+| Checks before the log, with one signature | 473,000 | 4 KB | 0 |
+| Claim of one piece | 33,000 | 29 KB | 1 |
+| Last piece of the longest claim | 291,000 | 415 KB | 1 |
+| Challenge | 20,000 | 57 KB | 2 |
+| Dissection | 76,000 | 20 KB | 3 |
+| Pick | 15,000 | 230 KB | 0 |
+| Proof | 52,000 | 4 KB | 0 |
+| Proof that overturns an answer with 100,000 games (10,000 for the instructions) | 23,000 | 3 KB | 0 |
+| Contradiction of such an answer, after a restart | 38,000 | 190 KB | 3 |
+| **Allowed** | 1,000,000 | 256 KiB; a last piece 512 | 8 |
+
+It does not see the real store, the real allocator or the batch's own signature, and its proofs are the toy model's. One term still
+grows: a dispute's list of pages is read or doubled whole, at about 2 bytes a game. A million bonded challengers of one answer would
+make that 2 MB.
+
+## The measure in a run
 
 | Option | Why not |
 |---|---|
-| Count instructions | Virtual machines rarely have the counters; this one has none |
+| Every reading as it is | Fails most large runs here, for the causes above |
+| Count instructions | Virtual machines rarely have the counters |
 | Leave out laps that had a page fault | Hides a check that touches too much memory, and misses interrupts |
 | A percentile | Hides a check that is slow for one rare input, which is what the promise is about |
-| **Time the same work again** | Work of our own that strikes replicas at different entries shows only in the raw figure |
+| Time it again, or ask what a majority of peers took | Built, and [found weaker](second-check.md): it excuses a stall of our own that is rare, or on one replica |
+| **A pulse** | Chosen, though it has a cost |
 
-Noise only adds to a reading, and strikes at random; a slow check is slow every time. A reading of up to 0.5 ms counts as
-it is. Over that, a check that changes no state is run again, three times at most, and counts for the least. An entry
-cannot be applied twice, so the replica asks its peers what the slowest check in that entry took them, and it counts for
-what a majority took. If no peer knows, the reading stands. The raw figure is still reported, as `longest_reading_us`.
+Each checking thread has the kernel's profiling timer interrupt it after every 250 us of its time. A check counts for the least of
+its reading and one period more than it had pulses. It took three tries to say which pulses.
 
-The first version took the least of all five replicas' readings, and judged the raw figure nowhere. A
-[second check](second-check.md) found that too lenient: both of the allocator's earlier faults would have passed.
+1. *All of them.* That is a strict upper bound, since a stopped processor takes one pulse however many it missed. But when the host
+   makes every interrupt slow, pulses follow one another with no work between. Two of nine runs failed, with 2.8 and 3.5 ms.
+2. *Those that come on time*, within 50 us. Three of four runs failed, with 1.2 to 2.8 ms. Pulses are punctual inside the kernel's
+   handling of interrupts, and these runs shared the disk's core.
+3. *Those that come on time, and do not find the kernel in that handler.* System calls and page faults still count.
 
-*Measured* with the first version, on a machine whose host was taking its processors away: four short markets had longest
-readings of 1.2, 3.1, 4.5 and 6.1 ms, and slowest checks of 470 to 515 us. How many replicas read long was not recorded.
-A run is now also failed if three of them do, so on such a machine that check can fail through no fault of the judge.
+The first build of the third had a bug: the library's parser refused some samples, so threads fell back on the clock alone.
+`storm-faults` then failed on four replicas, with 1.0 to 1.9 ms, as it first had. A test now takes the pulse round its buffer.
 
-The full storm over two million pending answers then passed, in its one run, at a load of about 20. Its slowest check was
-465 us, and its longest reading 3,048 us, of a cause that was not found. **A storm of four million games failed** on a
-quiet machine, with a check of 7.4 ms that timing it again did not excuse. That is probably the judge's own work, and is
-open. The allocator's heap walk is the first suspect, since replicas that allocate alike may reach it together.
+**It can fail.** Stalls were planted in `smoke.json`, each only once in the run. Without one, the slowest check was 271 us.
+
+| Planted | Slowest check, us | The run |
+|---|--:|---|
+| 1.5 ms of spinning in the rules, on every replica | 1,535 | Failed |
+| 1.2 ms, on one replica | 1,237 | Failed |
+| 1.5 ms before the log, on one replica | 1,697 | Failed |
+| One slow system call, on one replica | 4,223 | Failed |
+| Filling 32 MiB, on one replica | 22,000 | Failed |
+| Filling 4 MiB, on one replica | 700 | Passed, and rightly: the clock alone read 700 too |
+
+**What it gives up.**
+
+- A stall of ours loses a period for each pulse that is late, or in an interrupt. In a C loop at load 64, stalls of 1.1 ms were caught 995
+  times in 1,000, and those of 1.5 and 2.5 ms every time.
+- A host that crawls while its pulses stay punctual still counts against us. The worst seen with the second rule, outside interrupts, was 1,250 us.
+- A pulse costs 15 us in this VM, and each switch of threads 8 us more. Sampling two replicas of five from outside, in a short storm,
+  added about 0.6 s to a follower's 9.3 s, and 30% to its two checking pools. A finer pulse would cost more.
+- It needs root or `CAP_PERFMON`, and the kernel's symbols to know an interrupt. Without them the measure is only stricter, and the
+  replica's log says when it has no pulse. The clock alone is always reported too, as `longest_reading_us`.
+
+## The large runs
+
+@@RUNS
