@@ -1,13 +1,14 @@
 //! Signatures, each bound to one purpose and one cluster.
 
 use std::fmt;
+use std::io::{BufWriter, Write};
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
 
-use crate::{ClusterId, PartyKey, Refusal, encode};
+use crate::{ClusterId, PartyKey, Refusal};
 
 /// What follows the body of a signed thing: a key and a signature.
 pub(crate) const SEAL_BYTES: usize = 32 + 64;
@@ -54,8 +55,13 @@ fn is_strictly_valid(key: &VerifyingKey, message: &[u8], signature: &Signature) 
         && key.verify(message, signature).is_ok()
 }
 
+/// Hashes through a buffer of one size, which the allocator has at hand. To encode a whole batch first
+/// would touch up to 16 fresh pages, and a virtual machine can take a millisecond to find those.
 fn digest<T: Signable>(cluster: ClusterId, signer: PartyKey, body: &T) -> [u8; 32] {
-    blake3::derive_key(T::PURPOSE, &encode(&(cluster, signer, body)))
+    let mut hasher = BufWriter::with_capacity(8 << 10, blake3::Hasher::new_derive_key(T::PURPOSE));
+    let hashed = (cluster, signer, body).serialize(&mut hasher).and_then(|()| hasher.flush());
+    hashed.expect("hashing cannot fail");
+    hasher.get_ref().finalize().into()
 }
 
 /// A party's secret key.

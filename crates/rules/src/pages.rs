@@ -16,10 +16,11 @@ impl<T> Pages<T> {
     }
 
     pub fn push(&mut self, item: T) {
-        match self.0.last_mut().filter(|page| page.len() < PAGE_ITEMS) {
-            Some(page) => page.push(item),
-            None => self.0.push(vec![item]),
+        if self.0.last().is_none_or(|page| page.len() == PAGE_ITEMS) {
+            // Whole from the start, so that its memory is first touched an item at a time.
+            self.0.push(Vec::with_capacity(PAGE_ITEMS));
         }
+        self.0.last_mut().expect("there is a page with room").push(item);
     }
 
     pub fn into_items(self) -> impl Iterator<Item = T> {
