@@ -115,4 +115,4 @@ The first build of the third had a bug: the library's parser refused some sample
 
 ## The large runs
 
-@@RUNS
+To come.

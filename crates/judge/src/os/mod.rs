@@ -3,10 +3,10 @@
 mod addresses;
 mod directory;
 mod footprint;
+mod interrupts;
 mod log;
 mod network;
 mod pulse;
-mod softirq;
 mod state;
 #[cfg(test)]
 mod tests;

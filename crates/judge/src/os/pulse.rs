@@ -11,7 +11,7 @@ use perf_event::events::Software;
 use perf_event::{Builder, ReadFormat, SampleFlag, Sampler};
 use rustix::time::{ClockId, clock_getres, clock_gettime};
 
-use super::softirq;
+use super::interrupts;
 use crate::host::{PULSE, ThreadTime};
 
 /// An interrupt is seldom over 20 us late unless the host has been in its way.
@@ -42,7 +42,7 @@ struct Pulse {
     samples: Sampler,
     /// For how long the thread had had a processor at the last sample.
     last: Duration,
-    softirq: &'static [Range<u64>],
+    interrupts: &'static [Range<u64>],
     own: u64,
 }
 
@@ -56,9 +56,9 @@ impl Pulse {
         timer.sample_period(PULSE.as_nanos() as u64).include_kernel().enabled(true);
         timer.sample(SampleFlag::READ | SampleFlag::CALLCHAIN);
         timer.read_format(ReadFormat::empty()).exclude_callchain_user(true);
-        let softirq = softirq::code();
+        let interrupts = interrupts::code();
         let samples = timer.build()?.sampled(BUFFER_BYTES)?;
-        Ok(Self { samples, last: Duration::ZERO, softirq, own: 0 })
+        Ok(Self { samples, last: Duration::ZERO, interrupts, own: 0 })
     }
 
     fn count(&mut self) -> io::Result<u64> {
@@ -72,7 +72,8 @@ impl Pulse {
             let at = Duration::from_nanos(clock_ns);
             let is_late = at > std::mem::replace(&mut self.last, at) + PULSE + SLACK;
             let mut stack = stack.iter().map(|&call| u64::from_ne_bytes(call));
-            let is_interrupt = stack.any(|call| self.softirq.iter().any(|it| it.contains(&call)));
+            let is_interrupt =
+                stack.any(|call| self.interrupts.iter().any(|it| it.contains(&call)));
             self.own += u64::from(!is_late && !is_interrupt);
         }
         Ok(self.own)

@@ -6,14 +6,15 @@ use std::fs;
 use std::ops::Range;
 use std::sync::LazyLock;
 
-/// The function's name since Linux 6.9, and before.
-const NAMES: [&str; 2] = ["handle_softirqs", "__do_softirq"];
+/// What interrupts have put off is done by the first since Linux 6.9, and by the second before. The
+/// third is the way back from one, on which the thread may lose its processor to another.
+const NAMES: [&str; 3] = ["handle_softirqs", "__do_softirq", "irqentry_exit"];
 
 /// Empty if the kernel keeps its addresses to itself. Interrupts then count against us.
 static CODE: LazyLock<Vec<Range<u64>>> =
     LazyLock::new(|| find(&fs::read_to_string("/proc/kallsyms").unwrap_or_default()));
 
-/// The addresses of that function. The first call takes some tens of milliseconds.
+/// The addresses of those functions. The first call takes some tens of milliseconds.
 pub fn code() -> &'static [Range<u64>] {
     &CODE
 }
