@@ -33,9 +33,15 @@ six times`). Now each piece packs its own chunks, and the last puts them end to 
 entry's events are taken. That work has moved, on the same thread, and has not gone. A draft that is filled in place would have
 let 4 KiB reserve a megabyte.
 
-**Wrong guesses.** First touches of fresh pages were the first suspect. One store to a fresh page does read up to 1.07 ms, once in two
-million, but few long readings had a fault in them, and the time is the host's. So no reserve of touched pages was built. Nor was a
-read ahead: over two million answers, no long reading was of a read from a file. A cold disk under a larger backlog was not tried.
+**Fresh pages: a guess dropped too soon.** One store to a fresh page reads up to 1.07 ms, once in two million, and few long readings had
+a fault in them. Then `flood` failed with 4.2 ms, and dozens of readings were all inside the kernel's clearing of a page. The host
+was probably finding memory for each, slowly enough to add up and quickly enough for pulses to stay on time. Nearly all were before
+the log, where a signature's digest first encoded its whole batch, into up to 16 new pages. It now hashes through a buffer of two.
+A few were in the rules, the worst 1.1 ms, and **those can happen again**. No reserve of touched pages was built: jemalloc gives no say
+in which pages it hands out next.
+
+Nor was a read ahead. Over two million answers, one long reading had a sample in a read from a file, and it counted for 500 us. A cold
+disk under a larger backlog was not tried.
 
 ## The allocator
 
@@ -87,7 +93,8 @@ its reading and one period more than it had pulses. It took three tries to say w
    makes every interrupt slow, pulses follow one another with no work between. Two of nine runs failed, with 2.8 and 3.5 ms.
 2. *Those that come on time*, within 50 us. Three of four runs failed, with 1.2 to 2.8 ms. Pulses are punctual inside the kernel's
    handling of interrupts, and these runs shared the disk's core.
-3. *Those that come on time, and do not find the kernel in that handler.* System calls and page faults still count.
+3. *Those that come on time, and do not find the kernel in that handler.* Later, nor on its way back from an interrupt, where a
+   thread is preempted. System calls and page faults still count.
 
 The first build of the third had a bug: the library's parser refused some samples, so threads fell back on the clock alone.
 `storm-faults` then failed on four replicas, with 1.0 to 1.9 ms, as it first had. A test now takes the pulse round its buffer.
@@ -106,8 +113,9 @@ The first build of the third had a bug: the library's parser refused some sample
 **What it gives up.**
 
 - A stall of ours loses a period for each pulse that is late, or in an interrupt. In a C loop at load 64, stalls of 1.1 ms were caught 995
-  times in 1,000, and those of 1.5 and 2.5 ms every time.
-- A host that crawls while its pulses stay punctual still counts against us. The worst seen with the second rule, outside interrupts, was 1,250 us.
+  times in 1,000, and those of 1.5 and 2.5 ms every time. A reviewer found page faults and blocking reads to make pulses late as well:
+  1.1 ms of them was caught 71 to 85% of the time, 1.5 ms 94 to 99%, and 2 ms always. **So this is not quite as strict as the bare clock.**
+- A host that crawls while its pulses stay punctual still counts against us. Two runs below came to exactly 1,000 us.
 - A pulse costs 15 us in this VM, and each switch of threads 8 us more. Sampling two replicas of five from outside, in a short storm,
   added about 0.6 s to a follower's 9.3 s, and 30% to its two checking pools. A finer pulse would cost more.
 - It needs root or `CAP_PERFMON`, and the kernel's symbols to know an interrupt. Without them the measure is only stricter, and the
@@ -115,4 +123,14 @@ The first build of the third had a bug: the library's parser refused some sample
 
 ## The large runs
 
-To come.
+Each ran on 8 cores for replicas and parties together, the disk's among them, at load averages of 40 to 350. That is far harsher than
+the usual layout. The first three kept a log of their long readings.
+
+| Run | Code | Slowest check, us | By the clock | Result |
+|---|---|--:|--:|---|
+| `storm-faults`, with its history | Third rule | 883 | 17,478 | Passed |
+| `siege` | The same | 750 | 28,264 | Passed |
+| `flood` | The same | 4,238 | 10,950 | **Failed**, on fresh pages |
+| `storm-faults`, with its history | And the last piece | 1,000 | 7,123 | Passed |
+| `flood` | And the digest | 1,000 | 3,576 | **Failed** otherwise: starved servers left 35 purchases undelivered |
+
