@@ -2,8 +2,8 @@
 
 ## The question
 
-The goal was moves at ten times the rate at which a five-member etcd takes batched puts. **It is missed**: picks go at four
-to five times etcd's rate, and the moves of whole games at about etcd's rate.
+The goal was moves at ten times the rate at which a five-member etcd takes batched puts. **It is missed**: picks go at 3.9
+to 5.5 times etcd's rate, and the moves of whole games at about etcd's rate.
 
 ## How it is measured
 
@@ -50,6 +50,7 @@ Between 8 and 128 transactions in flight made no difference that showed. Since t
 | Batches of 4 KiB; etcd with one setting, 512 new keys | 603 | 109 | 5.5 | 80 | 106 | 0.75 |
 | Batches of 32 KiB | 726 | 137 | 5.3 | 136 | 79 | 1.72 |
 | The same, a few commits later | 689 | 177 | 3.9 | 70 | 107 | 0.65 |
+| Later still, under `perf` | 832 | 187 | 4.5 | 88 | 66 | 1.34 |
 
 [The benchmarks](../docs/benchmarks.md) have the latest runs.
 
@@ -66,5 +67,9 @@ The leader's two cores are the bound. A pick cost a follower 0.9 to 1.3 us
 and the leader 1.5 to 2.0 us. Ten times etcd's best, 2.5M a second, would leave the leader 0.8 us. A move in a whole game cost
 a follower 7 to 21 us: it brings 20 times the bytes, and new intervals and rows.
 
-The whole games also took each replica to **about 1 GiB** (975 to 1,110 MiB), from 300 MiB after the picks. All 40,000 are
+One profile of all five replicas, over both parts, shows no single cause: the rules' thread 37%, the store's threads 23%,
+consensus and its log 19%, the parties' connections 10%, signatures 8%. The largest function is the kernel's clearing of
+fresh pages, at 12%.
+
+The whole games also took each replica to **about 1 GiB** (921 to 1,110 MiB), from 300 MiB after the picks. All 40,000 are
 open at once, with 155 MB of moves in five to ten seconds. That memory has not been traced.
