@@ -2,10 +2,10 @@
 //! and what the kernel was doing.
 
 use std::cell::RefCell;
-use std::io;
 use std::ops::Range;
 use std::sync::Once;
 use std::time::Duration;
+use std::{io, mem};
 
 use perf_event::events::Software;
 use perf_event::{Builder, ReadFormat, SampleFlag, Sampler};
@@ -18,6 +18,8 @@ use crate::host::{PULSE, ThreadTime};
 const SLACK: Duration = Duration::from_micros(50);
 /// Room for 60 samples with deep stacks, so a lap that overflows it counts as 15 ms or more.
 const BUFFER_BYTES: usize = 16 << 10;
+/// `PERF_RECORD_LOST`: the buffer was full when some samples came.
+const LOST: u32 = 2;
 /// `PERF_RECORD_THROTTLE`: the kernel has begun to leave samples out.
 const THROTTLE: u32 = 5;
 /// `PERF_RECORD_SAMPLE`: the thread's clock, the depth of the kernel's stack, and that stack.
@@ -40,7 +42,8 @@ pub fn thread_time() -> ThreadTime {
 
 struct Pulse {
     samples: Sampler,
-    /// For how long the thread had had a processor at the last sample.
+    /// For how long the thread had had a processor at the last sample. If that was lost, the next
+    /// cannot be shown to be late.
     last: Duration,
     interrupts: &'static [Range<u64>],
     own: u64,
@@ -67,10 +70,14 @@ impl Pulse {
             let (clock_ns, stack) = match (record.ty(), bytes.as_chunks().0) {
                 (SAMPLE, [clock_ns, _depth, stack @ ..]) => (u64::from_ne_bytes(*clock_ns), stack),
                 (THROTTLE, _) => return Err(io::Error::other("the kernel has throttled it")),
+                (LOST, _) => {
+                    self.last = Duration::MAX;
+                    continue;
+                }
                 _ => continue,
             };
             let at = Duration::from_nanos(clock_ns);
-            let is_late = at > std::mem::replace(&mut self.last, at) + PULSE + SLACK;
+            let is_late = at.saturating_sub(mem::replace(&mut self.last, at)) > PULSE + SLACK;
             let mut stack = stack.iter().map(|&call| u64::from_ne_bytes(call));
             let is_interrupt =
                 stack.any(|call| self.interrupts.iter().any(|it| it.contains(&call)));
@@ -121,6 +128,20 @@ mod tests {
             random.read_exact(&mut [0; 4096]).unwrap();
         }
         assert_eq!(thread_time().pulses.is_some(), has_pulse);
+    }
+
+    /// The thread need not have been checking anything while the buffer filled.
+    #[test]
+    fn samples_that_were_lost_do_not_make_the_next_one_late() {
+        let Ok(mut pulse) = Pulse::start() else { return };
+        let mut is_next_counted = || {
+            let until = thread_time().billed + PULSE * (BUFFER_BYTES / 20) as u32;
+            while thread_time().billed < until {}
+            let (before, last) = (pulse.count().ok()?, pulse.last);
+            while pulse.count().is_ok() && pulse.last == last {}
+            Some(pulse.count().ok()? > before)
+        };
+        assert!((0..5).any(|_| is_next_counted() != Some(false)));
     }
 
     #[test]
