@@ -115,15 +115,15 @@ impl Intake {
 pub(crate) struct Sender {
     room: Arc<Semaphore>,
     bonded: OnceLock<PartyKey>,
-    /// Whether its last timed batch proved unfit to hold the clock. Ticks then wait for the next only
-    /// once that has been checked, or forgeries could slow them.
-    is_suspect: AtomicBool,
+    /// Whether its last batch in each lane proved unfit to hold the clock. Ticks then wait for the
+    /// next there only once that has been checked, or forgeries could slow them.
+    is_suspect: [AtomicBool; LANES.len()],
 }
 
 impl Default for Sender {
     fn default() -> Self {
         let room = Arc::new(Semaphore::new(SESSION_BYTES));
-        Self { room, bonded: OnceLock::new(), is_suspect: AtomicBool::new(false) }
+        Self { room, bonded: OnceLock::new(), is_suspect: Default::default() }
     }
 }
 
@@ -207,13 +207,14 @@ impl Replica {
         sender: &Sender,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
         let (leading, lane) = (self.leader()? == self.id, batch.body.lane());
-        let is_trusted = lane.is_timed() && !sender.is_suspect.load(Ordering::Relaxed);
+        let is_suspect = &sender.is_suspect[lane as usize];
+        let is_trusted = lane.is_timed() && !is_suspect.load(Ordering::Relaxed);
         let ticket = (leading && is_trusted).then(|| self.sequencer.ticket());
         let screened = self.screen(batch, lane, turn).await.ok()?;
         if lane.is_timed()
             && let Some(is_fit) = screened.as_ref().map_or(Some(false), Screened::is_fit)
         {
-            sender.is_suspect.store(!is_fit, Ordering::Relaxed);
+            is_suspect.store(!is_fit, Ordering::Relaxed);
         }
         let Screened { refusals, rest, proving: _proving } = match screened {
             Ok(screened) => screened,

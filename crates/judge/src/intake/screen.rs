@@ -93,7 +93,7 @@ impl Replica {
             rest.sharer = has_share.then_some(signer);
             let now = self.machine.progress().borrow().now;
             rest.holds_clock =
-                lane.is_timed() && has_share && !self.machine.waste.is_wasteful(signer, now);
+                lane.is_timed() && has_share && !self.machine.waste.is_wasteful(signer, lane, now);
             // No proof may be kept waiting for one that the clock does not wait for.
             proving = proving.filter(|_| rest.holds_clock);
         }

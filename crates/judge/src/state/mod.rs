@@ -201,8 +201,9 @@ impl Machine {
                 stopwatch.lap();
                 let is_bonded = rules.is_bonded(*signer);
                 self.digest.note_bond(*signer, is_bonded);
-                if is_bonded && acts.iter().all(|act| act.answer().is_some()) {
-                    self.waste.note(*signer, &effects, rules.now());
+                let lane = acts.iter().map(Act::lane).max();
+                if let Some(lane) = lane.filter(|lane| is_bonded && lane.is_timed()) {
+                    self.waste.note(*signer, lane, &effects, rules.now());
                 }
                 effects
             }

@@ -221,25 +221,51 @@ async fn log_time_waits_for_a_move_whose_signature_has_yet_to_be_checked() {
     assert!(matches!(acks.next().await.unwrap().response, Response::Outcomes(_)));
 }
 
-/// Whether ticks wait for a batch of picks, once `copies` of it have been answered on its session.
+/// Whether ticks wait for a batch, once `copies` of it have been answered on its session.
 async fn holds_the_clock(bench: &Bench, batch: &Signed<Batch>, copies: u64) -> bool {
+    holds_the_clock_after(bench, (batch, copies), batch).await
+}
+
+async fn holds_the_clock_after(
+    bench: &Bench,
+    (earlier, copies): (&Signed<Batch>, u64),
+    batch: &Signed<Batch>,
+) -> bool {
     let [leader, ..] = bench.roles();
     let (sending, submissions) = futures::channel::mpsc::unbounded();
-    let (mut acks, batch) =
-        (leader.replica.submit(submissions.boxed()), Bytes::from(encode(batch)));
-    let send = |id| sending.unbounded_send(Submission { id, batch: batch.clone() }).unwrap();
+    let mut acks = leader.replica.submit(submissions.boxed());
+    let send = |id, batch| sending.unbounded_send(Submission { id, batch: encode(batch).into() });
     for id in 0..copies {
-        send(id);
+        send(id, earlier).unwrap();
         acks.next().await;
     }
     leader.cpu.stall(Pool::Signatures);
     let sent_at = leader.now();
-    send(copies);
+    send(copies, batch).unwrap();
     assert!(timeout(SECOND, acks.next()).await.is_err());
     let passed_ms = leader.now().since(sent_at);
     leader.cpu.resume();
     acks.next().await.expect("it is answered all the same");
     passed_ms < 500
+}
+
+#[tokio::test(start_paused = true)]
+async fn ticks_wait_for_the_moves_of_a_watcher_that_keeps_challenging_more_than_it_can_afford() {
+    let (bench, watcher) = (Bench::new().await, identity(2));
+    let (party, terms) = (bench.client.party(watcher.clone()), Terms::default());
+    bench.stall.fund(party.key()).await;
+    party.stake(terms.min_stake + terms.bond.times(10)).await.unwrap();
+    let mut unfunded = vec![];
+    for nonce in 0..200 {
+        let challenge = Act::Challenge { answer: bench.sell(nonce).await };
+        if let Err(Refusal::Unfunded { .. }) = party.act(challenge.clone()).await {
+            unfunded.push(challenge);
+        }
+    }
+    let sign = |acts| watcher.sign(genesis().cluster, Batch { acts });
+    let (challenges, moves) = (sign(unfunded), sign(picks()));
+    assert!(holds_the_clock_after(&bench, (&challenges, 200), &moves).await);
+    assert!(!holds_the_clock(&bench, &challenges, 1).await);
 }
 
 #[tokio::test(start_paused = true)]
