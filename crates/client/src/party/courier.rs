@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_protocol::{Batch, Lane, Outcome, Refusal, encode};
+use tollgate_protocol::{Batch, Lane, LogTime, Outcome, Refusal, encode};
 
 use super::{Letter, Listener, Party, queued};
 use crate::lock;
@@ -27,12 +27,13 @@ impl Party {
         let mut unanswered = vec![];
         if !acts.is_empty() {
             let batch = self.identity().sign(client.cluster(), Batch { acts });
+            let sent_at = client.now();
             let answer = tokio::select! {
                 biased;
                 answer = client.attempt(&route, encode(&batch).into()) => answer,
-                () = self.outwait_detour(), if is_detour => None,
+                () = self.outwait_detour(sent_at), if is_detour => None,
             };
-            if is_detour && answer.is_none() {
+            if is_detour && (answer.is_none() || self.have_detours_lagged(lane, sent_at)) {
                 self.update(|queues| queues.narrow(lane));
             }
             let letters = batch.body.acts.into_iter().zip(listeners);
@@ -54,12 +55,24 @@ impl Party {
 
     /// Ticks do not wait for what is at a follower, so a flood there costs log time. This is little
     /// of a window, and less than it takes to send a wide one's worth at the guaranteed rate.
-    async fn outwait_detour(&self) {
-        let (client, settings) = (self.client(), self.client().genesis().settings);
+    fn detour_limit_ms(&self) -> u64 {
+        let settings = self.client().genesis().settings;
         let window_ms = settings.response_window_ms.min(settings.challenge_window_ms);
-        let limit = client.now().after((window_ms / 20).min(10 * settings.max_tick_ms));
+        (window_ms / 20).min(10 * settings.max_tick_ms)
+    }
+
+    async fn outwait_detour(&self, sent_at: LogTime) {
+        let (client, limit) = (self.client(), sent_at.after(self.detour_limit_ms()));
         let _ = client.clock().wait_for(|&now| now > limit).await;
         client.0.counters.count_unanswered();
+    }
+
+    /// Whether those that were answered have lost as much between them. The leader takes two ticks at
+    /// most. A third allows for the client's clock, which moves in jumps.
+    fn have_detours_lagged(&self, lane: Lane, sent_at: LogTime) -> bool {
+        let client = self.client();
+        let due = sent_at.after(3 * client.genesis().settings.max_tick_ms);
+        lock(&self.0.queues).count_detour(lane, due, client.now()) > self.detour_limit_ms()
     }
 
     /// Tells the listeners, and returns what the judge was too busy for once that may go again.

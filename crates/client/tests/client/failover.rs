@@ -38,6 +38,21 @@ async fn followers_that_keep_up_and_sit_on_moves_cost_a_tenth_of_a_window_and_no
     assert!(party.client().now().since(started) < owed_us / 1000 / 2);
 }
 
+/// A player keeps no more than this in flight, however many it owes.
+#[tokio::test(start_paused = true)]
+async fn followers_that_answer_just_in_time_do_not_hold_two_batches_below_the_guaranteed_rate() {
+    let (settings, picks, rounds) = (Settings::default(), 1024, 100);
+    let (stage, party) = Stage::with(settings).await;
+    stage.edit(|script| script.follower_delay = Duration::from_millis(3 * TICK_MS));
+    let started = party.client().now();
+    for _ in 0..rounds {
+        send_all(&party, (0..picks).map(pick)).await;
+    }
+    let owed_ms = settings.delivery(encoded_len(&pick(0))).0 * picks * rounds / 1000;
+    let taken_ms = party.client().now().since(started);
+    assert!(taken_ms <= owed_ms, "{taken_ms} ms for {owed_ms} ms of moves");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_move_stuck_at_a_paused_leader_goes_to_the_next_as_soon_as_it_is_elected() {
     let (stage, party) = Stage::open().await;

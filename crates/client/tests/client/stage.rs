@@ -29,6 +29,8 @@ pub struct Script {
     pub is_serial: bool,
     /// Every answer takes this much longer.
     pub delay: Duration,
+    /// A follower's takes this much longer again.
+    pub follower_delay: Duration,
     pub oldest_cursor: u64,
     ticks: u64,
 }
@@ -52,6 +54,10 @@ pub struct Stage {
 impl Stage {
     /// A stage on which log time runs unless the leader is frozen, and a party connected to it.
     pub async fn open() -> (Self, Party) {
+        Self::with(Settings { response_window_ms: 2000, ..Settings::default() }).await
+    }
+
+    pub async fn with(settings: Settings) -> (Self, Party) {
         let stage = Self::default();
         let ticker = stage.clone();
         tokio::spawn(async move {
@@ -61,7 +67,6 @@ impl Stage {
             }
         });
         let identity = Identity::from_secret([2; 32]);
-        let settings = Settings { response_window_ms: 2000, ..Settings::default() };
         let (key, terms) = (identity.key(), Terms::default());
         let genesis = Genesis { cluster: CLUSTER, operator: key, judge: key, settings, terms };
         let client = Client::new(genesis, stage.clone(), 0);
@@ -142,7 +147,8 @@ impl Judge for Replica {
         let answer = move |submission| {
             let (replica, turn) =
                 (replica.clone(), script.borrow().is_serial.then(|| turn.clone()));
-            let delay = script.borrow().delay;
+            let Script { leader, delay, follower_delay, .. } = *script.borrow();
+            let delay = delay + follower_delay * u32::from(replica.id != leader);
             async move {
                 let _turn = OptionFuture::from(turn.map(Semaphore::acquire_owned)).await;
                 let ack = replica.answer(submission).await;
