@@ -125,6 +125,31 @@ proptest! {
             }
         }
     }
+
+    #[test]
+    fn an_honest_party_gives_the_same_answers_after_shedding_whatever_was_claimed(
+        (prompt_len, max_tokens, sampling) in (1_usize..150, 1_u32..90, samplings()),
+        (right, wrong) in (any::<Index>(), proptest::collection::vec(0_u32..256, 1..9)),
+        questions in proptest::collection::vec(any::<(Index, Index)>(), 4),
+    ) {
+        let run = answer(prompt_len, sampling, max_tokens);
+        let claimed = [&run.output()[..right.index(run.output().len() + 1)], &wrong].concat();
+        let end = TINY.shape().first_node(prompt_len + claimed.len()).0 as usize;
+        let watcher = [(); 2].map(|()| replay(&run, &claimed));
+        let server = [replay(&run, run.output()), Replay::of_run(&engine(&TINY), run)];
+        for [mut keeping, mut shedding] in [watcher, server] {
+            for (node, step) in &questions {
+                let node = NodeIndex(node.index(end) as u32);
+                let step = StepIndex(step.index(TINY.graph().steps(node) as usize) as u32);
+                let nodes = [NodeIndex(node.0 / 2), node, NodeIndex(node.0 + 99)];
+                shedding.shed();
+                prop_assert_eq!(shedding.node_roots(&nodes), keeping.node_roots(&nodes));
+                shedding.shed();
+                while shedding.prepare(node..node) {}
+                prop_assert_eq!(shedding.prove(node, step), keeping.prove(node, step));
+            }
+        }
+    }
 }
 
 #[test]

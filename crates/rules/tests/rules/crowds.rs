@@ -85,6 +85,24 @@ fn a_judge_that_keeps_nothing_in_memory_rules_as_one_that_keeps_everything() {
 }
 
 #[test]
+fn a_crowd_that_is_saved_a_few_pages_at_a_time_and_restarted_from_leaves_the_same_rows() {
+    let lie = Run::lying(9, 20);
+    let (mut steady, mut eager) = (scattered(&lie).0, Courtroom::with(SETTINGS, 5 + CROWD));
+    let (answer, mut acts) = (eager.sell(&lie), 0);
+    scatter(&mut eager, answer, &lie, |room, party, act| {
+        room.must(party, act);
+        acts += 1;
+        room.rules.save_ahead(room.rules.unsaved_bytes() / 8 * (acts % 9));
+        if acts % 97 == 0 {
+            room.rules = Rules::open(room.rows(), &room.genesis).unwrap();
+        }
+    });
+    assert!(steady.rows() == eager.rows());
+    [&mut steady, &mut eager].into_iter().for_each(|room| room.wait(50_000));
+    assert!(steady.rows() == eager.rows());
+}
+
+#[test]
 fn a_dispute_whose_games_are_all_lost_leaves_memory_and_forgets_nothing() {
     let (honest, lie) = (Run::honest(), Run::lying(9, 20));
     let (mut room, answer) = scattered(&lie);
@@ -138,9 +156,22 @@ fn a_move_reads_only_a_few_pages_of_a_dispute_that_is_not_in_memory() {
     }
 }
 
+/// Attack 18. Anyone may ask, for nothing, and may name one answer any number of times.
 #[test]
 fn a_page_of_a_servers_duties_ends_early_if_it_has_to_look_through_a_crowd() {
     let (room, answer) = scattered(&Run::honest());
     let page = ask!(room, Duties { party: SERVER.key(), scope: Scope::Only(vec![answer; 2000]) });
     assert!(page.next.is_some_and(|read| read < 200), "{:?}", page.next);
+}
+
+#[test]
+fn a_servers_duties_are_found_without_reading_the_games_of_a_crowd_that_keeps_together() {
+    let mut room = Courtroom::with(SETTINGS, 3003);
+    let answer = room.sell(&Run::honest());
+    (3..3003).for_each(|party| room.challenge(Party(party), answer));
+    room.make_move(SERVER, answer, &Run::honest());
+    room.wait(0);
+    let rules = Rules::open(Counting(room.rows(), Cell::new(0)), &room.genesis).unwrap();
+    rules.query(&Query::Duties { party: SERVER.key(), scope: Scope::Only(vec![answer]) });
+    assert!(rules.store().1.get() < 8 << 10, "{}", rules.store().1.get());
 }

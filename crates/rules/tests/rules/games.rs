@@ -83,7 +83,6 @@ fn one_dissection_serves_every_game_and_the_first_win_ends_them_all() {
     room.assert_at_rest();
 }
 
-/// Attack 18. Anyone may ask, for nothing, and may name one answer any number of times.
 /// Attack 9.
 #[test]
 fn an_accomplice_who_loses_first_shields_nothing() {

@@ -153,7 +153,9 @@ proptest! {
             steady.take(step);
             eager.take(step);
             eager.room.rules.save_ahead(usize::from(left_bytes / 8));
+            prop_assert!(eager.room.rules.unsaved_bytes() <= usize::from(left_bytes / 8));
             eager.room.rules.shed(usize::from(most_bytes / 8));
+            prop_assert!(eager.room.rules.held_bytes() <= usize::from(most_bytes / 8));
             prop_assert_eq!(steady.room.rules.events(), eager.room.rules.events());
         }
         prop_assert!(steady.room.rows() == eager.room.rows());
