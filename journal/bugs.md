@@ -39,6 +39,25 @@ sanitizer, the last 200 s with a dictionary and value profiles. That is a short 
 
 `cargo-deny` 0.20.2 found no advisory against the dependencies, in a copy of the RustSec database of 21 August 2026.
 
+## Found by a second reading, of the changes made for speed
+
+[The third check](third-check.md) says what was read. Each of these was seen to fail before it was fixed.
+
+**A cheater could take the clock's protection from an honest watcher.** Ticks do not wait for a party that keeps being refused. A
+watcher with too little stake for all the wrong answers that it has found asks again, sixteen times a window, and so is refused
+for as long as a cheater likes. Ticks then stopped waiting for its *moves*, in the games that it had paid for, and a flood could run
+their deadlines. A session was marked in the same way. Both are now counted for each lane, and nobody else can keep getting a party's
+moves refused, but by a verdict. Its challenges still lose the protection. Test: judge `ticks_wait_for_the_moves_of_a_watcher`.
+
+**Followers that were slow enough, and no slower, broke the guaranteed rate.** A flood of moves goes by way of followers, where ticks
+do not wait for it, and comes back to the leader if one batch takes over ten ticks. That assumed 64 batches in flight, but a player
+keeps two of picks. Anyone can slow a follower with forgeries. At 300 ms a trip, picks that were allowed 8.1 s took 31.0, and the
+client never left. It now adds up what each trip takes beyond three ticks, and leaves when the sum reaches the same limit. Test:
+client `followers_that_answer_just_in_time`.
+
+**A check after long untimed work got 250 us for nothing.** The pulse's buffer had filled meanwhile, so the next sample seemed late and
+its period was left out. Of 20 stalls of 1.1 ms, five passed. Test: judge `samples_that_were_lost_do_not_make_the_next_one_late`.
+
 ## Found by the simulator
 
 **A corrupt block made the rules panic.** A replica whose disk fails a read tells the rules that there is no such row,

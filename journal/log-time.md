@@ -64,8 +64,9 @@ never put at risk. That makes nobody late, but it keeps servers unpaid and silen
 | **Stop waiting for whoever keeps being refused** | Chosen |
 
 Each refused act is held against a bonded party for a millisecond of log time, and each accepted one takes a millisecond off. Past
-16 s, ticks do not wait for it. It is still admitted and served in its turn. That is eight times what a player can have in flight, and so
-repeat after a failover. A move that a verdict overtook is not counted, since an accomplice can bring that about. Strangers are
+16 s, ticks do not wait for it. It is still admitted and served in its turn. That is three times what a player on 32 cores can have in flight in one lane, and so
+repeat after a failover. A move that a verdict overtook is not counted, since an accomplice can bring that about. Moves and challenges
+are [counted apart](bugs.md#found-by-a-second-reading-of-the-changes-made-for-speed). Strangers are
 not waited for at all. Before the signature is checked there is only the session to go by: it is trusted until a batch proves unfit,
 and again once one proves fit, so an honest party's first batch is waited for.
 

@@ -14,7 +14,7 @@ use tollgate_protocol::{Lane, LogTime, PartyKey, Refusal, Status};
 use super::Effects;
 
 /// Each refused act is held against its sender for a millisecond, and each accepted one takes a
-/// millisecond off. This much is overlooked: eight times all that a player has in flight.
+/// millisecond off. This much is overlooked: sixteen times what a docket has in flight.
 const OVERLOOKED_MS: u64 = 16_384;
 /// More for a batch that does nothing, whose signature costs as much as many acts.
 const IDLE_BATCH_MS: u64 = 32;
