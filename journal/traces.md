@@ -43,9 +43,10 @@ leaves changed in each (measured):
 Updating a path is the textbook answer, but each hash waits for the one before it, and 15 of 16 lanes
 idle. `merkle::History` plays all the versions through one level before it goes up to the next.
 
-It finds changed leaves by comparing bytes. Marking them as they are written was the first plan, but
-that would tax every store in the interpreter and need a second mechanism for the native kernels, which
-write where they like. Comparing is about 2% of the profile of a replay and its game.
+It first found changed leaves only by comparing bytes. I had put that at 2% of a replay and its game, but a storm has
+no replays, and there it was 10% of a side's work. Now the interpreter sets a bit for each leaf that it writes, and only
+those are compared. Between nodes it still compares everything, since the native kernels write where they like. The five
+segments' histories go up side by side too, and a call with seven inputs is padded to eight lanes.
 
 ## Resuming
 
@@ -56,6 +57,40 @@ of the interval last asked about, and runs at most that interval again.
 The first version also kept the memory at the last node. It went when replays moved to the native
 engine: it saved half a position's work once or twice a game, and would have held a second copy of the cache.
 
+## No copies
+
+A look inside a position used to start from a copy of the cache up to there, and every question about steps gathered the
+earlier rows for the VM. Neither was needed. A node never looks at a later row, so the position is run again in place, with
+its own row zeroed and put back afterwards. And only attention reads earlier rows, so only it gets them.
+
+The copies were few microseconds. What they cost was fresh memory in many sizes, on every worker thread
+([players and dockets](players-and-dockets.md#desks)).
+
+One core of a busy Xeon, `tollgate load --floor` on 1,000 answers, three runs each; the games' time as a share of the
+replays', which the same noise slows:
+
+| | Games / replays |
+|---|---|
+| Before | 0.25, 0.25, 0.39 |
+| No copies, histories side by side, a better `mac8` | 0.22, 0.23, 0.32 |
+| Also marks, and a liar that remembers what its edit did | 0.16, 0.17, 0.17 |
+
+The allocator and the engine changed in the same hour, so not all of that is these changes'. What is left is flat: the
+interpreter a quarter, hashing a quarter, the native kernels an eighth.
+
+Reasoned about and not built: snapshots at the cuts would save a third of the interpreter's steps, for some 20 KB more in
+every game. A challenger could stop at the first false root, for about a tenth of its work.
+
+## Shedding
+
+A `tiny` trace is 41 KB, of which the cache is four fifths. But the first two rounds of a game need only a root for each
+position, and the rest only the rows *before* the disputed one. So a trace that must make room keeps its tokens and those
+roots, some 6 KB, and later reads its own tokens as a prompt, up to that position. Nothing is decoded or sampled, and on
+average half is left out. A liar keeps its one edited row too, since no tokens imply that.
+
+The shelf sheds its oldest traces before it drops any. Shed ones may take three quarters of it, or a server that had run
+for a day would have no whole trace of its latest answers.
+
 ## Lies
 
 A cheater is the same replay with one `Edit`: a word flipped after some step, from which the run goes on
@@ -65,9 +100,9 @@ a first step whose result is wrong.
 
 ## Known weaknesses
 
-- The engine keeps its cache in panels and the VM reads it by rows. A question inside a position copies
+- The engine keeps its cache in panels and the VM reads it by rows. A question about the steps of attention copies
   the earlier rows for as long as it takes to answer. That is microseconds on `tiny`, but at 7B with a
   full context it is a passing 4 GiB, each time.
 - A replay runs on its caller's thread. Many answers use many cores; one long answer uses one.
-- The prover assumes that a routine never writes to an earlier position's cache, and panics if one does.
+- The prover assumes that no routine writes to an earlier position's cache, and that only attention reads it. It panics otherwise.
   The judge assumes nothing of the kind. Only a model's own program is ever proved.
