@@ -5,7 +5,7 @@ mod world;
 use std::sync::Arc;
 
 use tollgate_adversary::{Mob, Play};
-use tollgate_player::{Defence, Docket, Honest, Prosecution};
+use tollgate_player::{Defence, Docket, Honest, PartyNo, Prosecution};
 use tollgate_protocol::{Act, By, Side as Winner, Status, Verdict};
 
 use crate::world::{Side, TINY, WINDOW_MS, Weather, World};
@@ -64,6 +64,21 @@ fn in_fair_weather_the_first_challenger_plays_for_all_and_nobody_asks_the_judge(
     assert!(count(|act| matches!(act, Act::Pick { .. })) <= 2 * server.sent.len());
     assert_eq!(count(|act| matches!(act, Act::Prove { .. })), 4);
     assert_eq!(watchers.rereads, 20, "once each, at the start");
+}
+
+#[test]
+fn the_first_challenge_goes_ahead_and_the_rest_follow_even_if_it_is_never_answered() {
+    let mut world = World::new(0, 1, 0);
+    let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 3));
+    step(&mut world, &mut server, &mut [&mut watchers]);
+    watchers.challenge(&world.transcripts);
+    assert_eq!(watchers.docket.poll_acts().map(|(party, _)| party), Some(PartyNo(0)));
+    assert_eq!(watchers.docket.poll_acts(), None);
+    play_out(&mut world, &mut server, &mut [&mut watchers]);
+    assert_overturned_with_no_forfeit(&world, 1, &watchers);
+    assert_eq!(world.view(0).games.items.len(), 2);
+    // The proof gave the missing challenge a tenth of the window to get in.
+    assert!((WINDOW_MS / 10..WINDOW_MS / 4).contains(&world.now().0), "{}", world.now());
 }
 
 #[test]
