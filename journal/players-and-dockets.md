@@ -12,7 +12,7 @@ millions of picks, so a challenger has to work out where it stands.
 - `player` is pure. A `Docket` takes in events, acknowledgements and re-read duties, and gives out
   requests and acts. Its tests drive it against the real rules with messages late, lost, replayed and
   silently dropped, and with no allowance to fall back on.
-- `advocate` is one task around a docket, and workers that take jobs straight from a shared agenda.
+- `advocate` is a few desks, each a task around a docket, and workers that take jobs straight from a shared agenda.
 - `adversary` changes a `Strategy` and a `Courier`, and nothing else. A move at the last moment is a
   courier that tells the docket "busy, try again just before the deadline", so the honest code has no
   notion of dawdling, silence or garbage.
@@ -48,14 +48,23 @@ small for them misses every time.
   it falls back to breadth-first in just the storms that are long enough to need it.
 - *The same, while the most urgent deadline is far off.* Wrong: ten thousand jobs can share one far
   deadline.
-- **A quarter of the workers keep strictly to deadlines, and the rest take begun games first.** Deadlines
-  are set for one core at floor speed, so one strict worker meets them all, and no clock is needed.
+- *A quarter of the workers keep strictly to deadlines, and the rest take begun games first.* Safe, and the first that
+  was built. It did nothing: with traces cached a first round takes some 10 µs, so the strict workers had begun every answer
+  before any pick was back. Every game then lasts as long as the storm. Past 4 s, that has all 49 followers pick
+  ([staggered-moves.md](staggered-moves.md)), and again every 4 s.
+- **Moves go by deadline only as fast as one processor at floor speed would take them. Beyond that, begun games go
+  first, and at most 4,096 answers are in play.** Deadlines are set for just that processor, so it meets them all. One
+  worker is always left for it. An answer stops counting after a quarter of a window, so opponents who stall hold up nothing
+  for long.
 
-I expected that to bring the median verdict well under the p99. It did not (4.4 s against 4.7 s; the
-set-up is in [staggered-moves.md](staggered-moves.md)). With traces cached, a first round takes some 10 µs,
-so my guess is that all of them are out before any pick is back, and the queue forms at the judge.
-One run with every worker strict took 9.0 s, but runs of one build ranged from 4.3 to 6.6 s, so that
-shows little. The rule should matter when replays are cold or the cache is small; that is not measured.
+Every challenge is still sent at once; it is only the work that waits. A follower's patience starts when its pick has been
+worked out, so the games that wait cost no picks. Both sides go by deadline and then by answer number, so they agree on
+the order without a word.
+
+FIGURES
+
+Starting long answers first was not built. An answer of 1,000 tokens has one round more than one of 100, and with thousands
+in play that is small beside the time in the queue.
 
 ## What a dispute costs
 
@@ -76,12 +85,32 @@ one path and the server's work single.
 `tollgate duel` took 7 rounds on smollm2 (8 games; at most 1,333 bytes and 235 µs a check) and 8 on
 7b-shape (5 games; 2,805 bytes and 197 µs), against a bound of 9.
 
-## The one task
+## Desks
 
-In the storm of 400,000 games the challengers' task used 0.8 s of processor time in two runs, and the
-server's 0.2 to 0.3 s, on an overloaded machine. A profile shows no peak: B-tree and heap operations.
-That is well under the 3 s aimed for, so it is one task. It would become the limit near 1 s, and then
-the cases should be shared out by answer number.
+The parties' own computation in the storm was 6 s of processor time, and they spent 18. Profiles of both sides, on a busy
+32-core Xeon VM, found three things.
+
+**Fresh memory.** A quarter of the watchers' time and over half of the server's was the kernel zeroing huge pages. Each side
+grew by 230 to 300 MB in the storm, at about 12 ms a megabyte on that VM, and a task that took such a fault stood still for
+15 to 30 ms. I had expected the traces' checkpoints. More of it was passing copies of the cache, in every size, which gave each
+worker thread a page of the allocator for each size. Those copies are gone ([traces.md](traces.md#no-copies)), and the
+allocator has changed since. In a storm of 3,000 answers the two sides' system time went from 1.9 s to 0.5 s.
+
+**The one task.** The challengers' docket took 0.78 and 0.95 s in two runs, and the server's 0.40 and 0.46 s. That was after
+hash maps had replaced B-trees, and a seat was found without a search. What is left is cache misses, three or so for each of
+400,000 acknowledgements. So the answers are now shared out by number among desks, the square root of the workers in all. With
+four, a desk took 0.21 and 0.26 s, and 0.09 and 0.15 s, on the same busy machine. One task reads the feed for them all, and the
+first desk asks the judge for everyone's duties. Its reply must not overtake the gap that caused it, or an old `Cleared` could
+close a new game; so news and replies share each desk's one inbox, and the first desk hears last.
+
+The workshop is still one. Sharing it out too would have split the cache, and a 7B trace would fit no part of it.
+
+**Waking threads.** Each burst of events woke every idle worker, from the desk, for jobs of 10 µs. Now one is called at a time, and
+it calls the next. The share of wake-ups in the profile hardly moved (10% to 9%); they have only left the desk.
+
+**The first challenge goes a round trip ahead** of those of the same process's other watchers. The server starts on every answer
+at once, and one identity leads all games, so picks share batches. A proof then waits, for at most a tenth of the window, until the
+others' challenges are in. Otherwise a quick game would shut them out of the reward, and a storm would have fewer games than it says.
 
 ## Lies that count
 
