@@ -50,10 +50,10 @@ small for them misses every time.
   deadline.
 - *A quarter of the workers keep strictly to deadlines, and the rest take begun games first.* Safe, and the first that
   was built. It did nothing: with traces cached a first round takes some 10 µs, so the strict workers had begun every answer
-  before any pick was back. Every game then lasts as long as the storm. Past 4 s, that has all 49 followers pick
-  ([staggered-moves.md](staggered-moves.md)), and again every 4 s.
+  before any pick was back. Every game then lasts as long as the storm, and every trace is wanted at once. Past 4 s, by the
+  rule of [staggered-moves.md](staggered-moves.md), all 49 followers must pick too.
 - **Moves go by deadline only as fast as one processor at floor speed would take them. Beyond that, begun games go
-  first, and at most 4,096 answers are in play.** Deadlines are set for just that processor, so it meets them all. One
+  first, and at most 8,192 answers are in play.** Deadlines are set for just that processor, so it meets them all. One
   worker is always left for it. An answer stops counting after a quarter of a window, so opponents who stall hold up nothing
   for long.
 
@@ -61,7 +61,19 @@ Every challenge is still sent at once; it is only the work that waits. A followe
 worked out, so the games that wait cost no picks. Both sides go by deadline and then by answer number, so they agree on
 the order without a word.
 
-FIGURES
+Measured on a 32-core EPYC whose host was busy (its processors waited 180 to 350 s in each two minutes), with no backlog.
+The judge was the bound in every run, and every run failed the 1 ms check.
+
+| In play, at most | 8,000 answers: verdict p99 | 80,000: p50, p99 | A replica's peak there |
+|---|---|---|---|
+| 2,048 | 1.85 s | | |
+| 4,096 | 1.77, 1.92, 2.37 s | 16.9, 26.8 s | 777 MiB |
+| No limit | 1.62, 1.67 s | 21.9, 28.8 s | 1,180 MiB |
+
+So a limit costs the small storm time, since its last wave waits on round trips. In the large one it saves a third of the judge's
+memory, and little time; I had expected much more, from the followers' picks. Those were not counted, but the log was no longer
+without the limit. 8,192 is a compromise that was not itself measured. That `storm.json` just fits in it is no coincidence, as that
+is the storm that showed the cost; a limit that follows the judge's latency would be better.
 
 Starting long answers first was not built. An answer of 1,000 tokens has one round more than one of 100, and with thousands
 in play that is small beside the time in the queue.

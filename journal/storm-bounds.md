@@ -73,13 +73,26 @@ When the judge is the slower side, it gets worse. On a machine that other work h
 replayed 287,000 times, and the storm took 42 s. The likely cause: it runs ahead through the first rounds, the outbox
 sends by deadline, and so each trace has been pushed out by the time that its game comes round again.
 
+**Since then the replays have gone.** A trace is 41 KB, and not the 130 KB that the first sentence implies. A party's cache is now
+a sixteenth of its machine's memory, which here holds them all. Where it does not, traces are [shed](traces.md#shedding) and not
+dropped, and [few games are in play at a time](players-and-dockets.md#the-order-of-work), so each is made again at most once a side.
+Single runs on a busy host, with the last answers still being sold as the storm began:
+
+| Cache a side | Verdict p99 | The server's replays, whole or in part | Its processor time, and the watchers' |
+|---|---|---|---|
+| 7.8 GiB, the default there | 26.8 s | 0 | 148 and 126 s |
+| 1 GiB | 31.6 s | 68,757 | 226 and 197 s |
+
+The small storm took 1.8 to 2.4 s there, so that is still about 14 times as long. It is now the judge in both: the parties had no
+moves waiting that they were free to make. It took dissections at some 25,000 a second in the small storm and 20,000 in the large,
+and hardly any in the large one's first 2.7 s, while the challenges came in.
+
 ## Only reasoned about
 
 | Option | Why not, or not yet |
 |---|---|
 | Challenge a few thousand answers at a time, and more as they settle | It would bound the judge's memory and end the thrashing. But a server that stalls could then keep other answers from being challenged, and a storm is by definition all at once |
 | Evict the newest trace and not the oldest | With four times as many games as traces, it saves at most a quarter of the replays |
-| Begin no new answer, outside deadline order, while the outbox is long | Probably right, and safe. It helps only when the judge is slower than a quarter of the server's workers |
 | Let followers sit out more of their deadline, which is minutes in a storm | That time is for redoing their work after a crash |
 | Check signatures at the followers, or many at once | The next thing to try: four replicas check none. Checking in batches must accept exactly the same signatures |
 

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use tollgate_protocol::{AnswerNo, FloorSpeed, Lengths, LogTime, Side};
 
-/// Enough to keep a judge and both sides' processors busy, and few enough that each game is over
-/// long before its followers have to move.
-pub(super) const MOST_IN_PLAY: usize = 4096;
+/// Few enough that each game is over before its followers have to move. Half as many left the judge
+/// waiting on round trips.
+pub(super) const MOST_IN_PLAY: usize = 8192;
 
 pub(super) struct Pace {
     floor: FloorSpeed,
