@@ -62,7 +62,7 @@ worked out, so the games that wait cost no picks. Both sides go by deadline and 
 the order without a word.
 
 Measured on a 32-core EPYC whose host was busy (its processors waited 180 to 350 s in each two minutes), with no backlog.
-The judge was the bound in every run, and every run failed the 1 ms check.
+The parties used about a third of their cores, and every run failed the 1 ms check.
 
 | In play, at most | 8,000 answers: verdict p99 | 80,000: p50, p99 | A replica's peak there |
 |---|---|---|---|
@@ -104,9 +104,8 @@ The parties' own computation in the storm was 6 s of processor time, and they sp
 
 **Fresh memory.** A quarter of the watchers' time and over half of the server's was the kernel zeroing huge pages. Each side
 grew by 230 to 300 MB in the storm, at about 12 ms a megabyte on that VM, and a task that took such a fault stood still for
-15 to 30 ms. I had expected the traces' checkpoints. More of it was passing copies of the cache, in every size, which gave each
-worker thread a page of the allocator for each size. Those copies are gone ([traces.md](traces.md#no-copies)), and the
-allocator has changed since. In a storm of 3,000 answers the two sides' system time went from 1.9 s to 0.5 s.
+15 to 30 ms. I blamed passing copies of the cache, in every size, and removed them ([traces.md](traces.md#no-copies)). That did not
+stop the growth. The change of allocator did: in a storm of 3,000 answers the two sides' system time went from 1.9 s to 0.5 s.
 
 **The one task.** The challengers' docket took 0.78 and 0.95 s in two runs, and the server's 0.40 and 0.46 s. That was after
 hash maps had replaced B-trees, and a seat was found without a search. What is left is cache misses, three or so for each of

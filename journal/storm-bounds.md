@@ -83,7 +83,7 @@ Single runs on a busy host, with the last answers still being sold as the storm 
 | 7.8 GiB, the default there | 26.8 s | 0 | 148 and 126 s |
 | 1 GiB | 31.6 s | 68,757 | 226 and 197 s |
 
-The small storm took 1.8 to 2.4 s there, so that is still about 14 times as long. It is now the judge in both: the parties had no
+The small storm took 1.8 to 2.4 s there, so that is still about 14 times as long. By elimination it is now the judge in both: the parties had few
 moves waiting that they were free to make. It took dissections at some 25,000 a second in the small storm and 20,000 in the large,
 and hardly any in the large one's first 2.7 s, while the challenges came in.
 
