@@ -119,6 +119,7 @@ in pages now, and chunks are packed as they arrive. Test: rules `among_a_million
 
 **Still open.**
 
+- *Large runs on a contended host can fail the 1 ms.* Two had [one check of about 1.2 ms](slow-checks.md#the-large-runs), of unknown cause.
 - *How hard `flood.json` hits depends on the machine.* False challengers that are starved of processor time miss the
   windows: its runs had from 3,840 to 721,000 games. Read `games` before taking a pass for much. The judge refused batches
   as busy by the thousand only in the one-core run; otherwise servers and flow control held the load back before it did.

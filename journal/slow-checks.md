@@ -115,7 +115,7 @@ The first build of the third had a bug: the library's parser refused some sample
 - A stall of ours loses a period for each pulse that is late, or in an interrupt. In a C loop at load 64, stalls of 1.1 ms were caught 995
   times in 1,000, and those of 1.5 and 2.5 ms every time. A reviewer found page faults and blocking reads to make pulses late as well:
   1.1 ms of them was caught 71 to 85% of the time, 1.5 ms 94 to 99%, and 2 ms always. **So this is not quite as strict as the bare clock.**
-- A host that crawls while its pulses stay punctual still counts against us. Two runs below came to exactly 1,000 us.
+- A host that crawls while its pulses stay punctual still counts against us. Three runs below came to exactly 1,000 us.
 - A pulse costs 15 us in this VM, and each switch of threads 8 us more. Sampling two replicas of five from outside, in a short storm,
   added about 0.6 s to a follower's 9.3 s, and 30% to its two checking pools. A finer pulse would cost more.
 - It needs root or `CAP_PERFMON`, and the kernel's symbols to know an interrupt. Without them the measure is only stricter, and the
@@ -134,3 +134,13 @@ the usual layout. The first three kept a log of their long readings.
 | `storm-faults`, with its history | And the last piece | 1,000 | 7,123 | Passed |
 | `flood` | And the digest | 1,000 | 3,576 | **Failed** otherwise: starved servers left 35 purchases undelivered |
 
+| `storm-faults`, with its history | The same | 1,221 | 8,402 | **Failed**, on one replica; the cause is unknown |
+| `siege` | The same | 941 | 4,285 | Passed |
+
+The judge's own benchmark was run once with 80,000 answers of 50 games each, on two cores a replica. Its parties stopped on a retried move
+before the end. By then each replica had applied 19 million acts, with slowest checks of 441 to 1,000 us, and 2.7 to 12.9 ms by the clock.
+A full `market` on separate virtual machines, with the third rule, **failed** with 1,250 us, of a cause that is unknown.
+
+So the work of a check is bounded, and the only causes of ours known to be left are fresh pages and a huge dispute's list of pages.
+**A large run on a contended host can still fail.**
+The limit and the pulse's slack were left as they were.
