@@ -149,8 +149,10 @@ fn run(
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let threads = Threads::start().map_err(misconfigured)?;
-    // Two for Raft: a leader has a storm's entries to encrypt and send four times over.
-    let (consensus, parties) = (runtime("consensus", 2)?, runtime("parties", cores())?);
+    // They share the cores with the rules and the signatures. More threads would only wake each other.
+    let workers = cores().div_ceil(2);
+    let (consensus, parties) =
+        (runtime("consensus", workers.min(2))?, runtime("parties", workers)?);
     let book = consensus.block_on(async { AddressBook::new(&cluster, &secrets) });
     let book = Arc::new(book.map_err(misconfigured)?);
     let unusable = |error: io::Error| match error.kind() {
