@@ -8,7 +8,7 @@ The most that had been run was 2 million, which took 640 MiB against 250 with no
 said "no trend", but its claims were all alike and it stopped at 1.5 million.
 
 `cargo bench -p tollgate-judge -- backlog` files claims with random tokens of the market's lengths (127 on average) from 30,000
-users. It reads 4,667 of them back, restarts a follower three times and empties one three times under 2,300 claims a second.
+users. It reads some 5,000 of them back, restarts a follower three times and empties one three times under 2,300 claims a second.
 Every figure here is *measured*, one run each, on AMD EPYC virtual machines: a replica to a machine, pinned to two cores, with
 1 ms between machines. Those differ in speed, so rates from different columns say little.
 
@@ -17,7 +17,7 @@ Every figure here is *measured*, one run each, on AMD EPYC virtual machines: a r
 | Memory at 1, 2, 7 and 14 million, MiB | 476, 555, 789, 844 | 457, 556, 642, 682 | 320, 370, 389, 388 |
 | State at 14 million, MiB | 11,098 | 7,583 | 7,568 |
 | Claims a second, at first and from 7 to 13 million | 20,700, then 16,000 | 20,700, then 19,700 | 19,600, then 18,900 |
-| Refill | 105 s | 72, 69, 77 s | |
+| Refill | 105 s | 72, 69, 77 s | 76, 71, 67 s |
 
 [Capacity](../docs/capacity.md) has the rest of the last column.
 

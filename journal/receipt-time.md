@@ -64,6 +64,18 @@ of small order passes or fails with the draw, while a strict check always refuse
 multiplication for each signature, which is about what batching saves. Replicas could then disagree with a gateway on
 whether an order was signed. The other way is to define validity with the cofactor everywhere, which changes the protocol.
 
+Each check was made cheaper instead. These are the least of 300 timings, on a quiet EPYC:
+
+| One check | AVX2 | AVX-512 IFMA |
+|---|---|---|
+| `verify_strict` | 38.8 us | 28.3 |
+| **The same verdict, by comparing R with the eight points of small order** | 34.6 | **23.9** |
+| That, with the key already unpacked | 30.7 | 18.6 |
+
+The library has the IFMA arithmetic and chooses it at run time, but builds it only when asked, hence a line in `.cargo/config.toml`.
+The last row was not built: it needs a cache of keys, shared between threads. With the second row and [the store's fixes](backlog.md),
+the benchmark gave 29,700, 30,800 and 32,900 claims a second, with each replica on two cores of a machine of its own.
+
 ## The full market, on the finished code
 
 One run of `market.json` at `ef61f69`, backlog and all, on a 32-core Xeon with nothing else running: receipt p50 4.4 ms, **p99 15.8 ms**
