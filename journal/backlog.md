@@ -87,7 +87,8 @@ Paying an answer rewrote its row, which for the same reason would have stayed on
 counts as paid unless it says otherwise, so an undisputed answer is written once and never touched.
 
 On five machines with a 40 s window and 10 s of retention, the token table held 182 MiB after 7 million answers, of 2,400 written.
-That run has no trial, since `operator init` cannot set the retention.
+In another, with a replica wiped and one killed while pruning went on, the five hashes agreed.
+Neither has a trial, since `operator init` cannot set the retention.
 
 ## Catching up needed no change
 

@@ -175,6 +175,10 @@ no setting, but one in flight at a time is what makes a stall cost no log time (
 reading over 0.3 ms seemed to clear the machines, but it had too few laps: a denser one, beside busy replicas, read up to 14 ms for
 15 us of arithmetic. How much was which is not known, nor the cause of one check of 1,024 us since. A [pulse](slow-checks.md) now tells them apart.
 
+**A restarted replica found its port taken**, which failed the fault test `the_lead_never_goes_to_a_replica_that_is_down`. Local
+clusters chose ports under 32,768 to keep clear of outgoing connections, but that machine numbered those from 16,384. They now
+ask the system. The fault test is unchanged. Test: cluster `ports_that_outgoing_connections_may_take`.
+
 **Ten of 451 shares died waiting for the driver.** It listens from the start but accepts only once the backlog has loaded, and
 the kernel queued 128 connections. It now asks for 4,096. Test: load `hundreds_of_shares_can_wait`.
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use anyhow::Context;
 
-/// Below the range from which systems number outgoing connections. A port in that range can be
+/// Below the range from which most systems number outgoing connections. A port in that range can be
 /// given away in the moment between a node's death and its restart.
 const QUIET: Range<u16> = 10_240..32_768;
 const BLOCK: u16 = 256;
@@ -26,13 +26,10 @@ impl Ports {
         if first != 0 {
             return Ok(Self { left: first..u16::MAX, claim: None });
         }
-        let mut blocks: Vec<_> = QUIET.step_by(BLOCK.into()).collect();
-        let shuffle = RandomState::new();
-        blocks.sort_by_key(|start| shuffle.hash_one(start));
         let claim = |start: u16| {
             Some(Self { left: start + 1..start + BLOCK, claim: Some(listen(start).ok()?) })
         };
-        blocks
+        blocks(first_outgoing().unwrap_or(QUIET.end))
             .into_iter()
             .find_map(claim)
             .context("no block of ports is free; name one with --port")
@@ -51,6 +48,19 @@ impl Ports {
     }
 }
 
+/// Where each block starts, in random order, but first those that end by `first_outgoing`.
+fn blocks(first_outgoing: u16) -> Vec<u16> {
+    let (mut blocks, shuffle) = (Vec::from_iter(QUIET.step_by(BLOCK.into())), RandomState::new());
+    blocks.sort_by_key(|start| (start + BLOCK > first_outgoing, shuffle.hash_one(start)));
+    blocks
+}
+
+/// The lowest port that this system gives to outgoing connections, if it says.
+fn first_outgoing() -> Option<u16> {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    range.split_whitespace().next()?.parse().ok()
+}
+
 fn listen(port: u16) -> std::io::Result<TcpListener> {
     TcpListener::bind((Ipv4Addr::LOCALHOST, port))
 }
@@ -63,6 +73,11 @@ mod tests {
     fn two_clusters_never_get_the_same_port_though_neither_has_bound_it() {
         let (mut one, mut other) = (Ports::starting_at(0).unwrap(), Ports::starting_at(0).unwrap());
         assert_ne!(one.take().unwrap().port() / BLOCK, other.take().unwrap().port() / BLOCK);
+    }
+
+    #[test]
+    fn ports_that_outgoing_connections_may_take_are_the_last_resort() {
+        assert!(blocks(16_384).is_sorted_by_key(|&start| start >= 16_384));
     }
 
     #[test]
