@@ -168,7 +168,7 @@ TRIALS = {
     ),
     **{f"arity-{k}": Load("storm", ("--arity", k), suits_baseline=False) for k in ARITIES},
     "claims": Bench("-p tollgate-judge -- claims", {"per_s": r"(\d+) claims a second"}),
-    "scatter": Load("overload"),
+    "overload": Load("overload"),
     "every-pick": Bench(
         "-p tollgate-judge -- storm 80000",
         {f"rss_mib_{replica}": rf"replica {replica}: .* peak (\d+) MiB" for replica in range(5)},

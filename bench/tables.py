@@ -26,7 +26,7 @@ GOALS = [
     ("Tenfold: verdict p99 within 12 times, s", "tenfold", "p99_s", (12, "storm", "p99_s", 0)),
     ("The same with 1 GiB a side for traces", "tenfold-1gib", "p99_s", (12, "storm", "p99_s", 0)),
     ("Tenfold: memory of a replica, MiB", "tenfold", "rss_mib", 1024),
-    ("150,000 games that each go their own way: the same", "scatter", "rss_mib", 1024),
+    ("150,000 games that each go their own way: the same", "overload", "rss_mib", 1024),
     ("Log time in a flood of refused moves, in times real time", "refusals", "log_time_times", 0.9),
     ("14M pending: memory of a replica, MiB", "pending-14m", "rss_mib", 1024),
     ("14M pending: disk an answer beside its tokens, bytes", "pending-14m", "answer_bytes", 400),

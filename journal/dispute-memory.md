@@ -51,7 +51,9 @@ A checkpoint that is due is saved after each entry, until half a megabyte less i
 fast games change, and no entry waits for much more than its own changes. What is unsaved counts toward the limit, which is now 80 MiB.
 
 I expected that limit to set the peak, and it did not: 96 and 80 MiB gave the same. `fjall` lets four full memtables of each table wait to
-be flushed, and here each is a whole checkpoint. A checkpoint now waits until the last has left memory.
+be flushed, and here each is a whole checkpoint. A checkpoint now waits until the last has left memory. That gave only
+about 50 MiB, and other changes to the rules came with it. By the sums above the peak should be near 800 MiB; the rest has not been found.
+A run to see whether the allocator holds it failed, since the benchmark's parties could not take a move that had been sent twice.
 
 ## Measured
 
@@ -64,8 +66,9 @@ One run each, on a machine at load averages of 40 to 80, so the times say little
 | Pages | 1,146 to 1,186 | 808, 2,100 ms | 88 to 96 s | 560 for 141,000 |
 | With jemalloc | 1,001 to 1,025 | 330, 886 ms | 81 to 90 s | |
 | Checkpoints of 80 MiB | 1,024 to 1,058 | 268, 424 ms | 83 to 106 s | 637 for 140,000 |
+| **Each waits for the last to leave memory** | **974 to 1,004** | 253, 339 ms | 89 to 91 s | |
 
-The price is processor time: a storm that outgrows a checkpoint has its pages written again in every round. `flood.json` levelled off at
+So the receipts' tail in this storm is no shorter than it was. The price is processor time: a storm that outgrows a checkpoint has its pages written again in every round. `flood.json` levelled off at
 857 MiB for 350,000 games, and in another run at 913 for 721,000.
 
 With the cache set to nothing, so that every entry reads its disputes from the store, 150 simulated runs and `every-play.json` kept every promise.

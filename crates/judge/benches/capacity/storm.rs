@@ -2,13 +2,14 @@
 //! game makes every pick.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tollgate_client::{Client, Feed, Listener, News, Party};
-use tollgate_protocol::{Act, AnswerNo, Done, Event, Outcome, Topics};
+use tollgate_protocol::{Act, AnswerNo, Event, Outcome, Refusal, Topics};
 
 use crate::replicas::Replicas;
 use crate::stall::{OUTPUT, PROMPT};
@@ -44,9 +45,10 @@ pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
 
     let before = replicas.cpu();
     tokio::spawn(defend(market.clone(), server, demands));
-    let games = watchers
-        .into_iter()
-        .map(|(party, feed)| tokio::spawn(prosecute(market.clone(), party, feed, answers)));
+    let finished: Arc<[_]> = (0..answers).map(|_| AtomicU32::new(0)).collect();
+    let games = watchers.into_iter().map(|(party, feed)| {
+        tokio::spawn(prosecute(market.clone(), party, feed, finished.clone()))
+    });
     let (verdicts, receipts) = market.beside(230, join_all(games)).await;
     let rounds = market.stall.path.len() as u64 - 1;
     let verdicts = Times::new(verdicts.into_iter().flat_map(Result::unwrap).collect());
@@ -94,13 +96,14 @@ impl Game {
     }
 }
 
-/// Gives the time to each verdict.
+/// Gives the time to each verdict. `finished` counts, for each answer, the games at its last step.
 async fn prosecute(
     market: Arc<Market>,
     party: Party,
     mut feed: Feed,
-    answers: u64,
+    finished: Arc<[AtomicU32]>,
 ) -> Vec<std::time::Duration> {
+    let answers = finished.len() as u64;
     let (ear, mut heard) = mpsc::unbounded_channel();
     let ear: Arc<dyn Listener> = Arc::new(Ear(ear));
     let (mut games, mut verdicts) = (vec![Game::default(); answers as usize], vec![]);
@@ -118,11 +121,15 @@ async fn prosecute(
                 }
             },
             Some(answered) = heard.recv() => for (act, outcome) in answered {
-                let Done::Arrived { ahead } = outcome.unwrap() else { continue };
+                if matches!(act, Act::Prove { .. }) {
+                    continue;
+                }
+                assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)), "{outcome:?}");
                 let answer = act.answer().unwrap();
                 let game = &mut games[answer.0 as usize];
                 game.arrived += 1;
-                let is_last = usize::from(game.arrived) == market.stall.path.len() && ahead == WATCHERS - 1;
+                let is_last = usize::from(game.arrived) == market.stall.path.len()
+                    && finished[answer.0 as usize].fetch_add(1, Ordering::Relaxed) == WATCHERS - 1;
                 moves.extend(game.next_pick(answer).or(is_last.then(|| market.stall.proof(answer))));
             },
         }
