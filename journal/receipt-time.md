@@ -100,3 +100,7 @@ rules 0.3 and 1.0. Each pair below is from one machine, one run each, and is the
 Only the last was better both times, by less than runs differ, and it would still starve checkpoints on a busy machine. None was
 kept. The wait for an entry was the timer, which rounds 1 ms of spacing up to 2.2. The flush could be made cheaper by writing
 into files that are already allocated, which `raft-log` does not do; that was not tried.
+
+With the store fixed, signatures cheaper and an overdue proposer woken by the next claim, the full `market.json` was run once with
+each replica on a machine of its own, 1 ms from the others and from the parties: p50 7.3 ms, **p99 14.0**, slowest 140, in 420 MiB.
+Each receipt there has three round trips that one machine does not. That run failed on one check of 1,250 us, cause unknown.
