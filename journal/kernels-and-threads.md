@@ -139,7 +139,7 @@ it changed nothing. Small C programs measured:
 
 - A cache line's round trip is about 100 ns within a group and **450 ns** between two. Over half of the pairs are far.
 - Eight threads read 148 MB at 50 to 120 GB/s, mostly 60 to 80, by where they happened to lie. A token is 149 MB of weights and
-  cache, so **the wall is about 450 tokens a second**. The engine made 170 to 190 in that sitting, so memory was not yet the limit.
+  cache, so **the wall is about 400 to 540 tokens a second**. The engine made 170 to 190 in that sitting, so memory was not yet the limit.
 - Huge pages, small pages and a mapped file could not be told apart. We had suspected the TLB.
 
 A clock around each node showed the rest. A layer took 160 us where memory needs 60. `attention-output` took 16 us for 5 us of
@@ -189,3 +189,21 @@ to 69.
 Attention also prefetched only every other line of keys and values. That is mended, and a lone run's cache now grows on all
 threads too. Neither was timed alone.
 
+### Results
+
+`bench/run.py llama-1 llama-8 plain-read` on the quiet EPYC, three runs. On eight threads a run is the median of five turns each.
+Neither engine is pinned. Tokens a second:
+
+| Threads | Phase | Tollgate | llama.cpp Q8_0 | Times |
+|---|---|---|---|---|
+| 1 | Prefill | 549, 534, 545 | 261, 255, 255 | 2.10, 2.10, 2.14 |
+| 1 | Decode | 153, 138, 154 | 60, 60, 59 | 2.57, 2.28, 2.59 |
+| 8 | Prefill | 2,899, 2,775, 2,717 | 1,443, 1,384, 1,311 | 2.01, 2.01, 2.07 |
+| 8 | Decode | 425, 409, 425 | 219, 197, 205 | 1.94, 2.08, 2.08 |
+
+Committing is 0.6% of each run. Decoding now reads 21 to 23 GB/s on one thread, where a bare loop reads 25 to 26. On eight it reads
+61 to 63 GB/s, and that sitting's bare loop only 46 to 51. So the loop is no strict bound: its threads may have lain differently, and
+they do not keep to their own shares, some of which may stay in a third-level cache. We did not find out which. Either way, memory
+is now the limit.
+
+**The gain cost another goal**: sixteen buyers no longer get three times one buyer's tokens. See [selling.md](selling.md).

@@ -33,6 +33,20 @@ usually off its core, which may be the whole explanation; this needs a quiet mac
 remains there, a lane should narrow as it fills. Sixteen buyers got 1.8 times one buyer's tokens, short
 of the goal of 3, on a mix in which half the positions are prompt and so are batched already.
 
+Later, on a quiet EPYC with the faster engine (`bench/run.py buyers-8 buyers`; output tokens a second, three runs):
+
+| Threads | 1 buyer | 16 buyers | Times |
+|---|---|---|---|
+| 8, one lane | 455, 442, 409 | 1,237, 1,228, 1,214 | 2.72, 2.78, 2.96 |
+| 32, three lanes | 470, 488, 471 | 1,384, 1,419, 1,423 | 2.94, 2.91, 3.02 |
+
+**That misses 3.** The engine before gave about 195 and 735 on eight threads there (3.6 to 4.0 times, without the runner). Sixteen
+buyers gained two thirds, and one buyer more than doubled. On eight threads the limit is arithmetic: an output token brings a prompt
+token with it, and at the prefill's own rate the two would allow about 1,300. Thirty-two threads should do far better, and were not
+profiled. The likely cause is that each lane then decodes five or six runs on ten threads, which is too many runs for
+[the way that a lone position goes](kernels-and-threads.md) and too few to pay for handing out every step. That way could be extended to
+a few positions, or lanes could narrow as they fill. Neither has been tried.
+
 **There is no queue.** A lane takes a run if it has fewer than 256 and less than 10 s of prompts to
 read at the floor speed; otherwise the order is declined with a time to retry. A queue would hide
 overload from the one party that can do something about it, the buyer, who has other servers to go to.

@@ -1,4 +1,6 @@
-//! How fast this machine merely reads what decoding one smollm2 token must: the wall for any engine.
+//! How fast this machine merely reads what decoding one smollm2 token must.
+//!
+//! Any thread takes any piece, so none finds its own last reading in a cache, as the engine may.
 //!
 //!     cargo bench -p tollgate-model --bench memory
 
