@@ -52,8 +52,10 @@ fast games change, and no entry waits for much more than its own changes. What i
 
 I expected that limit to set the peak, and it did not: 96 and 80 MiB gave the same. `fjall` lets four full memtables of each table wait to
 be flushed, and here each is a whole checkpoint. A checkpoint now waits until the last has left memory. That gave only
-about 50 MiB, and other changes to the rules came with it. By the sums above the peak should be near 800 MiB; the rest has not been found.
-A run to see whether the allocator holds it failed, since the benchmark's parties could not take a move that had been sent twice.
+about 50 MiB, and other changes to the rules came with it.
+
+Another 120 MiB is freed memory that the allocator keeps for 10 s. With `dirty_decay_ms:500` the storm below peaked at 849 to 859 MiB. That was
+not adopted: its one run, at a load average of 100, had receipts of 2 s, and what the page faults cost a check was not measured.
 
 ## Measured
 
