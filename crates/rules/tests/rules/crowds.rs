@@ -1,6 +1,6 @@
 //! Disputes of many pages, and what they cost in memory and in rows read.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
@@ -118,11 +118,20 @@ fn a_dispute_whose_games_are_all_lost_leaves_memory_and_forgets_nothing() {
     assert_eq!(room.status(answer), Status::Overturned(By::Step));
 }
 
-struct Counting(MemoryStore, Cell<usize>);
+/// Keeps the length of each row that is read.
+struct Counting(MemoryStore, RefCell<Vec<usize>>);
+
+/// The rows that `work` reads in a judge that has just been restarted.
+fn rows_read(room: &mut Courtroom, work: impl FnOnce(&mut Rules<Counting>)) -> Vec<usize> {
+    let mut rules = Rules::open(Counting(room.rows(), RefCell::default()), &room.genesis).unwrap();
+    rules.store().1.take();
+    work(&mut rules);
+    rules.store().1.take()
+}
 
 impl Store for Counting {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
-        self.0.get(table, key).inspect(|row| self.1.update(|bytes| bytes + row.len()))
+        self.0.get(table, key).inspect(|row| self.1.borrow_mut().push(row.len()))
     }
 
     fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
@@ -145,10 +154,12 @@ fn a_move_reads_only_a_few_pages_of_a_dispute_that_is_not_in_memory() {
     let whole_bytes = room.rules.held_bytes();
     room.challenge(WATCHER, answer);
     let proof = room.play_to_proof(answer, &lie, (WATCHER, &honest));
+    let rounds = usize::from(room.duties(WATCHER, answer)[0].round);
     for (party, act) in [(RIVAL, Act::Challenge { answer }), (WATCHER, proof)] {
-        let mut rules = Rules::open(Counting(room.rows(), Cell::new(0)), &room.genesis).unwrap();
-        rules.act(party.key(), &act).unwrap();
-        let read_bytes = rules.store().1.get();
+        let rows = rows_read(&mut room, |rules| _ = rules.act(party.key(), &act).unwrap());
+        // Each spot on the way may have a page to itself, and so may the game that made it.
+        assert!(rows.len() <= 1 + 2 * (1 + rounds), "{rows:?}");
+        let read_bytes: usize = rows.iter().sum();
         assert!(
             read_bytes < 64 << 10 && read_bytes < whole_bytes / 2,
             "{read_bytes} of {whole_bytes}"
@@ -171,7 +182,7 @@ fn a_servers_duties_are_found_without_reading_the_games_of_a_crowd_that_keeps_to
     (3..3003).for_each(|party| room.challenge(Party(party), answer));
     room.make_move(SERVER, answer, &Run::honest());
     room.wait(0);
-    let rules = Rules::open(Counting(room.rows(), Cell::new(0)), &room.genesis).unwrap();
-    rules.query(&Query::Duties { party: SERVER.key(), scope: Scope::Only(vec![answer]) });
-    assert!(rules.store().1.get() < 8 << 10, "{}", rules.store().1.get());
+    let query = Query::Duties { party: SERVER.key(), scope: Scope::Only(vec![answer]) };
+    let rows = rows_read(&mut room, |rules| _ = rules.query(&query));
+    assert!(rows.len() <= 2, "{rows:?}");
 }
