@@ -114,7 +114,7 @@ The first build of the third had a bug: the library's parser refused some sample
 
 - A stall of ours loses a period for each pulse that is late, or in an interrupt. In a C loop at load 64, stalls of 1.1 ms were caught 995
   times in 1,000, and those of 1.5 and 2.5 ms every time. A reviewer found page faults and blocking reads to make pulses late as well:
-  1.1 ms of them was caught 71 to 85% of the time, 1.5 ms 94 to 99%, and 2 ms always. **So this is not quite as strict as the bare clock.**
+  1.1 ms of them was [caught](third-check.md) 41 to 94% of the time, 1.5 ms 94 to 100%, and 2 ms always. **So this is not quite as strict as the bare clock.**
 - A host that crawls while its pulses stay punctual still counts against us. Three runs below came to exactly 1,000 us.
 - A pulse costs 15 us in this VM, and each switch of threads 8 us more. Sampling two replicas of five from outside, in a short storm,
   added about 0.6 s to a follower's 9.3 s, and 30% to its two checking pools. A finer pulse would cost more.
