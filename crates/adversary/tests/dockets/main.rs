@@ -67,13 +67,12 @@ fn in_fair_weather_the_first_challenger_plays_for_all_and_nobody_asks_the_judge(
 }
 
 #[test]
-fn the_first_challenge_goes_ahead_and_the_rest_follow_even_if_it_is_never_answered() {
+fn the_other_challenges_are_played_even_if_the_first_is_never_answered() {
     let mut world = World::new(0, 1, 0);
     let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 3));
     step(&mut world, &mut server, &mut [&mut watchers]);
     watchers.challenge(&world.transcripts);
     assert_eq!(watchers.docket.poll_acts().map(|(party, _)| party), Some(PartyNo(0)));
-    assert_eq!(watchers.docket.poll_acts(), None);
     play_out(&mut world, &mut server, &mut [&mut watchers]);
     assert_overturned_with_no_forfeit(&world, 1, &watchers);
     assert_eq!(world.view(0).games.items.len(), 2);

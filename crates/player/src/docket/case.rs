@@ -15,8 +15,6 @@ pub(super) struct Case {
     places: Vec<Place>,
     /// In order of party.
     pub seats: Vec<Seat>,
-    /// Those whose challenges go out once the first has been answered, or the alarm rings.
-    pub seconds: Vec<PartyNo>,
     /// When its latest move was worked out.
     pub decided_at: LogTime,
     /// The latest interval that the server was heard to owe a dissection of.

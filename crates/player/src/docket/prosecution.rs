@@ -66,23 +66,15 @@ impl Prosecution {
     }
 
     /// Has each of `parties` challenge an answer, and keep trying while its window is open.
-    ///
-    /// The first goes a round trip ahead. It alone sets the server to work, which should not wait
-    /// behind the others' challenges, and one that leads all games fills its batches with picks.
     pub fn challenge(&mut self, answer: AnswerNo, lengths: Lengths, parties: &[PartyNo]) {
         let (whole, now) = (self.clerk.course().whole(lengths), self.clerk.now);
         if !parties.is_empty() {
             self.cases.entry(answer).or_default().seats.reserve_exact(parties.len());
         }
-        let is_new = |&party: &PartyNo| self.admit(party, answer, whole, 0, SeatState::Challenging);
-        let new: Vec<_> = parties.iter().copied().filter(is_new).collect();
-        let Some((&first, seconds)) = new.split_first() else { return };
-        self.challenges.push(first, now, answer);
-        if let Some(case) = self.cases.get_mut(&answer).filter(|_| !seconds.is_empty()) {
-            case.seconds.extend(seconds);
-            // The judge may never answer the first, and the window is closing.
-            let at = now.after(self.clerk.patience_ms() / 10);
-            self.clerk.followers.set_alarm((answer, case), at);
+        for &party in parties {
+            if self.admit(party, answer, whole, 0, SeatState::Challenging) {
+                self.challenges.push(party, now, answer);
+            }
         }
     }
 
@@ -161,7 +153,6 @@ impl Prosecution {
 
     fn handle_challenged(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
         let (clerk, Some(case)) = (&mut self.clerk, self.cases.get_mut(&answer)) else { return };
-        case.seconds.drain(..).for_each(|second| self.challenges.push(second, clerk.now, answer));
         let Ok(index) = case.seat(party) else { return };
         let Seat { place, state: SeatState::Challenging, .. } = case.seats[index] else { return };
         match outcome {
@@ -243,7 +234,6 @@ impl Docket for Prosecution {
         while let Some(answer) = self.clerk.followers.poll(now) {
             if let Some(case) = self.cases.get_mut(&answer) {
                 case.alarm = None;
-                case.seconds.drain(..).for_each(|second| self.challenges.push(second, now, answer));
                 self.clerk.marshal((answer, case));
             }
         }
