@@ -30,6 +30,8 @@ pub struct Setup {
     pub data: PathBuf,
     /// See [`Config::log_retention_bytes`].
     pub log_retention_bytes: u64,
+    /// See [`Cpu::is_profiled`](crate::host::Cpu::is_profiled).
+    pub is_profiled: bool,
 }
 
 /// A replica's three sockets.
@@ -141,14 +143,14 @@ fn run(
     listeners: Listeners,
     started: &mpsc::Sender<Replica>,
 ) -> Result<Stopped, Stopped> {
-    let Setup { cluster, cluster_file, secrets, data, log_retention_bytes } = setup;
+    let Setup { cluster, cluster_file, secrets, data, log_retention_bytes, is_profiled } = setup;
     if secrets.judge().key() != cluster.genesis.judge {
         return Err(Stopped::Misconfigured("the key file is not one of this cluster's".to_owned()));
     }
     // The first touch of a huge page clears 2 MiB, which would take a check far over its budget.
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
-    let threads = Threads::start().map_err(misconfigured)?;
+    let threads = Threads::start(is_profiled).map_err(misconfigured)?;
     // They share the cores with the rules and the signatures. More threads would only wake each other.
     let workers = cores().div_ceil(2);
     let (consensus, parties) =

@@ -68,6 +68,7 @@ meters! {
     connection_bytes, false, "What parties' connections are charged for holding";
     dispute_bytes, false, "The memory that disputes take";
     largest_check_bytes, false, "The largest act applied";
-    slowest_check_us, false, "The most processor time that one act has taken, before the log or in the rules";
+    slowest_check_us, false, "The most processor time that one act has taken, before the log or in the rules; unless checks are profiled, a long reading counts for what the same work took again, here or on most replicas";
     longest_reading_us, false, "The same by the thread's clock alone, which includes interrupts and stops of a virtual processor";
+    doubted_readings, true, "Readings so long that the same work was timed again";
 }

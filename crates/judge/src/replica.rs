@@ -124,6 +124,7 @@ impl Replica {
         let sequencer = Sequencer::new(machine.clone(), config.lane_room);
         halt.spawn(forwarding);
         halt.spawn(reading);
+        halt.spawn(machine.clone().resolve_doubts(id, peers.clone()));
         halt.spawn(sequencer.clone().run(id, raft.clone(), leadership.clone()));
 
         let replica = Self(Arc::new(Parts {

@@ -30,6 +30,10 @@ pub struct Args {
     #[arg(long, value_name = "MIB", default_value_t = (Config::LOG_RETENTION_BYTES >> 20) as u32,
           value_parser = clap::value_parser!(u32).range(1..))]
     log_retention_mib: u32,
+    /// Catch a check that is slow once, on this replica alone. It needs CAP_PERFMON to tell that from
+    /// an interrupt, and slows a storm by about a sixth.
+    #[arg(long, env = "TOLLGATE_PROFILE_CHECKS")]
+    profile_checks: bool,
 }
 
 impl Args {
@@ -51,6 +55,7 @@ impl Args {
             secrets,
             data: self.data,
             log_retention_bytes,
+            is_profiled: self.profile_checks,
         };
         let daemon = Daemon::start(setup, listeners)?;
         tokio::select! {

@@ -32,6 +32,12 @@ pub trait Cpu: Send + Sync + 'static {
     /// The processor time that the calling thread has used.
     fn thread_time(&self) -> ThreadTime;
 
+    /// Whether every reading counts by itself, less what the thread's pulse shows was not its work.
+    /// A pulse takes about a sixth of a storm's time.
+    fn is_profiled(&self) -> bool {
+        false
+    }
+
     /// How much wall time should pass between two readings of that clock.
     fn resolution(&self) -> Duration {
         Duration::ZERO

@@ -1,7 +1,7 @@
 //! How long checks take.
 //!
 //! A thread's clock goes on while the kernel serves the machine's interrupts, and while the host of
-//! a virtual machine has stopped the processor. Either can take over a millisecond. So the thread
+//! a virtual machine has stopped the processor. Either can take over a millisecond. So a profiled thread
 //! also has a *pulse*, a timer that interrupts it after every [`PULSE`] on that clock. A period is
 //! left out if its pulse finds the kernel serving an interrupt, or if it comes late, which means that
 //! the processor was not there to take it. All else counts: our code, the allocator's, system calls
@@ -39,7 +39,7 @@ impl ThreadTime {
     }
 }
 
-/// Times a series of checks, and keeps the slowest in the meters.
+/// Times a series of checks.
 ///
 /// Wall time would count every preemption, and reading the thread's own clock is a system call that
 /// costs more than a pick does. So that clock is read only once [`Cpu::resolution`] of wall time
@@ -49,21 +49,37 @@ pub(crate) struct Stopwatch<'a> {
     meters: &'a Meters,
     read_at: Instant,
     reading: ThreadTime,
+    longest: Duration,
 }
 
 impl<'a> Stopwatch<'a> {
     pub fn start(cpu: &'a dyn Cpu, meters: &'a Meters) -> Self {
-        Self { cpu, meters, read_at: Instant::now(), reading: cpu.thread_time() }
+        Self {
+            cpu,
+            meters,
+            read_at: Instant::now(),
+            reading: cpu.thread_time(),
+            longest: Duration::ZERO,
+        }
     }
 
     /// A check has ended.
     pub fn lap(&mut self) {
         if let Some(earlier) = self.read() {
-            let (ran, billed) =
-                (self.reading.ran_since(earlier), self.reading.billed_since(earlier));
-            self.meters.slowest_check_us.raise(ran.as_micros() as u64);
+            let billed = self.reading.billed_since(earlier);
+            self.longest = self.longest.max(billed);
             self.meters.longest_reading_us.raise(billed.as_micros() as u64);
+            if self.cpu.is_profiled() {
+                self.meters
+                    .slowest_check_us
+                    .raise(self.reading.ran_since(earlier).as_micros() as u64);
+            }
         }
+    }
+
+    /// The longest lap, by the clock alone.
+    pub fn longest(&self) -> Duration {
+        self.longest
     }
 
     /// Leaves out the time since the last lap, which was not spent on a check.

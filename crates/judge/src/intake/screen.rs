@@ -10,7 +10,7 @@ use tollgate_rules::Entry;
 use super::Checked;
 use super::twins::Proving;
 use crate::Replica;
-use crate::host::Pool;
+use crate::host::{Pool, Stopwatch};
 use crate::state::{Command, Machine};
 
 /// How often a batch waits for a twin. Bad proofs can delay a good one no longer than this.
@@ -100,32 +100,21 @@ impl Replica {
         Ok(Ok(Screened { refusals, rest, proving }))
     }
 
-    /// Checks the signature, and then each act.
+    /// Parts the acts that the log is to hear of from those that are refused.
     fn check(
         &self,
         batch: Signed<Batch>,
         lane: Lane,
     ) -> Result<(Refusals, Option<Checked>), Refusal> {
-        let Machine { digest, meters, genesis, .. } = &*self.machine;
-        let mut stopwatch = self.machine.stopwatch();
-        let verified = batch.verify(genesis.cluster);
-        stopwatch.lap();
-        verified?;
-
+        let refusals = self.machine.timed(|| {
+            let mut stopwatch = self.machine.stopwatch();
+            (self.sift(&batch, &mut stopwatch), stopwatch.longest())
+        })?;
+        let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
+        self.machine.meters.moot_acts.add(moot.count() as u64);
         let Signed { body: Batch { mut acts }, signer, .. } = batch;
-        let (mut refusals, mut places) = (vec![], 0..);
-        acts.retain(|act| {
-            let moot = digest.moot(act).inspect(|_| meters.moot_acts.add(1));
-            let refusal = moot.or_else(|| act.check(genesis.cluster, signer).err());
-            // Moves have nothing to check here, and reading the clock would be all their cost.
-            if !matches!(act, Act::Challenge { .. }) && act.lane() != Lane::Moves {
-                stopwatch.lap();
-            }
-            let is_passed = refusal.is_none();
-            refusals.extend(places.next().zip(refusal));
-            is_passed
-        });
-        stopwatch.lap();
+        let (mut places, mut refused) = (0.., refusals.iter().map(|(place, _)| *place).peekable());
+        acts.retain(|_| places.next().is_none_or(|place| refused.next_if_eq(&place).is_none()));
         let rest = (!acts.is_empty()).then(|| Checked {
             sharer: None,
             holds_clock: false,
@@ -134,5 +123,29 @@ impl Replica {
             command: encode(&Command::Rules(Entry::Acts { signer, acts })),
         });
         Ok((Refusals(refusals), rest))
+    }
+
+    /// Checks the signature, and then each act.
+    fn sift(
+        &self,
+        batch: &Signed<Batch>,
+        stopwatch: &mut Stopwatch,
+    ) -> Result<Vec<(usize, Refusal)>, Refusal> {
+        let Machine { digest, genesis, .. } = &*self.machine;
+        let verified = batch.verify(genesis.cluster);
+        stopwatch.lap();
+        verified?;
+        let mut refusals = vec![];
+        for (place, act) in batch.body.acts.iter().enumerate() {
+            let refusal =
+                digest.moot(act).or_else(|| act.check(genesis.cluster, batch.signer).err());
+            refusals.extend(refusal.map(|refusal| (place, refusal)));
+            // Moves have nothing to check here, and reading the clock would be all their cost.
+            if !matches!(act, Act::Challenge { .. }) && act.lane() != Lane::Moves {
+                stopwatch.lap();
+            }
+        }
+        stopwatch.lap();
+        Ok(refusals)
     }
 }

@@ -36,8 +36,13 @@ pub fn thread_time() -> ThreadTime {
         pulse.take_if(|_| pulses.is_none());
         pulses
     });
+    ThreadTime { billed: billed(), pulses }
+}
+
+/// The same by its clock alone, which starts no pulse.
+pub fn billed() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);
-    ThreadTime { billed: Duration::new(time.tv_sec as u64, time.tv_nsec as u32), pulses }
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 struct Pulse {

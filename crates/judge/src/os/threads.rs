@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 
+use super::pulse;
 use crate::host::{Cpu, Job, Pool, ThreadTime};
 
 /// The cores that this process may use. Past eight, the one thread that applies entries is the
@@ -29,10 +30,11 @@ pub struct Queues {
     rules: Sender<Job>,
     disk: Sender<Job>,
     log: Sender<Job>,
+    is_profiled: bool,
 }
 
 impl Threads {
-    pub fn start() -> io::Result<Self> {
+    pub fn start(is_profiled: bool) -> io::Result<Self> {
         let (running, stopped) = unbounded();
         let (mut threads, mut waiting) = (vec![], vec![]);
         let mut pool = |name: &str, size: usize| -> io::Result<Sender<Job>> {
@@ -48,7 +50,7 @@ impl Threads {
         // Two for the disk, so that sending a snapshot never holds up a checkpoint.
         let (signatures, rules, disk) =
             (pool("signatures", cores())?, pool("rules", 1)?, pool("disk", 2)?);
-        let queues = Queues { signatures, rules, disk, log: pool("log", 1)? };
+        let queues = Queues { signatures, rules, disk, log: pool("log", 1)?, is_profiled };
         Ok(Self { queues, running: Some(running), threads, waiting })
     }
 
@@ -94,7 +96,15 @@ impl Cpu for Queues {
         Duration::from_micros(50)
     }
 
+    fn is_profiled(&self) -> bool {
+        self.is_profiled
+    }
+
     fn thread_time(&self) -> ThreadTime {
-        super::pulse::thread_time()
+        if self.is_profiled {
+            pulse::thread_time()
+        } else {
+            ThreadTime { billed: pulse::billed(), pulses: None }
+        }
     }
 }

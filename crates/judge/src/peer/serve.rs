@@ -70,6 +70,11 @@ impl Replica {
             Asked::Progress(_) => Answer::Committed(
                 crate::raft::log_id(self.machine.progress().borrow().applied).encode(),
             ),
+            Asked::Timings(indexes) => {
+                let indexes: Vec<u64> = borsh::from_slice(&indexes)?;
+                let timings = indexes.into_iter().map(|index| self.machine.timing(index));
+                Answer::Timings(encode(&Vec::from_iter(timings)).into())
+            }
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
                 self.commit(Commands(encode(&Command::HashState).into())).await?

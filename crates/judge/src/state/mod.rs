@@ -8,6 +8,7 @@ mod buffer;
 mod checkpoint;
 mod digest;
 mod schedule;
+mod timings;
 mod waste;
 
 use std::io;
@@ -26,6 +27,8 @@ use self::checkpoint::{Checkpoint, Hashes};
 use self::digest::Digest;
 pub(crate) use self::schedule::ENTRY_WEIGHT_BYTES;
 use self::schedule::Schedule;
+pub(crate) use self::timings::Timing;
+use self::timings::Timings;
 use self::waste::Waste;
 use crate::feed::Feed;
 use crate::halt::{Halt, Stopped};
@@ -63,6 +66,7 @@ pub(crate) struct Machine {
     durable: watch::Sender<Position>,
     schedule: Mutex<Schedule>,
     hashes: watch::Sender<Hashes>,
+    timings: Timings,
     pub digest: Digest,
     pub waste: Waste,
     pub feed: Feed,
@@ -90,6 +94,7 @@ impl Machine {
             progress: watch::Sender::new(progress),
             durable: watch::Sender::new(position),
             schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
+            timings: Timings::default(),
             digest: Digest::default(),
             waste: Waste::default(),
             hashes: watch::Sender::default(),
@@ -164,6 +169,7 @@ impl Machine {
                 Command::HashState => hash = true,
             }
         }
+        self.note_timing(entry.position.index, stopwatch.longest());
         self.meters.log_bytes.add(entry.commands.len() as u64);
 
         let mut rules = self.rules();

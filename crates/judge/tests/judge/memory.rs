@@ -1,6 +1,6 @@
 //! A machine made of memory, whose every part can be made to stall or to fail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -184,8 +184,9 @@ impl Staged for Incoming {
 pub struct Processor {
     stalled: Mutex<Option<(Pool, Vec<Job>)>>,
     clock: Mutex<ThreadTime>,
-    /// What each reading of the clock adds to it.
-    pub step: Mutex<ThreadTime>,
+    /// What the next readings of the clock each add to it. The last goes on for ever.
+    pub steps: Mutex<VecDeque<ThreadTime>>,
+    pub is_profiled: Mutex<bool>,
 }
 
 impl Processor {
@@ -207,8 +208,14 @@ impl Cpu for Processor {
         job();
     }
 
+    fn is_profiled(&self) -> bool {
+        *self.is_profiled.lock()
+    }
+
     fn thread_time(&self) -> ThreadTime {
-        let (step, mut clock) = (self.step.lock(), self.clock.lock());
+        let (mut steps, mut clock) = (self.steps.lock(), self.clock.lock());
+        let step = if steps.len() > 1 { steps.pop_front() } else { steps.front().copied() };
+        let step = step.unwrap_or_default();
         clock.billed += step.billed;
         clock.pulses = step.pulses.map(|pulses| clock.pulses.unwrap_or(0) + pulses);
         *clock
