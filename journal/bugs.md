@@ -58,6 +58,10 @@ client `followers_that_answer_just_in_time`.
 **A check after long untimed work got 250 us for nothing.** The pulse's buffer had filled meanwhile, so the next sample seemed late and
 its period was left out. Of 20 stalls of 1.1 ms, five passed. Test: judge `samples_that_were_lost_do_not_make_the_next_one_late`.
 
+**The variable that was to turn profiling on did nothing.** Every flag's variable is named after its command, which overrode the name that the
+code gave. Nothing showed which measure a run had. The dead name is gone, and a replica's status, and so a history, now has `profiled`.
+Test: check `long_readings_on_most_replicas_are_caught`, for what hangs on it.
+
 ## Found by the simulator
 
 **A corrupt block made the rules panic.** A replica whose disk fails a read tells the rules that there is no such row,

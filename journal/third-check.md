@@ -1,15 +1,25 @@
 # The third check
 
 Done by someone who wrote none of the system or its tests: a reading, as an attacker, of what was changed for speed and for memory,
-and a review of every test and check that was changed with it. The reading found [three bugs](bugs.md#found-by-a-second-reading-of-the-changes-made-for-speed),
+and a review of every test and check that was changed with it. The reading found [four bugs](bugs.md#found-by-a-second-reading-of-the-changes-made-for-speed),
 and no way to a wrong verdict, to lost data or to replicas that differ. The model's kernels and threads were not read.
 
 ## The measure of promise 6
 
-It was "every reading of the thread's clock is at most 1 ms", and is now [that clock less some periods](slow-checks.md#the-measure-in-a-run).
+It was "every reading of the thread's clock is at most 1 ms". There are now two measures, and **neither is as strict as that**.
 
-**It is not as strict as the bare clock.** It is stricter than timing a check again with `check-readings`, which let one or two
-replicas stall for any time. But that pair failed a run in which three replicas read long for whatever reason, and nothing does now.
+| | A long reading counts | It misses |
+|---|---|---|
+| By default | If the same work is slow again, or on a majority. `check-readings` also fails a history in which three replicas have any | A stall of any length on one or two replicas, the leader included. With no history, also one on all five at different entries |
+| With `--profile-checks` | That way too, and by itself, [less some periods of a pulse](slow-checks.md#the-measure-in-a-run) | What is listed below |
+
+The pulse was at first always on, and `check-readings` was dropped for it. It was then made an option, for its cost and because it still failed
+runs on a shared host, and timing again came back. `check-readings` did not, which left the default weaker than before any of this; nor did a history say
+which measure it had. It says now, and `check-readings` holds for every replica that is not profiled. The default is so exactly what the
+[second check](second-check.md) reviewed, but that one quick peer no longer excuses a reading while others have yet to apply the entry.
+**A run without the option says little about rare stalls.** `load` passes `TOLLGATE_JUDGE_PROFILE_CHECKS=true` on to the replicas that it starts.
+
+The rest of this section is about the pulse.
 
 A throwaway test did each kind of work until the thread's clock had billed it for a given time, 200 times over, and asked whether the
 measure was over 1 ms. *Measured* once, on a busy machine:
@@ -48,8 +58,9 @@ a cold store could take over the millisecond. It is **still open**; `a_move_read
 
 | Change | As strict? | What was done |
 |---|---|---|
-| Four tests of timing again and of asking peers gave way to four of the pulse | Stricter: one slow replica now counts | Nothing |
-| `check-readings` and its doctored history are gone | See above | Nothing. A history still records the raw figure, and nothing judges it |
+| Four tests of timing again and of asking peers went, and came back beside four of the pulse | Yes: they assert what they did | Nothing |
+| `check-readings` and its doctored history went | No: see above | Both are back, for replicas that are not profiled |
+| The test of a first challenge that is never answered no longer expects the others to wait | Yes: they no longer do, and the rest of it stands | Nothing |
 | `client-clocks` is new, and a share's clock never runs backwards | Stricter | Nothing |
 | A page of duties must end within 200 answers among 700 scattered games, and was 50 among 3,000 that kept together | No: the old case was dropped, since games are no longer looked through | The old case is back, and may read two rows |
 | Saving ahead now sheds too, and no longer asserts that it ends | Wider, but it checked neither bound | It checks both. A new test saves a crowd a few pages at a time, with restarts |
@@ -74,7 +85,7 @@ All thirteen planted bugs still apply. The seven nearest to the changes were pla
 `finality-over-an-open-game`, `checkpoint-misses-burns`, `restarted-server-forgets`, `watcher-skips-a-gap`, `acknowledging-before-fsync` and
 `dropped-refusal`. The other six were not run.
 
-`two-faced`, `last-moment` and `accomplices` kept every promise with their histories, in one run each, after the three fixes.
+`two-faced`, `last-moment`, `accomplices` and `amnesia` kept every promise with their histories, in one run each, after the first three fixes and with the pulse.
 
 ## Reasoned, and left as it is
 

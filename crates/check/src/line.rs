@@ -367,6 +367,10 @@ pub struct Probe {
     pub log_time_ms: LogTime,
     pub largest_check_bytes: u32,
     pub slowest_check_us: u64,
+    #[serde(default)]
+    pub longest_reading_us: u64,
+    #[serde(default)]
+    pub profiled: bool,
 }
 
 #[derive(Deserialize)]

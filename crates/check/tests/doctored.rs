@@ -297,6 +297,19 @@ fn a_check_that_is_too_large_or_too_slow_is_caught() {
 }
 
 #[test]
+fn long_readings_on_most_replicas_are_caught_unless_a_pulse_explained_them() {
+    let slow = |replicas, profiled: bool| {
+        (0..replicas).fold(History::real(), |history, replica| {
+            let status = json!({ "kind": "status", "replica": replica });
+            history.change(status, json!({ "longest_reading_us": 1001, "profiled": profiled }))
+        })
+    };
+    assert!(slow(2, false).keeps("check-readings"));
+    slow(3, false).breaks("check-readings");
+    assert!(slow(5, true).keeps("check-readings"));
+}
+
+#[test]
 fn a_clock_that_is_too_far_out_to_check_by_is_no_pass() {
     let blurred = change(kind("client"), json!({ "clock_error_us": 1_000_000 }));
     assert_eq!(blurred.report().clock_error_us, 1_000_000);

@@ -70,5 +70,6 @@ meters! {
     largest_check_bytes, false, "The largest act applied";
     slowest_check_us, false, "The most processor time that one act has taken, before the log or in the rules; unless checks are profiled, a long reading counts for what the same work took again, here or on most replicas";
     longest_reading_us, false, "The same by the thread's clock alone, which includes interrupts and stops of a virtual processor";
+    profiled, false, "1 if checks are profiled, and otherwise 0";
     doubted_readings, true, "Readings so long that the same work was timed again";
 }

@@ -32,7 +32,7 @@ pub struct Args {
     log_retention_mib: u32,
     /// Catch a check that is slow once, on this replica alone. It needs CAP_PERFMON to tell that from
     /// an interrupt, and slows a storm by about a sixth.
-    #[arg(long, env = "TOLLGATE_PROFILE_CHECKS")]
+    #[arg(long)]
     profile_checks: bool,
 }
 

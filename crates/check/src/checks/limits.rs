@@ -27,6 +27,16 @@ pub fn check_time(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
+/// A replica that is not profiled explains a long reading away if others were quick at the same entry.
+/// That would also hide work of its own, such as an allocator's, which falls on a different entry in
+/// each. One replica's long reading may be its machine's doing; those of most are held against the code.
+pub fn check_readings(evidence: &Evidence, finding: &mut Finding) {
+    let readings_us = worst(evidence, |it| if it.profiled { 0 } else { it.longest_reading_us });
+    let slow = readings_us.values().filter(|&&reading_us| reading_us > MOST_US).count();
+    let holds = slow <= readings_us.len() / 2;
+    require!(finding, holds, "most replicas timed a check at over 1 ms: {readings_us:?}, in us");
+}
+
 fn worst<T: Copy + Default + Ord>(evidence: &Evidence, meter: fn(&Probe) -> T) -> BTreeMap<u8, T> {
     let mut worst = BTreeMap::new();
     for probe in &evidence.log.probes {

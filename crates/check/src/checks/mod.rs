@@ -14,7 +14,7 @@ use crate::report::Finding;
 
 type Check = fn(&Evidence, &mut Finding);
 
-pub const ALL: [(&str, Check); 24] = [
+pub const ALL: [(&str, Check); 25] = [
     ("receipts-agree", durability::receipts_agree),
     ("claims-survive", durability::claims_survive),
     ("moves-survive", durability::moves_survive),
@@ -35,6 +35,7 @@ pub const ALL: [(&str, Check); 24] = [
     ("guaranteed-batch", overload::guaranteed_batch),
     ("check-size", limits::check_size),
     ("check-time", limits::check_time),
+    ("check-readings", limits::check_readings),
     ("feed", feed::gap_free),
     ("delivery", money::delivery),
     ("conservation", money::conservation),

@@ -88,7 +88,8 @@ impl Machine {
             written.map_err(|error| Stopped::disk(&error))?;
             rules.store_mut().release();
         }
-        let progress = Progress::of(&rules, position);
+        let (progress, meters) = (Progress::of(&rules, position), Meters::default());
+        meters.profiled.set(host.cpu.is_profiled().into());
         Ok(Self {
             rules: Mutex::new(rules),
             progress: watch::Sender::new(progress),
@@ -100,7 +101,7 @@ impl Machine {
             hashes: watch::Sender::default(),
             feed: Feed::new(position.index, progress.now),
             genesis: config.genesis.clone(),
-            meters: Meters::default(),
+            meters,
             host,
             halt,
         })

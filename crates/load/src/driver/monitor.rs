@@ -29,6 +29,7 @@ struct Status {
     largest_check_bytes: u64,
     slowest_check_us: u64,
     longest_reading_us: u64,
+    profiled: u64,
     log_bytes: u64,
 }
 
@@ -127,7 +128,7 @@ impl Run {
             "role": role, "term": term, "log_time_ms": log_time_ms, "applied": applied,
             "largest_check_bytes": status.largest_check_bytes,
             "slowest_check_us": status.slowest_check_us,
-            "longest_reading_us": status.longest_reading_us,
+            "longest_reading_us": status.longest_reading_us, "profiled": status.profiled > 0,
         });
         self.scribe.record(|| line);
     }
