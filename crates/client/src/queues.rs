@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use tollgate_protocol::{Batch, GUARANTEED_BATCHES, Lane, LogTime, MAX_ACT_BYTES};
+use tollgate_protocol::{Batch, GUARANTEED_BATCHES, Lane, MAX_ACT_BYTES};
 
 /// Two megabytes in flight: enough for a server that owes every dissection of a storm.
 const WIDEST_WINDOW: usize = 64;
@@ -33,9 +33,6 @@ struct Queue<T> {
     loading: usize,
     /// How many may be in flight.
     window: usize,
-    /// For how long detours have been overdue since the window was last narrowed, and until when.
-    overdue_ms: u64,
-    overdue_until: LogTime,
 }
 
 impl<T> Queue<T> {
@@ -55,8 +52,6 @@ impl<T> Queues<T> {
             in_flight: 0,
             loading: 0,
             window: WIDEST_WINDOW,
-            overdue_ms: 0,
-            overdue_until: LogTime(0),
         };
         Self { lanes: std::array::from_fn(queue) }
     }
@@ -85,25 +80,6 @@ impl<T> Queues<T> {
         queue.in_flight += 1;
         queue.loading += 1;
         Some(lane)
-    }
-
-    /// Whether the next batch of moves or challenges should go by way of a follower, to spare the
-    /// leader its signature. The judge's guarantee holds only at the leader, so this ends as soon as
-    /// the window has been narrowed.
-    pub(crate) fn may_detour(&self, lane: Lane) -> bool {
-        let queue = &self.lanes[lane as usize];
-        queue.waiting_room >= GATHERED && queue.window == WIDEST_WINDOW
-    }
-
-    /// A detour that the leader would have answered by `due` has been answered `now`. Gives all the
-    /// time that has been lost so. Each may be just in time while, together, they are far too slow.
-    pub(crate) fn count_detour(&mut self, lane: Lane, due: LogTime, now: LogTime) -> u64 {
-        let queue = &mut self.lanes[lane as usize];
-        if now > due {
-            queue.overdue_ms += now.since(due.max(queue.overdue_until));
-            queue.overdue_until = now;
-        }
-        queue.overdue_ms
     }
 
     /// As many acts as fit in a batch; or one that is too large, for the judge to refuse.
@@ -135,11 +111,11 @@ impl<T> Queues<T> {
         *window = WIDEST_WINDOW.min(*window + 1);
     }
 
-    /// The judge is busy, or detours have taken too long. Tells whether this batch was beyond the
-    /// guaranteed number, in which case those ahead of it set the pace and it need not wait.
+    /// The judge is busy. Tells whether this batch was beyond the guaranteed number, in which case
+    /// those ahead of it set the pace and it need not wait.
     pub(crate) fn narrow(&mut self, lane: Lane) -> bool {
         let queue = &mut self.lanes[lane as usize];
-        (queue.window, queue.overdue_ms) = (GUARANTEED_BATCHES, 0);
+        queue.window = GUARANTEED_BATCHES;
         queue.in_flight > GUARANTEED_BATCHES
     }
 }

@@ -9,7 +9,7 @@ use tollgate_protocol::Lane;
 pub struct Stats {
     /// Batches sent, counting every attempt.
     pub batches: u64,
-    /// Those that were given up on and sent again, because of a failover or a slow detour.
+    /// Those that were given up on and sent again, because of a failover.
     pub unanswered: u64,
     busy: [u64; 4],
 }

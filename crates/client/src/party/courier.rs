@@ -3,11 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_protocol::{Batch, Lane, LogTime, Outcome, Refusal, encode};
+use tollgate_protocol::{Batch, Lane, Outcome, Refusal, encode};
 
 use super::{Letter, Listener, Party, queued};
-use crate::lock;
-use crate::routes::Prefer;
 
 /// A guaranteed batch is refused only by a race with its predecessor's acknowledgement, and a
 /// deadline may hang on it, so it does not wait as long as a claim is told to.
@@ -18,24 +16,14 @@ impl Party {
     /// attempt asks afresh whether they are wanted, and fills up with those that came since.
     pub(super) async fn carry(self, lane: Lane) {
         let client = self.client();
-        let is_detour = lane.is_timed() && lock(&self.0.queues).may_detour(lane);
-        let prefer = if is_detour { Prefer::Follower } else { lane.into() };
-        let route = client.0.router.route(prefer).await;
+        let route = client.0.router.route(lane.into()).await;
         let letters = self.update(|queues| queues.load(lane)).into_iter().map(|queued| queued.item);
         let (acts, listeners): (Vec<_>, Vec<_>) =
             letters.filter(|(act, listener)| listener.wants(act)).unzip();
         let mut unanswered = vec![];
         if !acts.is_empty() {
             let batch = self.identity().sign(client.cluster(), Batch { acts });
-            let sent_at = client.now();
-            let answer = tokio::select! {
-                biased;
-                answer = client.attempt(&route, encode(&batch).into()) => answer,
-                () = self.outwait_detour(sent_at), if is_detour => None,
-            };
-            if is_detour && (answer.is_none() || self.have_detours_lagged(lane, sent_at)) {
-                self.update(|queues| queues.narrow(lane));
-            }
+            let answer = client.attempt(&route, encode(&batch).into()).await;
             let letters = batch.body.acts.into_iter().zip(listeners);
             let outcomes = answer
                 .map(|answer| answer.unwrap_or_else(|refusal| vec![Err(refusal); letters.len()]));
@@ -51,28 +39,6 @@ impl Party {
             queues.put_back(lane, unanswered);
             queues.finish(lane);
         });
-    }
-
-    /// Ticks do not wait for what is at a follower, so a flood there costs log time. This is little
-    /// of a window, and less than it takes to send a wide one's worth at the guaranteed rate.
-    fn detour_limit_ms(&self) -> u64 {
-        let settings = self.client().genesis().settings;
-        let window_ms = settings.response_window_ms.min(settings.challenge_window_ms);
-        (window_ms / 20).min(10 * settings.max_tick_ms)
-    }
-
-    async fn outwait_detour(&self, sent_at: LogTime) {
-        let (client, limit) = (self.client(), sent_at.after(self.detour_limit_ms()));
-        let _ = client.clock().wait_for(|&now| now > limit).await;
-        client.0.counters.count_unanswered();
-    }
-
-    /// Whether those that were answered have lost as much between them. The leader takes two ticks at
-    /// most. A third allows for the client's clock, which moves in jumps.
-    fn have_detours_lagged(&self, lane: Lane, sent_at: LogTime) -> bool {
-        let client = self.client();
-        let due = sent_at.after(3 * client.genesis().settings.max_tick_ms);
-        lock(&self.0.queues).count_detour(lane, due, client.now()) > self.detour_limit_ms()
     }
 
     /// Tells the listeners, and returns what the judge was too busy for once that may go again.

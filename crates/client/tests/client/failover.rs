@@ -5,52 +5,16 @@ use tollgate_client::{Feed, News};
 use tollgate_protocol::*;
 use tollgate_wire::MAX_QUERIES;
 
-use crate::stage::{ROUND_TRIP, Stage, TICK_MS, pick, send_all};
+use crate::stage::{ROUND_TRIP, Stage, TICK_MS, pick};
 
 #[tokio::test(start_paused = true)]
-async fn a_lone_move_goes_to_the_leader_and_the_rest_to_each_follower_in_turn() {
+async fn moves_go_to_the_leader_and_the_rest_to_each_follower_in_turn() {
     let (stage, party) = Stage::open().await;
     party.act(pick(0)).await.unwrap();
     for total in 1..=4 {
         party.stake(Credits(total)).await.unwrap();
     }
     assert_eq!(stage.replicas_sent_to(), [0, 1, 2, 3, 4]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_flood_of_moves_spares_the_leader() {
-    let (stage, party) = Stage::open().await;
-    send_all(&party, (0..2048).map(pick)).await;
-    assert_eq!(stage.replicas_sent_to(), [1, 2, 3, 4]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn followers_that_keep_up_and_sit_on_moves_cost_a_tenth_of_a_window_and_no_rate() {
-    let (stage, party) = Stage::open().await;
-    stage.edit(|script| script.flooded = (1..5).collect());
-    let started = party.client().now();
-    send_all(&party, (0..100).map(pick)).await;
-    assert!(party.client().now().since(started) <= 2000 / 10 + TICK_MS);
-
-    let (picks, started) = (200_000, party.client().now());
-    send_all(&party, (0..picks).map(pick)).await;
-    let owed_us = party.client().genesis().settings.delivery(encoded_len(&pick(0))).0 * picks;
-    assert!(party.client().now().since(started) < owed_us / 1000 / 2);
-}
-
-/// A player keeps no more than this in flight, however many it owes.
-#[tokio::test(start_paused = true)]
-async fn followers_that_answer_just_in_time_do_not_hold_two_batches_below_the_guaranteed_rate() {
-    let (settings, picks, rounds) = (Settings::default(), 1024, 100);
-    let (stage, party) = Stage::with(settings).await;
-    stage.edit(|script| script.follower_delay = Duration::from_millis(3 * TICK_MS));
-    let started = party.client().now();
-    for _ in 0..rounds {
-        send_all(&party, (0..picks).map(pick)).await;
-    }
-    let owed_ms = settings.delivery(encoded_len(&pick(0))).0 * picks * rounds / 1000;
-    let taken_ms = party.client().now().since(started);
-    assert!(taken_ms <= owed_ms, "{taken_ms} ms for {owed_ms} ms of moves");
 }
 
 #[tokio::test(start_paused = true)]

@@ -23,14 +23,10 @@ pub struct Script {
     pub frozen: Vec<ReplicaId>,
     /// Batches beyond this many in flight are refused as busy.
     pub room: Option<usize>,
-    /// These keep up with the log, and never get to a batch.
-    pub flooded: Vec<ReplicaId>,
     /// Batches are answered one after another.
     pub is_serial: bool,
     /// Every answer takes this much longer.
     pub delay: Duration,
-    /// A follower's takes this much longer again.
-    pub follower_delay: Duration,
     pub oldest_cursor: u64,
     ticks: u64,
 }
@@ -54,10 +50,6 @@ pub struct Stage {
 impl Stage {
     /// A stage on which log time runs unless the leader is frozen, and a party connected to it.
     pub async fn open() -> (Self, Party) {
-        Self::with(Settings { response_window_ms: 2000, ..Settings::default() }).await
-    }
-
-    pub async fn with(settings: Settings) -> (Self, Party) {
         let stage = Self::default();
         let ticker = stage.clone();
         tokio::spawn(async move {
@@ -67,6 +59,7 @@ impl Stage {
             }
         });
         let identity = Identity::from_secret([2; 32]);
+        let settings = Settings { response_window_ms: 2000, ..Settings::default() };
         let (key, terms) = (identity.key(), Terms::default());
         let genesis = Genesis { cluster: CLUSTER, operator: key, judge: key, settings, terms };
         let client = Client::new(genesis, stage.clone(), 0);
@@ -106,9 +99,6 @@ impl Replica {
     }
 
     async fn answer(self, Submission { id, batch }: Submission) -> Ack {
-        if self.stage.script.borrow().flooded.contains(&self.id) {
-            return std::future::pending().await;
-        }
         let batch = Batch::open(CLUSTER, &batch).unwrap().body;
         let (lane, acts) = (batch.lane() as usize, batch.acts);
         let outcomes = Response::Outcomes(vec![Ok(Done::Accepted); acts.len()]);
@@ -147,8 +137,7 @@ impl Judge for Replica {
         let answer = move |submission| {
             let (replica, turn) =
                 (replica.clone(), script.borrow().is_serial.then(|| turn.clone()));
-            let Script { leader, delay, follower_delay, .. } = *script.borrow();
-            let delay = delay + follower_delay * u32::from(replica.id != leader);
+            let delay = script.borrow().delay;
             async move {
                 let _turn = OptionFuture::from(turn.map(Semaphore::acquire_owned)).await;
                 let ack = replica.answer(submission).await;
