@@ -24,9 +24,9 @@ use crate::ticker::Ticker;
 /// An entry is closed once it has this much [weight](Checked::weight): 2 ms of the rules' time.
 const ENTRY_WEIGHT: usize = 384 << 10;
 /// What may be proposed and not yet applied: enough to keep the rules busy for the quickest round
-/// trip seen, and three entries more. The rest waits in the fair queues, where a claim can overtake
+/// trip seen, and four entries more. The rest waits in the fair queues, where a claim can overtake
 /// it; in the log nothing can.
-const WINDOW_ENTRIES: usize = 3;
+const WINDOW_ENTRIES: usize = 4;
 const WEIGHT_PER_US: usize = 200;
 const LONGEST_TRIP: Duration = Duration::from_millis(100);
 /// An entry that is not full follows the last no sooner than this. Each costs four round trips and
