@@ -112,8 +112,8 @@ def buyers(threads):
 def tenfold(workload):
     """Its one server needs longer to sell that many."""
     storm = workload["storms"][0]
-    storm.update(answers=10 * storm["answers"], buy_s=[0, 160], challenge_s=[180, 180])
-    workload.update(rate=[[240, workload["rate"][0][1]]], limit_s=600)
+    storm.update(answers=10 * storm["answers"], buy_s=[0, 80], challenge_s=[95, 95])
+    workload.update(rate=[[95, workload["rate"][0][1]]], limit_s=600)
 
 
 def unshared(workload):
