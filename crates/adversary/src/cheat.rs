@@ -115,7 +115,7 @@ impl Strategy for Cheat {
         duty: &Duty,
     ) -> Option<Act> {
         let (Transcript { id, task, .. }, lengths) = (transcript, transcript.lengths());
-        let Duty { answer, interval, .. } = *duty;
+        let Duty { answer, game, interval, .. } = *duty;
         match self.plot(*id, task).map(|plot| plot.play) {
             Some(play @ (Play::LastMoment | Play::Garbage)) => remember(&self.plays, answer, play),
             Some(Play::Silent) => {
@@ -130,7 +130,7 @@ impl Strategy for Cheat {
             Some(Play::Scatter) if !self.is_about_the_lie(*id, interval) => {
                 let mut dice = Dice::new(self.seed, &[b"story", &id.0, &encode(&interval)]);
                 let roots = course.cuts(interval).map(|_| Root::from(dice.bytes::<32>())).collect();
-                return Some(Act::Dissect { answer, interval, roots });
+                return Some(Act::Dissect { answer, game, interval, roots });
             }
             _ => {}
         }

@@ -65,7 +65,7 @@ impl Arena {
         let mut rounds: Vec<Round> = Vec::new();
         while let Some(duty) = self.duties(key, answer).pop() {
             let mut owed = self.duties(server.identity.key(), answer).into_iter();
-            let made = match owed.find(|owed| owed.interval == duty.interval) {
+            let made = match owed.find(|owed| owed.game == duty.game) {
                 Some(owed) => self.take_turn(transcript, server, &owed),
                 None => self.take_turn(transcript, challenger, &duty),
             };

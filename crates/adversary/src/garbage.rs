@@ -1,8 +1,8 @@
 //! What a party can send in place of a move, none of which may change anything.
 
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, ClusterId, Identity, Interval, MAX_ACT_BYTES, NodeIndex, Root, StepIndex,
-    encode,
+    Act, AnswerNo, Batch, ClusterId, GameNo, Identity, Interval, MAX_ACT_BYTES, NodeIndex, Root,
+    StepIndex, encode,
 };
 
 use crate::Dice;
@@ -28,7 +28,7 @@ pub(crate) fn garbage(sender: &Identity, cluster: ClusterId, due: &Act) -> [Vec<
         signed(botched(due)),
         signed(replayed(answer, due)),
         signed(Act::Pick { answer, round: u8::MAX, segment: 0 }),
-        signed(Act::Dissect { answer, interval: nowhere, roots: [].into() }),
+        signed(Act::Dissect { answer, game: GameNo(0), interval: nowhere, roots: [].into() }),
         signed(prove(NodeIndex(0), StepIndex(0), &dice.bytes::<1000>())),
     ]
 }
@@ -48,8 +48,8 @@ fn botched(due: &Act) -> Act {
 /// A challenger's challenge once more, or a server's dissection in a game that does not exist.
 fn replayed(answer: AnswerNo, due: &Act) -> Act {
     match due.clone() {
-        Act::Dissect { interval, roots, .. } => {
-            Act::Dissect { answer: AnswerNo(u64::MAX), interval, roots }
+        Act::Dissect { game, interval, roots, .. } => {
+            Act::Dissect { answer: AnswerNo(u64::MAX), game, interval, roots }
         }
         _ => Act::Challenge { answer },
     }

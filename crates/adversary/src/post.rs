@@ -74,7 +74,7 @@ fn margin_ms(settings: &Settings) -> u64 {
 /// Whether `act` is the move for `duty`, or one that must follow it.
 fn holds_up(duty: &Duty, act: &Act) -> bool {
     match *act {
-        Act::Dissect { interval, .. } => duty.interval == interval,
+        Act::Dissect { game, interval, .. } => (duty.game, duty.interval) == (game, interval),
         Act::Pick { round, .. } => duty.round <= round,
         _ => duty.turn == Turn::Prove,
     }

@@ -14,11 +14,11 @@ use crate::Trace;
 /// so it reaches a step that the server got wrong. A server only ever states true roots, so any step
 /// that a challenger reaches is one that it got right.
 pub fn respond(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option<Act> {
-    let Duty { answer, interval, round, .. } = *duty;
+    let Duty { answer, game, interval, round, .. } = *duty;
     let mut own_roots = || trace.roots(interval, &course.cuts(interval).collect::<Vec<_>>());
     Some(match &duty.turn {
         Turn::Wait => return None,
-        Turn::Dissect => Act::Dissect { answer, interval, roots: own_roots().into() },
+        Turn::Dissect => Act::Dissect { answer, game, interval, roots: own_roots().into() },
         Turn::Pick(stated) => {
             // If every cut is right, the fault is in the last segment, whose end is disputed already.
             let agreed = iter::zip(own_roots(), stated.iter()).take_while(|(own, its)| own == *its);

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerNo, ClusterId, Contradiction, Credits, Interval, Manifest, NodeIndex, PartyKey, Piece,
-    Refusal, Root, StepIndex, Tariff, Terms,
+    AnswerNo, ClusterId, Contradiction, Credits, GameNo, Interval, Manifest, NodeIndex, PartyKey,
+    Piece, Refusal, Root, StepIndex, Tariff, Terms,
 };
 
 /// The most that one act, and so any one check, may take up.
@@ -25,11 +25,13 @@ pub enum Act {
         /// The answer.
         answer: AnswerNo,
     },
-    /// A server states roots inside an interval, for every game that is there or arrives later.
+    /// A server states roots inside an interval, for one game.
     Dissect {
         /// The answer.
         answer: AnswerNo,
-        /// An interval that a game has reached.
+        /// The game.
+        game: GameNo,
+        /// The interval that it has reached.
         interval: Interval,
         /// One for each of the [`cuts`](crate::Course::cuts).
         roots: Arc<[Root]>,
@@ -44,7 +46,7 @@ pub enum Act {
         /// The segment, counted from 0.
         segment: u8,
     },
-    /// Anyone shows what one disputed step really does.
+    /// A challenger shows what its disputed step really does.
     Prove {
         /// The answer.
         answer: AnswerNo,

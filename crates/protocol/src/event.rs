@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::{
-    AnswerId, AnswerNo, By, Interval, Lengths, LogTime, PartyKey, Root, Status, Task, Token,
+    AnswerId, AnswerNo, By, GameNo, Interval, Lengths, LogTime, PartyKey, Root, Status, Task, Token,
 };
 
 /// Something that an entry in the log brought about.
@@ -15,23 +15,33 @@ use crate::{
 pub enum Event {
     /// A claim is complete, and its window is open.
     Claimed(Arc<Transcript>),
-    /// A game has reached an interval that none had before, and the server owes its dissection.
+    /// A game has reached an interval, and the server owes its dissection.
     Demanded {
         /// The answer.
         answer: AnswerNo,
         /// Its server.
         server: PartyKey,
+        /// The game.
+        game: GameNo,
         /// What to dissect.
         interval: Interval,
+        /// How many games on the answer reached this interval first.
+        ahead: u32,
         /// The last moment at which the dissection is accepted.
         deadline: LogTime,
     },
-    /// The server has dissected an interval. Every game that is there, or gets there, owes a pick.
+    /// The server has dissected an interval. The challenger owes a pick.
     Dissected {
         /// The answer.
         answer: AnswerNo,
+        /// Whose game.
+        challenger: PartyKey,
         /// What was dissected.
         interval: Interval,
+        /// How many picks lead there.
+        round: u8,
+        /// How many games on the answer reached this interval first.
+        ahead: u32,
         /// The server's roots at the cuts.
         roots: Arc<[Root]>,
     },
@@ -99,12 +109,15 @@ impl Transcript {
 pub struct Topics {
     /// Every claim, with its tokens.
     pub claims: bool,
-    /// What a challenger needs: every demand, dissection, dismissal, clearing and overturning.
+    /// What every challenger needs: the first demand and dissection of each interval of an answer, and
+    /// every dismissal, clearing and overturning.
     pub games: bool,
     /// Every answer that is settled, either way.
     pub settlements: bool,
     /// What these servers need: demands on their answers, and their clearing and settling.
     pub servers: BTreeSet<PartyKey>,
+    /// The dissections in the games of these challengers.
+    pub challengers: BTreeSet<PartyKey>,
 }
 
 impl Topics {
@@ -112,8 +125,13 @@ impl Topics {
     pub fn include(&self, event: &Event) -> bool {
         match event {
             Event::Claimed(_) => self.claims,
-            Event::Demanded { server, .. } => self.games || self.servers.contains(server),
-            Event::Dissected { .. } | Event::Dismissed { .. } => self.games,
+            Event::Demanded { server, ahead, .. } => {
+                (self.games && *ahead == 0) || self.servers.contains(server)
+            }
+            Event::Dissected { challenger, ahead, .. } => {
+                (self.games && *ahead == 0) || self.challengers.contains(challenger)
+            }
+            Event::Dismissed { .. } => self.games,
             Event::Cleared { server, .. } => self.games || self.servers.contains(server),
             Event::Settled { server, status, .. } => {
                 self.settlements

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerId, AnswerNo, Credits, Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Receipt,
-    Root, Settings, Status, Terms, Transcript, Verdict, Work,
+    AnswerId, AnswerNo, Credits, GameNo, Interval, Lengths, LogTime, Manifest, Offer, PartyKey,
+    Receipt, Root, Settings, Status, Terms, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -245,6 +245,8 @@ pub struct StoryRound {
 pub struct Duty {
     /// The answer.
     pub answer: AnswerNo,
+    /// The game.
+    pub game: GameNo,
     /// Where the game is.
     pub interval: Interval,
     /// How many picks lead there.

@@ -46,6 +46,12 @@ unit!(
     "#{}"
 );
 
+/// A game among those on one answer, in an eighth of the bytes of its challenger's key.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct GameNo(pub u32);
+
 impl LogTime {
     /// This time, `ms` later.
     pub fn after(self, ms: u64) -> Self {

@@ -13,7 +13,7 @@ use crate::ledger::{AccountNo, Ledger};
 use crate::store::{Rows, Store, Table};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 5;
+pub const FORMAT: u32 = 1004;
 
 pub(crate) struct Court<S> {
     pub store: S,

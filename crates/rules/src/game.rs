@@ -1,18 +1,20 @@
 //! The moves: challenge, dissect, pick, prove.
 //!
-//! Every spot has an agreed start and a disputed end. The first spot's are the state that the order
-//! implies and the claimed root; every other's come from its parent's and the server's dissection.
-//! No player ever supplies an end, or the length of an interval.
+//! Every game has an agreed start and a disputed end. At first they are the state that the order
+//! implies and the claimed root; later they come from the server's dissection in that game. No
+//! player ever supplies an end, or the length of an interval.
 
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, By, Done, Event, Fund, Interval, NodeIndex, Refusal, Root, Side, Status, StepIndex,
+    AnswerNo, By, Done, Event, Fund, GameNo, Interval, NodeIndex, Refusal, Root, Side, Status,
+    StepIndex,
 };
 use tollgate_vm::{entry_root, halted_root};
 
+use crate::clock::Debt;
 use crate::court::Court;
-use crate::dispute::{Debtor, Dispute, Spot, SpotNo, SpotState, Wager};
+use crate::dispute::{Board, Dispute, Game, Owed, Wager};
 use crate::ledger::AccountNo;
 use crate::store::{Rows, Store, Table};
 use crate::tick::Budget;
@@ -76,57 +78,64 @@ impl<S: Store> Court<S> {
         }
         let challenger = self.bonded(signer)?;
         let terms_version = self.head.terms_version;
-        let wager = dispute.current_wager(terms_version).unwrap_or_else(|| {
-            let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
-            let Quote { fee, reserve, bond, .. } =
-                Quote::new(settings, self.head.terms, manifest, answer.lengths);
-            Wager { terms_version, bond, fee, reserve }
-        });
+        let wager =
+            dispute.wager.filter(|it| it.terms_version == terms_version).unwrap_or_else(|| {
+                let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
+                let Quote { fee, reserve, bond, .. } =
+                    Quote::new(settings, self.head.terms, manifest, answer.lengths);
+                Wager { terms_version, bond, fee, reserve }
+            });
         self.ledger.covering(signer, Fund::Stake, wager.bond + wager.reserve)?;
 
-        self.ledger.lock(challenger, wager.bond + wager.reserve);
-        self.ledger.burn(challenger, wager.fee);
-        if dispute.games.is_empty() {
-            let whole = self.course(answer.model).whole(answer.lengths);
-            let ends = (answer.start_root, answer.root);
-            self.reach(dispute, None, whole, ends, challenger);
-        }
-        dispute.enter(challenger, wager);
+        let Wager { bond, fee, reserve, .. } = wager;
+        self.ledger.lock(challenger, bond + reserve);
+        let (agreed, disputed) = (answer.start_root, answer.root);
+        let interval = self.course(answer.model).whole(answer.lengths);
+        dispute.wager = Some(wager);
+        dispute.games.insert(challenger, Game { interval, round: 0, lost: None, board: None });
+        dispute.open_games += 1;
         self.head.counts.games += 1;
         self.head.counts.open_games += 1;
-        Ok(self.arrive(dispute, challenger, SpotNo::TOP))
+        let (owed, debt) = self.begin_round(dispute, interval, challenger);
+        let board = Board { agreed, disputed, owed, debt, ahead: 0, bond, fee, reserve };
+        Ok(self.arrive(dispute, challenger, Box::new(board)))
     }
 
     pub fn dissect(
         &mut self,
         dispute: &mut Dispute,
         signer: Option<AccountNo>,
-        interval: Interval,
+        (game, interval): (GameNo, Interval),
         roots: &Arc<[Root]>,
     ) -> Result<(), Refusal> {
-        let (now, server) = (self.head.now, dispute.answer.server);
-        let spot = dispute.by_interval.get(&interval).filter(|_| signer == Some(server));
-        let spot = *spot.ok_or(Refusal::OutOfTurn)?;
-        let debt = match dispute[spot].state {
-            SpotState::Demanded(debt) if now > debt.deadline => return Err(Refusal::Late),
-            SpotState::Demanded(debt) => debt,
-            SpotState::Dissected if self.roots(dispute, spot).as_ref() == Some(roots) => {
-                return Err(Refusal::Repeated);
-            }
-            _ => return Err(Refusal::OutOfTurn),
-        };
+        let (challenger, server) = (AccountNo(game.0), dispute.answer.server);
+        let game = dispute.games.get(&challenger).filter(|game| game.interval == interval);
+        let game = game.filter(|_| signer == Some(server)).ok_or(Refusal::OutOfTurn)?;
+        let (round, board) = (game.round, game.board.as_ref().ok_or(Refusal::OutOfTurn)?);
+        match &board.owed {
+            Owed::Dissection if self.head.now > board.debt.deadline => return Err(Refusal::Late),
+            Owed::Dissection => {}
+            Owed::Pick(stated) if stated == roots => return Err(Refusal::Repeated),
+            Owed::Pick(_) | Owed::Proof => return Err(Refusal::OutOfTurn),
+        }
         if roots.len() + 1 != self.course(dispute.answer.model).segments(interval).into() {
             return Err(Refusal::malformed("a dissection has one root for each cut"));
         }
 
-        self.ledger[server].clock.discharge(&self.genesis.settings, now, debt);
-        dispute.allowance.spend(&self.genesis.settings, now, debt.deadline);
-        dispute.deadlines.remove(&(debt.deadline, Debtor::Server(spot)));
-        dispute[spot].state = SpotState::Dissected;
-        dispute.stirred.push(spot);
-        self.store.write(Table::Dissections, &dispute.key(spot), roots);
-        let (answer, roots) = (dispute.answer.no, roots.clone());
-        self.events.push(Event::Dissected { answer, interval, roots });
+        let mut board = dispute.take_board(challenger);
+        self.ledger[server].clock.discharge(&self.genesis.settings, self.head.now, board.debt);
+        dispute.allowance.spend(&self.genesis.settings, self.head.now, board.debt.deadline);
+        board.owed = Owed::Pick(roots.clone());
+        board.debt = self.owe(dispute, (Side::Challenger, challenger), interval);
+        self.events.push(Event::Dissected {
+            answer: dispute.answer.no,
+            challenger: self.ledger[challenger].key,
+            interval,
+            round,
+            ahead: board.ahead,
+            roots: roots.clone(),
+        });
+        dispute.set_board(challenger, board);
         Ok(())
     }
 
@@ -139,159 +148,108 @@ impl<S: Store> Court<S> {
     ) -> Result<Done, Refusal> {
         let challenger = signer.ok_or(Refusal::OutOfTurn)?;
         let game = dispute.games.get(&challenger).ok_or(Refusal::OutOfTurn)?;
-        let from = game.spot;
-        if game.lost.is_some() {
-            return Err(Refusal::GameOver);
-        }
-        if round != dispute[from].round || !matches!(dispute[from].state, SpotState::Dissected) {
-            let was_made = dispute.was_picked(from, round, segment);
-            return Err(if was_made { Refusal::Repeated } else { Refusal::OutOfTurn });
-        }
-        if game.deadline().is_some_and(|deadline| self.head.now > deadline) {
+        let board = game.board.as_ref().ok_or(Refusal::GameOver)?;
+        let roots = match &board.owed {
+            _ if round < game.round => return Err(Refusal::Repeated),
+            Owed::Pick(roots) if round == game.round => roots,
+            _ => return Err(Refusal::OutOfTurn),
+        };
+        if self.head.now > board.debt.deadline {
             return Err(Refusal::Late);
         }
-        let to = match dispute.child(from, segment) {
-            Some(to) => to,
-            None => self.descend(dispute, from, segment, challenger)?,
-        };
-        if let Some(debt) = dispute.leave(challenger) {
-            self.ledger[challenger].clock.discharge(&self.genesis.settings, self.head.now, debt);
-        }
-        dispute.game(challenger).spot = to;
-        Ok(self.arrive(dispute, challenger, to))
-    }
-
-    /// The outcome is objective and a bad proof changes nothing, so it does not matter who sent it.
-    pub fn prove(
-        &mut self,
-        dispute: &mut Dispute,
-        node: NodeIndex,
-        step: StepIndex,
-        proof: &Arc<[u8]>,
-    ) -> Result<(), Refusal> {
-        let spot = dispute.by_interval.get(&Interval::of_step(node, step));
-        let spot = *spot.ok_or(Refusal::OutOfTurn)?;
-        if matches!(dispute[spot].state, SpotState::Upheld) {
-            return Err(Refusal::Repeated);
-        }
-        let image = &self.manifest(dispute.answer.model).image;
-        let after = image.check_step(dispute[spot].agreed, proof).map_err(|_| Refusal::BadProof)?;
-
-        self.store.write(Table::Proofs, &dispute.key(spot), proof);
-        if after == dispute[spot].disputed {
-            dispute[spot].state = SpotState::Upheld;
-            dispute.stirred.push(spot);
-        } else {
-            self.overturn_at(dispute, spot, By::Step);
-        }
-        Ok(())
-    }
-
-    /// Makes the spot for a segment that no game has picked before.
-    fn descend(
-        &mut self,
-        dispute: &mut Dispute,
-        from: SpotNo,
-        segment: u8,
-        challenger: AccountNo,
-    ) -> Result<SpotNo, Refusal> {
-        let parent = &dispute[from];
-        let interval = self.course(dispute.answer.model).segment(parent.interval, segment);
+        let interval = self.course(dispute.answer.model).segment(game.interval, segment);
         let interval = interval.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
-        let roots = self.roots(dispute, from).ok_or(Refusal::OutOfTurn)?;
         let index = usize::from(segment);
-        let agreed = index.checked_sub(1).map_or(parent.agreed, |before| roots[before]);
-        let disputed = roots.get(index).copied().unwrap_or(parent.disputed);
-        let ends = match (parent.interval, interval) {
+        let agreed = index.checked_sub(1).map_or(board.agreed, |before| roots[before]);
+        let disputed = roots.get(index).copied().unwrap_or(board.disputed);
+        let ends = match (game.interval, interval) {
             // The hand-over: the node's routine must take the one memory to the other, and halt.
             (Interval::Nodes { .. }, Interval::Steps { node, .. }) => {
                 (entry_root(node, agreed), halted_root(disputed))
             }
             _ => (agreed, disputed),
         };
-        let to = self.reach(dispute, Some(from), interval, ends, challenger);
-        dispute[from].children.push((segment, to));
-        if interval.lone_step().is_none() {
-            self.charge_fee(dispute, challenger);
-        }
-        Ok(to)
+
+        let mut board = dispute.take_board(challenger);
+        self.ledger[challenger].clock.discharge(&self.genesis.settings, self.head.now, board.debt);
+        let game = dispute.game(challenger);
+        (game.interval, game.round) = (interval, round + 1);
+        (board.agreed, board.disputed) = ends;
+        (board.owed, board.debt) = self.begin_round(dispute, interval, challenger);
+        Ok(self.arrive(dispute, challenger, board))
     }
 
-    /// Adds a spot, and demands its dissection unless it is a single step.
-    fn reach(
+    /// A bad proof changes nothing.
+    pub fn prove(
         &mut self,
         dispute: &mut Dispute,
-        parent: Option<SpotNo>,
-        interval: Interval,
-        (agreed, disputed): (Root, Root),
-        first: AccountNo,
-    ) -> SpotNo {
-        let (spot, answer) = (SpotNo(dispute.spots.len()), &dispute.answer);
-        let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
-        let [server_work, work] = [Side::Server, Side::Challenger]
-            .map(|side| quote::work(settings, manifest, answer.lengths, side, interval));
-        let state = if interval.lone_step().is_some() {
-            SpotState::Unproven
+        signer: Option<AccountNo>,
+        (node, step): (NodeIndex, StepIndex),
+        proof: &Arc<[u8]>,
+    ) -> Result<(), Refusal> {
+        let challenger = signer.ok_or(Refusal::OutOfTurn)?;
+        let game = dispute.games.get(&challenger);
+        let game = game.filter(|game| game.interval == Interval::of_step(node, step));
+        let board = game.ok_or(Refusal::OutOfTurn)?.board.as_ref().ok_or(Refusal::GameOver)?;
+        let image = &self.manifest(dispute.answer.model).image;
+        let after = image.check_step(board.agreed, proof).map_err(|_| Refusal::BadProof)?;
+
+        self.store.write(Table::Proofs, &dispute.key(challenger), proof);
+        if after == board.disputed {
+            self.dismiss(dispute, challenger, By::Step);
         } else {
-            let server = &mut self.ledger[answer.server];
-            let debt = server.clock.owe(settings, self.head.now, server_work, dispute.allowance);
-            let (answer, server, deadline) = (answer.no, server.key, debt.deadline);
-            self.events.push(Event::Demanded { answer, server, interval, deadline });
-            dispute.deadlines.insert((deadline, Debtor::Server(spot)));
-            SpotState::Demanded(debt)
-        };
-        dispute.by_interval.insert(interval, spot);
-        dispute.spots.push(Spot {
-            interval,
-            agreed,
-            disputed,
-            state,
-            parent,
-            children: Vec::new(),
-            round: parent.map_or(0, |parent| dispute[parent].round + 1),
-            work,
-            first,
-            arrivals: 0,
-            present: 0,
-            waiting: Vec::new(),
-        });
-        spot
-    }
-
-    fn arrive(&mut self, dispute: &mut Dispute, challenger: AccountNo, spot: SpotNo) -> Done {
-        let ahead = dispute[spot].arrivals;
-        dispute[spot].arrivals += 1;
-        dispute[spot].present += 1;
-        self.prompt(dispute, challenger, spot);
-        Done::Arrived { ahead }
-    }
-
-    /// Brings a game up to date with the spot that it is at.
-    pub fn prompt(&mut self, dispute: &mut Dispute, challenger: AccountNo, spot: SpotNo) {
-        let state = dispute[spot].state;
-        if matches!(state, SpotState::Demanded(_) | SpotState::Unproven) {
-            dispute[spot].waiting.push(challenger);
+            self.overturn_in(dispute, challenger, By::Step);
         }
-        match state {
-            SpotState::Demanded(_) => {}
-            SpotState::Dissected | SpotState::Unproven => {
-                let (clock, work) = (&mut self.ledger[challenger].clock, dispute[spot].work);
-                let debt = clock.owe(&self.genesis.settings, self.head.now, work, clock.allowance);
-                dispute.start_clock(challenger, debt.deadline);
+        Ok(())
+    }
+
+    /// The first move at `interval`: its dissection, unless it is a single step.
+    fn begin_round(
+        &mut self,
+        dispute: &Dispute,
+        interval: Interval,
+        challenger: AccountNo,
+    ) -> (Owed, Debt) {
+        match interval.lone_step() {
+            Some(_) => (Owed::Proof, self.owe(dispute, (Side::Challenger, challenger), interval)),
+            None => {
+                let server = (Side::Server, dispute.answer.server);
+                (Owed::Dissection, self.owe(dispute, server, interval))
             }
-            SpotState::Upheld => self.dismiss(dispute, challenger, By::Step),
         }
     }
 
-    fn charge_fee(&mut self, dispute: &mut Dispute, challenger: AccountNo) {
-        let game = dispute.game(challenger);
-        game.fees_paid += 1;
-        let game = *game;
-        self.ledger.burn(challenger, dispute.wager(game).fee);
+    fn owe(&mut self, dispute: &Dispute, (side, party): (Side, AccountNo), at: Interval) -> Debt {
+        let (settings, answer) = (&self.genesis.settings, &dispute.answer);
+        let work = quote::work(settings, self.manifest(answer.model), answer.lengths, side, at);
+        let clock = &mut self.ledger[party].clock;
+        let allowance = if side == Side::Server { dispute.allowance } else { clock.allowance };
+        clock.owe(settings, self.head.now, work, allowance)
     }
 
-    /// The server's roots at a spot that it has dissected, which are kept until the answer is settled.
-    pub fn roots(&self, dispute: &Dispute, spot: SpotNo) -> Option<Arc<[Root]>> {
-        self.store.read_kept(Table::Dissections, &dispute.key(spot))
+    /// Puts a game in its new round. A dissection that this demands costs a fee.
+    fn arrive(
+        &mut self,
+        dispute: &mut Dispute,
+        challenger: AccountNo,
+        mut board: Box<Board>,
+    ) -> Done {
+        let interval = dispute.game(challenger).interval;
+        let ahead = dispute.arrive(interval);
+        board.ahead = ahead;
+        if matches!(board.owed, Owed::Dissection) {
+            self.ledger.burn(challenger, board.fee);
+            board.reserve -= board.fee;
+            self.events.push(Event::Demanded {
+                answer: dispute.answer.no,
+                server: self.ledger[dispute.answer.server].key,
+                game: GameNo(challenger.0),
+                interval,
+                ahead,
+                deadline: board.debt.deadline,
+            });
+        }
+        dispute.set_board(challenger, board);
+        Done::Arrived { ahead }
     }
 }

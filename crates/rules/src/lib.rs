@@ -104,7 +104,7 @@ impl<S: Store> Rules<S> {
             let key = no.0.to_be_bytes();
             self.court.store.delete(Table::Disputes, &key);
             self.court.store.write(Table::Stories, &key, &dispute);
-            done += dispute.games.len() + dispute.spots.len() as usize;
+            done += dispute.games.len();
             if done >= most {
                 return false;
             }
@@ -121,11 +121,11 @@ impl<S: Store> Rules<S> {
             Act::Pick { answer, round, segment } => {
                 return self.play(*answer, |court, d| court.pick(d, party, *round, *segment));
             }
-            Act::Dissect { answer, interval, roots } => {
-                self.play(*answer, |court, d| court.dissect(d, party, *interval, roots))
+            Act::Dissect { answer, game, interval, roots } => {
+                self.play(*answer, |court, d| court.dissect(d, party, (*game, *interval), roots))
             }
             Act::Prove { answer, node, step, proof } => {
-                self.play(*answer, |court, d| court.prove(d, *node, *step, proof))
+                self.play(*answer, |court, d| court.prove(d, party, (*node, *step), proof))
             }
             Act::Contradict(evidence) => self.contradict(evidence),
             Act::Stake { total } => self.court.stake(party, *total),

@@ -1,12 +1,12 @@
 //! Reading the state, a bounded page at a time.
 
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, Duty, GameView, Overview, Page, PartyKey, Query,
-    Reply, Scope, Side, Status, Story, StoryRound, Transcript, Turn, Verdict,
+    AccountView, AnswerNo, AnswerRef, AnswerView, Duty, GameNo, GameView, Overview, Page, PartyKey,
+    Query, Reply, Scope, Side, Status, Story, StoryRound, Transcript, Turn, Verdict,
 };
 
 use crate::Rules;
-use crate::dispute::{Debtor, Dispute, Game, SpotNo, SpotState};
+use crate::dispute::{Board, Dispute, Game, Owed};
 use crate::ledger::AccountNo;
 use crate::store::{Rows, Store, Table};
 
@@ -93,24 +93,22 @@ impl<S: Store> Rules<S> {
             (None, Status::Overturned(by)) => Some(Verdict { winner: Side::Challenger, by }),
             (None, _) => None,
         };
-        let (challenger, spot) = (self.court.ledger[challenger].key, &dispute[game.spot]);
-        GameView { challenger, rounds: spot.round, interval: spot.interval, verdict }
+        let challenger = self.court.ledger[challenger].key;
+        GameView { challenger, rounds: game.round, interval: game.interval, verdict }
     }
 
     fn story(&self, no: AnswerNo, challenger: PartyKey) -> Option<Story> {
         let challenger = self.court.ledger.find(challenger)?;
         self.with_dispute(no, |dispute| {
             let game = dispute.games.get(&challenger)?;
-            let spots = dispute.path(game.spot).map(|spot| &dispute[spot]);
-            let mut rounds: Vec<_> = spots
-                .map(|s| StoryRound {
-                    interval: s.interval,
-                    agreed: s.agreed,
-                    disputed: s.disputed,
-                })
-                .collect();
-            rounds.reverse();
-            let proof = self.court.store.read(Table::Proofs, &dispute.key(game.spot));
+            // A game keeps no past.
+            let round = |&Board { agreed, disputed, .. }: &Board| StoryRound {
+                interval: game.interval,
+                agreed,
+                disputed,
+            };
+            let rounds = Vec::from_iter(game.board.as_deref().map(round));
+            let proof = self.court.store.read(Table::Proofs, &dispute.key(challenger));
             Some(Story { game: self.game(dispute, challenger, game), rounds, proof })
         })?
     }
@@ -161,29 +159,23 @@ impl<S: Store> Rules<S> {
     }
 
     fn duties_in(&self, dispute: &Dispute, party: AccountNo) -> Vec<Duty> {
-        let duty = |spot: SpotNo, turn, deadline| {
-            let (interval, round) = (dispute[spot].interval, dispute[spot].round);
-            Duty { answer: dispute.answer.no, interval, round, turn, deadline }
-        };
-        let mut duties = Vec::new();
-        if party == dispute.answer.server {
-            for &(deadline, debtor) in &dispute.deadlines {
-                if let Debtor::Server(spot) = debtor {
-                    duties.push(duty(spot, Turn::Dissect, Some(deadline)));
-                }
-            }
-        }
-        if let Some(game) = dispute.games.get(&party).filter(|game| game.lost.is_none()) {
-            let turn = match dispute[game.spot].state {
-                SpotState::Demanded(_) | SpotState::Upheld => Turn::Wait,
-                SpotState::Dissected => {
-                    self.court.roots(dispute, game.spot).map_or(Turn::Wait, Turn::Pick)
-                }
-                SpotState::Unproven => Turn::Prove,
+        let duty = |challenger: AccountNo, side| {
+            let Game { interval, round, ref board, .. } = *dispute.games.get(&challenger)?;
+            let board = board.as_ref()?;
+            let turn = match (&board.owed, side) {
+                (Owed::Dissection, Side::Server) => Turn::Dissect,
+                (_, Side::Server) => return None,
+                (Owed::Dissection, Side::Challenger) => Turn::Wait,
+                (Owed::Pick(roots), Side::Challenger) => Turn::Pick(roots.clone()),
+                (Owed::Proof, Side::Challenger) => Turn::Prove,
             };
-            duties.push(duty(game.spot, turn, game.deadline()));
-        }
-        duties
+            let deadline = (turn != Turn::Wait).then_some(board.debt.deadline);
+            let (answer, game) = (dispute.answer.no, GameNo(challenger.0));
+            Some(Duty { answer, game, interval, round, turn, deadline })
+        };
+        let defended = dispute.deadlines.iter().take_while(|_| party == dispute.answer.server);
+        let owed = defended.filter_map(|&(_, challenger)| duty(challenger, Side::Server));
+        owed.chain(duty(party, Side::Challenger)).collect()
     }
 }
 

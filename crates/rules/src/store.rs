@@ -27,15 +27,13 @@ pub enum Table {
     Disputes,
     /// Settled answers' games, by answer.
     Stories,
-    /// Unsettled answers' dissections, by answer and spot.
-    Dissections,
-    /// Step proofs that decided a game, by answer and spot.
+    /// Step proofs that decided a game, by answer and challenger.
     Proofs,
 }
 
 impl Table {
     /// Every table, in order.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 8] = [
         Self::Singles,
         Self::Accounts,
         Self::Answers,
@@ -43,7 +41,6 @@ impl Table {
         Self::Tokens,
         Self::Disputes,
         Self::Stories,
-        Self::Dissections,
         Self::Proofs,
     ];
 }

@@ -5,7 +5,8 @@ use tollgate_protocol::{By, LogTime, Status};
 use crate::Rules;
 use crate::answer::Answer;
 use crate::court::Court;
-use crate::dispute::{Debtor, Dispute, Unwinding};
+use crate::dispute::{Dispute, Owed, Unwinding};
+use crate::ledger::AccountNo;
 use crate::store::{Store, Table};
 
 /// The work left to one call, in units of what one game's chore takes: a few hundred nanoseconds.
@@ -118,43 +119,25 @@ impl<S: Store> Court<S> {
             return None;
         } else if dispute.unwinding.is_some() {
             self.unwind_one(dispute);
-        } else if let Some(&spot) = dispute.stirred.last() {
-            match dispute[spot].waiting.pop() {
-                Some(challenger) => {
-                    let game = &dispute.games[&challenger];
-                    if game.spot == spot && game.lost.is_none() {
-                        self.prompt(dispute, challenger, spot);
-                    }
-                }
-                None => {
-                    dispute[spot].waiting = Vec::new();
-                    dispute.stirred.pop();
-                }
-            }
         } else if dispute.status(now) == Status::Final {
             self.pay(&mut dispute.answer);
             self.close(dispute, Unwinding::default());
             return Some(Budget::ROW);
         } else {
-            let &(deadline, debtor) =
-                dispute.deadlines.first().filter(|(deadline, _)| *deadline < now)?;
-            self.forfeit(dispute, debtor, deadline);
+            let &(_, game) = dispute.deadlines.first().filter(|(deadline, _)| *deadline < now)?;
+            self.forfeit(dispute, game);
             return Some(Budget::ROW / 4);
         }
         Some(1)
     }
 
-    fn forfeit(&mut self, dispute: &mut Dispute, debtor: Debtor, deadline: LogTime) {
-        let loser = match debtor {
-            Debtor::Challenger(challenger) => {
-                self.dismiss(dispute, challenger, By::Timeout);
-                challenger
-            }
-            Debtor::Server(spot) => {
-                self.overturn_at(dispute, spot, By::Timeout);
-                dispute.answer.server
-            }
-        };
+    fn forfeit(&mut self, dispute: &mut Dispute, challenger: AccountNo) {
+        let board = dispute.games[&challenger].board.as_ref().expect("the game is open");
+        let (loser, deadline) = (dispute.debtor(challenger, board), board.debt.deadline);
+        match board.owed {
+            Owed::Dissection => self.overturn_in(dispute, challenger, By::Timeout),
+            Owed::Pick(_) | Owed::Proof => self.dismiss(dispute, challenger, By::Timeout),
+        }
         self.ledger[loser].clock.allowance.spend(&self.genesis.settings, self.head.now, deadline);
     }
 

@@ -1,13 +1,11 @@
 //! How games end and answers are settled, and who gets what.
 
-use std::ops::Bound;
-
 use tollgate_protocol::{By, Contradiction, Credits, Event, Refusal, Status};
 
 use crate::Rules;
 use crate::answer::Answer;
 use crate::court::Court;
-use crate::dispute::{Dispute, SpotNo, SpotState, Unwinding, Wager};
+use crate::dispute::{Board, Dispute, Unwinding};
 use crate::game::pending;
 use crate::ledger::AccountNo;
 use crate::store::{Rows, Store, Table};
@@ -40,11 +38,8 @@ impl<S: Store> Rules<S> {
 impl<S: Store> Court<S> {
     /// A challenger loses. That shields nothing: other games go on, and new ones may start.
     pub fn dismiss(&mut self, dispute: &mut Dispute, challenger: AccountNo, by: By) {
-        if let Some(debt) = dispute.leave(challenger) {
-            self.ledger[challenger].clock.waive(debt);
-        }
+        let Board { bond, reserve, .. } = *self.end_game(dispute, challenger);
         let (answer, server) = (dispute.answer.no, dispute.answer.server);
-        let Wager { bond, reserve, .. } = dispute.wager(dispute.games[&challenger]);
         dispute.game(challenger).lost = Some(by);
         let burned = bond.percent(self.head.terms.burn_percent);
         self.ledger.burn(challenger, burned);
@@ -55,31 +50,25 @@ impl<S: Store> Court<S> {
         self.head.counts.open_games -= 1;
         self.events.push(Event::Dismissed { answer, challenger: self.ledger[challenger].key, by });
         if dispute.open_games == 0 {
+            dispute.arrivals.clear();
             self.events.push(Event::Cleared { answer, server: self.ledger[server].key });
         }
     }
 
-    /// The server loses at `spot`, and with that every game on the answer.
+    /// The server loses `winner`'s game, and with that every game on the answer.
     ///
-    /// The reward first repays the fee of whoever demanded each dissection on the way there, so
-    /// that following is never a better deal than leading. The games on that way share the rest.
-    pub fn overturn_at(&mut self, dispute: &mut Dispute, spot: SpotNo, by: By) {
-        let server = dispute.answer.server;
-        let mut reward = self.overturn(&mut dispute.answer, by);
-        let winning_path: Vec<_> = dispute.path(spot).collect();
-        let mut winners = 0;
-        for spot in winning_path.iter().map(|&spot| &dispute[spot]) {
-            winners += u64::from(spot.present);
-            let game = dispute.games[&spot.first];
-            if game.lost.is_none() && spot.interval.lone_step().is_none() {
-                let fee = dispute.wager(game).fee.min(reward);
-                self.ledger.reward(server, spot.first, fee);
-                reward -= fee;
-            }
-        }
-        let share = Credits(reward.0.checked_div(winners).unwrap_or(0));
-        self.ledger.burn(server, reward - share.times(winners));
-        self.close(dispute, Unwinding { winning_path, share, ..Unwinding::default() });
+    /// The reward first repays the winner's fees, so that following is never a better deal than
+    /// leading. The open games share the rest.
+    pub fn overturn_in(&mut self, dispute: &mut Dispute, winner: AccountNo, by: By) {
+        let (server, game) = (dispute.answer.server, &dispute.games[&winner]);
+        let paid = u64::from(game.round) + u64::from(game.interval.lone_step().is_none());
+        let fees = game.board.as_ref().expect("the game is open").fee.times(paid);
+        let reward = self.overturn(&mut dispute.answer, by);
+        let (repaid, winners) = (fees.min(reward), u64::from(dispute.open_games));
+        self.ledger.reward(server, winner, repaid);
+        let share = Credits((reward - repaid).0 / winners);
+        self.ledger.burn(server, reward - repaid - share.times(winners));
+        self.close(dispute, Unwinding { share });
     }
 
     /// The answer is final: the server gets the price, and its collateral back.
@@ -117,32 +106,23 @@ impl<S: Store> Court<S> {
     /// Ends every game on a settled answer at a stroke. Their bonds and debts follow as chores.
     pub fn close(&mut self, dispute: &mut Dispute, unwinding: Unwinding) {
         self.head.counts.open_games -= u64::from(std::mem::take(&mut dispute.open_games));
+        dispute.arrivals.clear();
         dispute.unwinding = Some(unwinding);
     }
 
-    /// Undoes one game, or else one spot, of a dispute that is closing.
+    /// Undoes one game of a dispute that is closing.
     pub fn unwind_one(&mut self, dispute: &mut Dispute) {
-        let server = dispute.answer.server;
-        let left = dispute.unwinding.as_mut().expect("the answer is settled");
-        let from = left.games_done.map_or(Bound::Unbounded, Bound::Excluded);
-        if let Some((&challenger, &game)) = dispute.games.range((from, Bound::Unbounded)).next() {
-            left.games_done = Some(challenger);
-            let share = left.winning_path.contains(&game.spot).then_some(left.share);
-            if game.lost.is_none() {
-                let Wager { bond, reserve, .. } = dispute.wager(game);
-                dispute.debt(game).inspect(|&debt| self.ledger[challenger].clock.waive(debt));
-                self.ledger.unlock(challenger, bond + reserve);
-                self.ledger[challenger].record.challenges_won += 1;
-                share.inspect(|&share| self.ledger.reward(server, challenger, share));
-            }
-            return;
-        }
-        let spot = SpotNo(left.spots_done);
-        left.spots_done += 1;
-        match dispute[spot].state {
-            SpotState::Demanded(debt) => self.ledger[server].clock.waive(debt),
-            SpotState::Dissected => self.store.delete(Table::Dissections, &dispute.key(spot)),
-            SpotState::Unproven | SpotState::Upheld => {}
-        }
+        let share = dispute.unwinding.as_ref().expect("the answer is settled").share;
+        let &(_, challenger) = dispute.deadlines.first().expect("the dispute is not closed");
+        let Board { bond, reserve, .. } = *self.end_game(dispute, challenger);
+        self.ledger.unlock(challenger, bond + reserve);
+        self.ledger[challenger].record.challenges_won += 1;
+        self.ledger.reward(dispute.answer.server, challenger, share);
+    }
+
+    fn end_game(&mut self, dispute: &mut Dispute, challenger: AccountNo) -> Box<Board> {
+        let board = dispute.take_board(challenger);
+        self.ledger[dispute.debtor(challenger, &board)].clock.waive(board.debt);
+        board
     }
 }

@@ -177,7 +177,7 @@ fn game(game: &GameView) -> Value {
 }
 
 pub fn topics(topics: &Topics) -> Vec<&'static str> {
-    let Topics { claims, games, settlements, servers } = topics;
+    let Topics { claims, games, settlements, servers, .. } = topics;
     let named = ["claims", "games", "settlements", "servers"];
     let wanted = [*claims, *games, *settlements, !servers.is_empty()];
     named

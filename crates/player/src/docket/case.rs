@@ -1,59 +1,47 @@
 //! Where a set of challengers stands on one answer.
 //!
-//! The judge announces dissections, and not games. So the line that the challengers take is kept
-//! once, as a chain of places, and each challenger is a seat that follows it at its own pace.
+//! Each has its own game, but those on one line that are told the same story make the same move, so
+//! a move is worked out once. One who follows others holds its move while the leading game goes on.
 
-use std::mem;
-use std::ops::{Index, IndexMut};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use tollgate_protocol::{Act, Interval, LogTime};
+use tollgate_protocol::{Act, Interval, LogTime, Root};
 
 use crate::{Line, PartyNo};
 
 #[derive(Default)]
 pub(super) struct Case {
-    places: Vec<Place>,
     /// In order of party.
     pub seats: Vec<Seat>,
-    /// When its latest move was worked out.
-    pub decided_at: LogTime,
-    /// The latest interval that the server was heard to owe a dissection of.
-    pub demanded: Option<Interval>,
+    pub questions: Vec<Question>,
+    /// The furthest question on the true line, whoever's game has got there.
+    pub front: Option<usize>,
+    /// Whether that game has made its pick, and waits for the server.
+    pub awaits_server: bool,
+    /// Intervals that the front has not come to: demanded, or dissected like this.
+    pub overheard: BTreeMap<Interval, Option<Arc<[Root]>>>,
     /// No later than when a seat that stays behind should move.
     pub alarm: Option<LogTime>,
-    /// When to ask the judge, if nothing has happened by then.
-    pub review_at: LogTime,
-    /// The last dissection had to be asked for, so the feed will not bring the next one either if
-    /// another game has been there.
-    pub is_catching_up: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct PlaceNo(u32);
-
-pub(super) struct Place {
+/// A move to work out.
+pub(super) struct Question {
     pub line: Line,
     pub interval: Interval,
     pub round: u8,
-    pub way_on: WayOn,
-}
-
-pub(super) enum WayOn {
-    /// The server's dissection is not known.
-    Undissected,
-    /// The move is being worked out.
-    Undecided,
-    /// This pick leads to that place.
-    Pick(Act, PlaceNo),
-    /// This proof ends the game.
-    Proof(Act),
+    /// None at a single step.
+    pub roots: Option<Arc<[Root]>>,
+    /// With the time that it was worked out.
+    pub act: Option<(Act, LogTime)>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Seat {
     pub party: PartyNo,
-    pub place: PlaceNo,
-    /// How many games had got to the place before this one.
+    pub line: Line,
+    pub round: u8,
+    /// How many games had got to the interval before this one.
     pub ahead: u32,
     pub state: SeatState,
 }
@@ -62,16 +50,14 @@ pub(super) struct Seat {
 pub(super) enum SeatState {
     /// Its challenge has not been acknowledged.
     Challenging,
-    /// It has no move to make.
+    /// The feed or the judge has yet to say what comes next.
     Waiting,
-    /// It has had a move to make since then, and is letting others go first.
-    Following(LogTime),
-    /// Its next move is in the outbox.
-    Queued,
-    /// It has sent the moves that lead to this place.
-    Moving(PlaceNo),
-    /// Only the judge can say where it is, or whether it is still in play.
-    Astray,
+    /// It has owed the move for this question since then.
+    Owing(usize, LogTime),
+    /// That move is in the outbox.
+    Queued(usize, LogTime),
+    /// That move has been sent.
+    Moving(usize),
 }
 
 impl Case {
@@ -80,81 +66,21 @@ impl Case {
         self.seats.binary_search_by_key(&party, |seat| seat.party)
     }
 
-    /// The places at `interval`, the latest first. There is at most one for each line.
-    pub fn places_at(&self, interval: Interval) -> impl Iterator<Item = PlaceNo> {
-        let places = (0..self.places.len() as u32).rev().map(PlaceNo);
-        places.filter(move |&place| self[place].interval == interval)
+    /// The oldest question there that has no move yet. Only that one is being worked on.
+    pub fn undecided(&self, line: Line, interval: Interval) -> Option<usize> {
+        let is_it = |it: &Question| (it.line, it.interval) == (line, interval) && it.act.is_none();
+        self.questions.iter().position(is_it)
     }
 
-    pub fn find(&self, line: Line, interval: Interval) -> Option<PlaceNo> {
-        self.places_at(interval).find(|&place| self[place].line == line)
-    }
-
-    pub fn add(&mut self, line: Line, interval: Interval, round: u8) -> PlaceNo {
-        self.places.push(Place { line, interval, round, way_on: WayOn::Undissected });
-        PlaceNo(self.places.len() as u32 - 1)
-    }
-
-    /// Where a game that was at `place` is once its pick in `round` has been accepted.
-    pub fn after_pick(&self, mut place: PlaceNo, round: u8) -> PlaceNo {
-        while let WayOn::Pick(_, next) = self[place].way_on
-            && self[place].round <= round
-        {
-            place = next;
+    /// Until when a seat that has owed a move `since` then lets the others go on without it.
+    pub fn holds_until(&self, since: LogTime, stagger_ms: u64, window_ms: u64) -> LogTime {
+        let limit = since.after(window_ms / 5 * 2);
+        let decided = self.front.map(|front| &self.questions[front].act);
+        match decided {
+            _ if stagger_ms == 0 => LogTime(0),
+            None => limit.min(since.after(stagger_ms)),
+            Some(Some((_, at))) if !self.awaits_server => limit.min(at.after(stagger_ms)),
+            Some(_) => limit,
         }
-        place
-    }
-
-    /// Whether, as far as is known, the line from `place` ends in a move that no challenger has made.
-    pub fn awaits_challengers(&self, place: PlaceNo) -> bool {
-        let front = &self[self.after_pick(place, u8::MAX)];
-        match front.way_on {
-            WayOn::Undissected => self.demanded != Some(front.interval),
-            // Someone has got there, and there is nothing yet to add to that.
-            WayOn::Undecided => false,
-            WayOn::Pick(..) | WayOn::Proof(_) => true,
-        }
-    }
-
-    /// Appends what a seat can do: its proof, or else the picks that are known, up to `most`.
-    pub fn write_moves(&mut self, seat: usize, most: usize, acts: &mut Vec<Act>) {
-        let mut place = self.seats[seat].place;
-        if let WayOn::Proof(proof) = &self[place].way_on {
-            acts.push(proof.clone());
-        }
-        for _ in 0..most {
-            let WayOn::Pick(pick, next) = &self[place].way_on else { break };
-            acts.push(pick.clone());
-            place = *next;
-        }
-        self.seats[seat].state = SeatState::Moving(place);
-    }
-
-    /// Whose duties would show whatever the case has missed: each seat that is astray, and one of
-    /// those at each interval whose dissection has not come.
-    pub fn in_doubt(&self) -> impl Iterator<Item = PartyNo> {
-        let mut is_covered = vec![false; self.places.len()];
-        let doubts = move |seat: &&Seat| match (seat.state, &self[seat.place].way_on) {
-            (SeatState::Astray, _) => true,
-            (SeatState::Waiting, WayOn::Undissected) => {
-                !mem::replace(&mut is_covered[seat.place.0 as usize], true)
-            }
-            _ => false,
-        };
-        self.seats.iter().filter(doubts).map(|seat| seat.party)
-    }
-}
-
-impl Index<PlaceNo> for Case {
-    type Output = Place;
-
-    fn index(&self, place: PlaceNo) -> &Place {
-        &self.places[place.0 as usize]
-    }
-}
-
-impl IndexMut<PlaceNo> for Case {
-    fn index_mut(&mut self, place: PlaceNo) -> &mut Place {
-        &mut self.places[place.0 as usize]
     }
 }

@@ -1,36 +1,38 @@
 //! The servers' docket. The feed names every dissection that is owed, so there is little to track.
+//!
+//! The roots for an interval are worked out once, and then sent to each game that comes there.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::iter;
+use std::sync::Arc;
 
 use tollgate_protocol::{
-    Act, AnswerNo, Duty, Event, Interval, LogTime, Outcome, PartyKey, Refusal, Scope, Status,
-    Topics, Turn,
+    Act, AnswerNo, Duty, Event, GameNo, Interval, LogTime, Outcome, PartyKey, Refusal, Root, Scope,
+    Status, Topics, Turn,
 };
 
-use super::outbox::Outbox;
+use super::outbox::{Outbox, SERVER_WINDOW};
 use crate::{Docket, Line, PartyNo, Request};
 
 /// The dissections that a set of servers owes.
 pub struct Defence {
     parties: BTreeMap<PartyKey, PartyNo>,
     cases: BTreeMap<AnswerNo, Case>,
-    outbox: Outbox<(LogTime, AnswerNo, Interval)>,
+    outbox: Outbox<(LogTime, AnswerNo, Demand)>,
     requests: VecDeque<Request>,
     now: LogTime,
 }
 
 struct Case {
     server: PartyNo,
-    owed: BTreeMap<Interval, Owed>,
+    /// Each with its deadline.
+    owed: BTreeMap<Demand, LogTime>,
+    /// Empty while they are being worked out.
+    roots: BTreeMap<Interval, Option<Arc<[Root]>>>,
 }
 
-struct Owed {
-    deadline: LogTime,
-    /// Here from when it is worked out until it is sent, and again if it comes back.
-    unsent: Option<Act>,
-}
+type Demand = (Interval, GameNo);
 
 impl Defence {
     /// An empty docket for `servers`.
@@ -38,29 +40,28 @@ impl Defence {
         Self {
             parties: iter::zip(servers.iter().copied(), (0..).map(PartyNo)).collect(),
             cases: BTreeMap::new(),
-            outbox: Outbox::new(servers.len()),
+            outbox: Outbox::new(servers.len()).with_window(SERVER_WINDOW),
             requests: VecDeque::new(),
             now: LogTime(0),
         }
     }
 
-    fn owe(&mut self, server: PartyNo, answer: AnswerNo, interval: Interval, deadline: LogTime) {
-        let case = self.cases.entry(answer).or_insert(Case { server, owed: BTreeMap::new() });
-        if let Entry::Vacant(entry) = case.owed.entry(interval) {
-            entry.insert(Owed { deadline, unsent: None });
-            // A dissection names its interval, so the round makes no difference to it.
-            let (round, turn, deadline) = (0, Turn::Dissect, Some(deadline));
-            let duty = Duty { answer, interval, round, turn, deadline };
-            self.requests.push_back(Request::Respond(Line::default(), duty));
+    fn owe(&mut self, server: PartyNo, answer: AnswerNo, demand: Demand, deadline: LogTime) {
+        let new = || Case { server, owed: BTreeMap::new(), roots: BTreeMap::new() };
+        let (case, (interval, game)) = (self.cases.entry(answer).or_insert_with(new), demand);
+        if case.owed.insert(demand, deadline).is_some() {
+            return;
         }
-    }
-
-    fn queue(&mut self, answer: AnswerNo, interval: Interval, act: Act, from: LogTime) {
-        if let Some(case) = self.cases.get_mut(&answer)
-            && let Some(owed) = case.owed.get_mut(&interval)
-        {
-            owed.unsent = Some(act);
-            self.outbox.push(case.server, from, (owed.deadline, answer, interval));
+        match case.roots.entry(interval) {
+            Entry::Occupied(roots) if roots.get().is_none() => {}
+            Entry::Occupied(_) => self.outbox.push(server, self.now, (deadline, answer, demand)),
+            Entry::Vacant(entry) => {
+                entry.insert(None);
+                // A dissection names its interval, so the round makes no difference to it.
+                let (round, turn, deadline) = (0, Turn::Dissect, Some(deadline));
+                let duty = Duty { answer, game, interval, round, turn, deadline };
+                self.requests.push_back(Request::Respond(Line::default(), duty));
+            }
         }
     }
 
@@ -91,9 +92,9 @@ impl Docket for Defence {
 
     fn handle_event(&mut self, event: &Event) {
         match *event {
-            Event::Demanded { answer, server, interval, deadline } => {
+            Event::Demanded { answer, server, game, interval, deadline, .. } => {
                 if let Some(&server) = self.parties.get(&server) {
-                    self.owe(server, answer, interval, deadline);
+                    self.owe(server, answer, (interval, game), deadline);
                 }
             }
             // A game that waits for a dissection cannot be lost, so none is owed on a cleared answer.
@@ -106,31 +107,37 @@ impl Docket for Defence {
     fn handle_duties(&mut self, party: PartyNo, _: &Scope, duties: Vec<Duty>) {
         for duty in duties {
             if let (Turn::Dissect, Some(deadline)) = (duty.turn, duty.deadline) {
-                self.owe(party, duty.answer, duty.interval, deadline);
+                self.owe(party, duty.answer, (duty.interval, duty.game), deadline);
             }
         }
     }
 
     fn handle_move(&mut self, _: Line, interval: Interval, act: Act) {
-        if let Some(answer) = act.answer() {
-            self.queue(answer, interval, act, self.now);
+        let Act::Dissect { answer, roots, .. } = act else { return };
+        let Some(case) = self.cases.get_mut(&answer) else { return };
+        case.roots.insert(interval, Some(roots));
+        let waiting = case.owed.range((interval, GameNo(0))..=(interval, GameNo(u32::MAX)));
+        for (&demand, &deadline) in waiting {
+            self.outbox.push(case.server, self.now, (deadline, answer, demand));
         }
     }
 
     fn handle_outcome(&mut self, party: PartyNo, act: Act, outcome: Outcome) {
         self.outbox.handle_return(party);
-        let Act::Dissect { answer, interval, .. } = act else { return };
+        let Act::Dissect { answer, game, interval, .. } = act else { return };
+        let Some(case) = self.cases.get_mut(&answer) else { return };
+        let Entry::Occupied(owed) = case.owed.entry((interval, game)) else { return };
         match outcome {
-            Ok(_) | Err(Refusal::Repeated) => {}
+            // A dissection that was sent twice finds that its game has moved on.
+            Ok(_) | Err(Refusal::Repeated | Refusal::OutOfTurn) => {}
             Err(Refusal::Busy { retry_after_ms }) => {
-                return self.queue(answer, interval, act, self.now.after(retry_after_ms.into()));
+                let key = (*owed.get(), answer, *owed.key());
+                return self.outbox.push(party, self.now.after(retry_after_ms.into()), key);
             }
-            Err(Refusal::Settled(status)) => self.close(answer, Some(status)),
+            Err(Refusal::Settled(status)) => return self.close(answer, Some(status)),
             Err(refusal) => self.requests.push_back(Request::Report(party, answer, refusal)),
         }
-        if let Some(case) = self.cases.get_mut(&answer) {
-            case.owed.remove(&interval);
-        }
+        owed.remove();
     }
 
     fn poll_request(&mut self) -> Option<Request> {
@@ -138,9 +145,9 @@ impl Docket for Defence {
     }
 
     fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)> {
-        self.outbox.poll(|_, (_, answer, interval), acts| {
-            let owed = self.cases.get_mut(&answer).and_then(|case| case.owed.get_mut(&interval));
-            acts.extend(owed.and_then(|owed| owed.unsent.take()));
+        self.outbox.poll(|_, (_, answer, (interval, game)), acts| {
+            let roots = self.cases.get(&answer).and_then(|case| case.roots.get(&interval)?.clone());
+            acts.extend(roots.map(|roots| Act::Dissect { answer, game, interval, roots }));
         })
     }
 

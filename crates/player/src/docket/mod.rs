@@ -5,11 +5,8 @@
 //! again, and takes what the judge says in any order, late or twice.
 
 mod case;
-mod clerk;
 mod defence;
-mod followers;
 mod outbox;
-mod overheard;
 mod prosecution;
 
 pub use defence::Defence;

@@ -15,6 +15,9 @@ use crate::PartyNo;
 /// judge guarantees it; the rest wait here, where the most urgent can still go first.
 const WINDOW: usize = 2048;
 
+/// A server answers every game, so it needs more to keep the judge busy.
+pub(super) const SERVER_WINDOW: usize = 8 * WINDOW;
+
 /// For each party, what it has to send, the least key first.
 pub(super) struct Outbox<Key> {
     trays: Vec<Tray<Key>>,
@@ -22,6 +25,7 @@ pub(super) struct Outbox<Key> {
     stirred: Vec<PartyNo>,
     held: BTreeMap<LogTime, Vec<(PartyNo, Key)>>,
     now: LogTime,
+    window: usize,
 }
 
 struct Tray<Key> {
@@ -34,7 +38,11 @@ impl<Key: Copy + Ord> Outbox<Key> {
     pub fn new(parties: usize) -> Self {
         let tray = |_| Tray { due: BinaryHeap::new(), in_flight: 0, is_stirred: false };
         let trays = (0..parties).map(tray).collect();
-        Self { trays, stirred: Vec::new(), held: BTreeMap::new(), now: LogTime(0) }
+        Self { trays, stirred: Vec::new(), held: BTreeMap::new(), now: LogTime(0), window: WINDOW }
+    }
+
+    pub fn with_window(self, window: usize) -> Self {
+        Self { window, ..self }
     }
 
     /// Queues `key`, to be sent no sooner than `from`.
@@ -68,7 +76,7 @@ impl<Key: Copy + Ord> Outbox<Key> {
         while let Some(party) = self.stirred.pop() {
             let (tray, mut acts) = (&mut self.trays[party.index()], Vec::new());
             tray.is_stirred = false;
-            while tray.in_flight + acts.len() < WINDOW
+            while tray.in_flight + acts.len() < self.window
                 && let Some(Reverse(key)) = tray.due.pop()
             {
                 write(party, key, &mut acts);

@@ -67,6 +67,7 @@ impl Actor {
     async fn flood(self, party: Party) {
         let junk = Act::Dissect {
             answer: AnswerNo(u64::MAX),
+            game: Default::default(),
             interval: Interval::of_step(NodeIndex(0), StepIndex(0)),
             roots: vec![Root::from([0; 32]); Settings::MAX_ARITY.into()].into(),
         };

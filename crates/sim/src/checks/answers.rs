@@ -38,7 +38,7 @@ impl History {
 
     pub(super) fn check_duty(&mut self, asked: Moment, party: PartyKey, duty: &Duty) {
         let Some(known) = self.answers.get(&duty.answer) else { return };
-        let dissection = known.dissections.get(&duty.interval);
+        let dissection = known.dissections.get(&(duty.game, duty.interval));
         let was_made = match duty.turn {
             Turn::Dissect | Turn::Wait => dissection.map(|(_, learned)| learned),
             Turn::Pick(_) | Turn::Prove => known.moves.get(&(party, duty.round + 1)),

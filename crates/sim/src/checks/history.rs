@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    Act, AnswerId, AnswerNo, AnswerRef, Done, Event, Interval, LogTime, Outcome, PartyKey, Query,
-    Receipt, Refusal, Reply, Root, Status,
+    Act, AnswerId, AnswerNo, AnswerRef, Done, Event, GameNo, Interval, LogTime, Outcome, PartyKey,
+    Query, Receipt, Refusal, Reply, Root, Status,
 };
 use tollgate_wire::{Bulletin, Cursor};
 
@@ -51,7 +51,7 @@ pub(super) struct Answer {
     pub settled: Option<(Status, Moment)>,
     /// By challenger and by the picks that the move leaves behind it. A challenge leaves none.
     pub moves: BTreeMap<(PartyKey, u8), Moment>,
-    pub dissections: BTreeMap<Interval, (Arc<[Root]>, Moment)>,
+    pub dissections: BTreeMap<(GameNo, Interval), (Arc<[Root]>, Moment)>,
 }
 
 impl History {
@@ -137,8 +137,8 @@ impl History {
         let is_new = match *act {
             Act::Challenge { .. } => answer.moves.insert((by, 0), moment).is_none(),
             Act::Pick { round, .. } => answer.moves.insert((by, round + 1), moment).is_none(),
-            Act::Dissect { interval, ref roots, .. } => {
-                answer.dissections.insert(interval, (roots.clone(), moment)).is_none()
+            Act::Dissect { game, interval, ref roots, .. } => {
+                answer.dissections.insert((game, interval), (roots.clone(), moment)).is_none()
             }
             _ => true,
         };

@@ -11,7 +11,7 @@ use crate::{Bulletin, Pulse, proto};
 messages! {
     Pulse => Pulse { term, leader, now }
     Bulletin => Bulletin { cursor, now, gap, events }
-    Topics => Topics { claims, games, settlements, servers }
+    Topics => Topics { claims, games, settlements, servers, challengers }
     Transcript => Transcript {
         answer, id, server, model, task, prompt, output, root, window_closes_at
     }
@@ -43,8 +43,8 @@ macro_rules! events {
 }
 
 events! {
-    Demanded { answer, server, interval, deadline }
-    Dissected { answer, interval, roots }
+    Demanded { answer, server, game, interval, ahead, deadline }
+    Dissected { answer, challenger, interval, round, ahead, roots }
     Dismissed { answer, challenger, by }
     Cleared { answer, server }
     Settled { answer, id, server, status }

@@ -43,7 +43,7 @@ messages! {
     Verdict => Verdict { winner, by }
     Story => Story { game, rounds, proof }
     StoryRound => StoryRound { interval, agreed, disputed }
-    Duty => Duty { answer, interval, round, turn, deadline }
+    Duty => Duty { answer, game, interval, round, turn, deadline }
 
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }
