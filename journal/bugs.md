@@ -49,11 +49,12 @@ for as long as a cheater likes. Ticks then stopped waiting for its *moves*, in t
 their deadlines. A session was marked in the same way. Both are now counted for each lane, and nobody else can keep getting a party's
 moves refused, but by a verdict. Its challenges still lose the protection. Test: judge `ticks_wait_for_the_moves_of_a_watcher`.
 
-**Followers that were slow enough, and no slower, broke the guaranteed rate.** A flood of moves goes by way of followers, where ticks
-do not wait for it, and comes back to the leader if one batch takes over ten ticks. That assumed 64 batches in flight, but a player
+**Followers that were slow enough, and no slower, broke the guaranteed rate.** A flood of moves went by way of followers, where ticks
+do not wait for it, and came back to the leader if one batch took over ten ticks. That assumed 64 batches in flight, but a player
 keeps two of picks. Anyone can slow a follower with forgeries. At 300 ms a trip, picks that were allowed 8.1 s took 31.0, and the
-client never left. It now adds up what each trip takes beyond three ticks, and leaves when the sum reaches the same limit. Test:
-client `followers_that_answer_just_in_time`.
+client never left. The fix added up what each trip took beyond three ticks, and left when the sum reached the same limit. That still left
+two thirds of the rate, and moves [now go only to the leader](storm-under-a-second.md#moves-by-way-of-followers-built-and-taken-out). Test: client
+`moves_go_to_the_leader`.
 
 **A check after long untimed work got 250 us for nothing.** The pulse's buffer had filled meanwhile, so the next sample seemed late and
 its period was left out. Of 20 stalls of 1.1 ms, five passed. Test: judge `samples_that_were_lost_do_not_make_the_next_one_late`.

@@ -9,10 +9,10 @@ should wait for company.
 ## What it does
 
 There is no timer. An act that finds its lane idle goes at once. Those that come while it is in flight gather, and go
-when it is answered or when they fill 4 KiB. Batches so grow exactly as the judge slows. Claims do not gather unless the
+when it is answered or when they come to 4 KiB for each batch in flight, up to [a batch of 32](storm-under-a-second.md#signatures-a-larger-batch). Batches so grow exactly as the judge slows. Claims do not gather unless the
 window is full: a user waits for each, and its order's signature has to be checked anyway.
 
-A party may have 256 batches in flight. On `Busy` it falls back to the guaranteed four, and widens by one for each batch
+A party may have 64 batches in flight in each lane. On `Busy` it falls back to the guaranteed two, and widens by one for each batch
 that is taken. An act that gets no outcome goes back to the head of its queue, and is not resent as the same bytes:
 the caller is asked again whether it still wants it, and the batch fills up with newer acts. That costs a second
 signature, and saves sending a storm's picks for answers that were overturned during the failover.
@@ -28,6 +28,6 @@ Options that were only reasoned about:
 
 ## Measured
 
-In one run of `storm.json`, fifty watchers sent all their challenges, picks and proofs for 400,000 games in 10,097
+When batches were 4 KiB, in one run of `storm.json`, fifty watchers sent all their challenges, picks and proofs for 400,000 games in 10,097
 batches, and the storm's server its 8,000 claims and all its dissections in 14,821. Nothing was refused as busy. On the
 wire a pick's outcome is one byte, because the common outcomes are packed numbers and not messages.

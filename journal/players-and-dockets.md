@@ -119,9 +119,12 @@ The workshop is still one. Sharing it out too would have split the cache, and a 
 **Waking threads.** Each burst of events woke every idle worker, from the desk, for jobs of 10 µs. Now one is called at a time, and
 it calls the next. The share of wake-ups in the profile hardly moved (10% to 9%); they have only left the desk.
 
-**The first challenge goes a round trip ahead** of those of the same process's other watchers. The server starts on every answer
-at once, and one identity leads all games, so picks share batches. A proof then waits, for at most a tenth of the window, until the
-others' challenges are in. Otherwise a quick game would shut them out of the reward, and a storm would have fewer games than it says.
+**Tried and dropped: the first challenge a round trip ahead** of those of the same process's other watchers, so that the server started on
+every answer at once and one identity led all games. Separate watchers could not do that, and a workload's challenges are to fall due whatever
+became of the others. Its gain was never measured by itself, and the storm was no slower without it.
+
+A proof waits, for at most a tenth of the window, until the same process's
+other challenges are in. Otherwise a quick game would shut them out of the reward, and a storm would have fewer games than it says.
 
 ## Lies that count
 

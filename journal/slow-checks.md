@@ -84,7 +84,7 @@ make that 2 MB.
 | Leave out laps that had a page fault | Hides a check that touches too much memory, and misses interrupts |
 | A percentile | Hides a check that is slow for one rare input, which is what the promise is about |
 | Time it again, or ask what a majority of peers took | Built, and [found weaker](second-check.md): it excuses a stall of our own that is rare, or on one replica |
-| **A pulse** | Chosen, though it has a cost |
+| **A pulse** | Chosen, though it has a cost; [later made an option](#the-pulse-became-an-option) |
 
 Each checking thread has the kernel's profiling timer interrupt it after every 250 us of its time. A check counts for the least of
 its reading and one period more than it had pulses. It took three tries to say which pulses.
@@ -133,7 +133,6 @@ the usual layout. The first three kept a log of their long readings.
 | `flood` | The same | 4,238 | 10,950 | **Failed**, on fresh pages |
 | `storm-faults`, with its history | And the last piece | 1,000 | 7,123 | Passed |
 | `flood` | And the digest | 1,000 | 3,576 | **Failed** otherwise: starved servers left 35 purchases undelivered |
-
 | `storm-faults`, with its history | The same | 1,221 | 8,402 | **Failed**, on one replica; the cause is unknown |
 | `siege` | The same | 941 | 4,285 | Passed |
 
@@ -144,3 +143,22 @@ A full `market` on separate virtual machines, with the third rule, **failed** wi
 So the work of a check is bounded, and the only causes of ours known to be left are fresh pages and a huge dispute's list of pages.
 **A large run on a contended host can still fail.**
 The limit and the pulse's slack were left as they were.
+
+## The pulse became an option
+
+Two things showed once the storm was quick. Short storms on an EPYC whose host was a little contended, taking turns:
+
+| | Verdict p99 | Runs that failed the 1 ms |
+|---|---|---|
+| With the pulse | 1.09, 1.09, 1.11, 1.14, 1.14 s | 4 of 21, counting other variants: 1,029 to 2,593 us |
+| Without, and every reading as it is | 0.91, 0.91, 0.94, 0.97, 1.00 s | 0 of 5; the longest read 830 us |
+
+So it cost a sixth of the number that matters most, needed root, and did not keep a host's noise out. Each pulse is an exit to the host, and may
+well cause some. The bare clock is no answer either: in a full `storm-faults` one replica read 1,819 us, and the other four at most 715 by then.
+
+No measure that was found is free, sure of a single stall and deaf to the host. So there are two, and [the third check](third-check.md) says how strict each is.
+
+- **Always:** a long reading is timed again, or counts for what a majority took. `check-readings` fails a history in which three replicas have any.
+- **With `--profile-checks`:** the pulse as well, so that one stall on one replica counts. That is for audits.
+
+The benchmarks use the first, and give the bare clock beside it.

@@ -1,7 +1,8 @@
 # What bounds the storm
 
 Unless it says otherwise, a figure here is one run of `storm.json` without its backlog, on an otherwise idle 32-core AMD
-EPYC (AVX2). Repeated runs are in [benchmarks](../docs/benchmarks.md).
+EPYC (AVX2). Repeated runs are in [benchmarks](../docs/benchmarks.md). This is the first pass, and the code has
+moved on: see [the second](storm-under-a-second.md).
 
 ## At 400,000 games: the leader
 
@@ -96,5 +97,4 @@ and hardly any in the large one's first 2.7 s, while the challenges came in.
 | Let followers sit out more of their deadline, which is minutes in a storm | That time is for redoing their work after a crash |
 | Check signatures at the followers, or many at once | The next thing to try: four replicas check none. Checking in batches must accept exactly the same signatures |
 
-A judge with a dissection for each game has not been built. By arithmetic, this storm's 47,000 dissections would be 2.3
-million, and over a gigabyte.
+A judge with a dissection for each game [was built later](shared-dissections.md).
