@@ -37,6 +37,9 @@ pub use crate::survey::Standing;
 /// The pause before another replica is tried, so that a cluster which turns everything away is not
 /// asked in a tight loop.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// The room that all of a client's claims in flight may take. What has been sent cannot be called
+/// back, so after a change of leader the judge works through it twice. Nor can a move overtake it.
+const CLAIM_ROOM: usize = 1 << 20;
 
 /// A handle on one cluster. Clones share its connections, which close with the last of them.
 #[derive(Clone)]
@@ -47,6 +50,7 @@ struct Shared {
     router: Arc<Router>,
     counters: Counters,
     queries: Semaphore,
+    claim_room: Semaphore,
     runtime: Handle,
     _lines: JoinSet<()>,
 }
@@ -73,8 +77,16 @@ impl Client {
             .map(|replica| line::maintain(replica, network.clone(), router.clone(), patience_ms))
             .collect();
         let (counters, runtime) = (Counters::default(), Handle::current());
-        let queries = Semaphore::new(MAX_QUERIES);
-        Self(Arc::new(Shared { genesis, router, counters, queries, runtime, _lines: lines }))
+        let (queries, claim_room) = (Semaphore::new(MAX_QUERIES), Semaphore::new(CLAIM_ROOM));
+        Self(Arc::new(Shared {
+            genesis,
+            router,
+            counters,
+            queries,
+            claim_room,
+            runtime,
+            _lines: lines,
+        }))
     }
 
     /// The cluster's keys and settings.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::SemaphorePermit;
 use tollgate_protocol::{Batch, Lane, Outcome, Refusal, encode};
 
 use super::{Letter, Listener, Party, queued};
@@ -16,8 +17,14 @@ impl Party {
     /// attempt asks afresh whether they are wanted, and fills up with those that came since.
     pub(super) async fn carry(self, lane: Lane) {
         let client = self.client();
+        let mut room = self.wait_for_room(lane).await;
         let route = client.0.router.route(lane.into()).await;
-        let letters = self.update(|queues| queues.load(lane)).into_iter().map(|queued| queued.item);
+        let load = self.update(|queues| queues.load(lane));
+        if let Some(room) = &mut room {
+            let taken: usize = load.iter().map(|queued| queued.room).sum();
+            drop(room.split(Batch::ROOM.saturating_sub(taken)));
+        }
+        let letters = load.into_iter().map(|queued| queued.item);
         let (acts, listeners): (Vec<_>, Vec<_>) =
             letters.filter(|(act, listener)| listener.wants(act)).unzip();
         let mut unanswered = vec![];
@@ -39,6 +46,14 @@ impl Party {
             queues.put_back(lane, unanswered);
             queues.finish(lane);
         });
+    }
+
+    /// Room for a full batch of claims, since more may gather meanwhile. Other acts need none.
+    async fn wait_for_room(&self, lane: Lane) -> Option<SemaphorePermit<'_>> {
+        match lane {
+            Lane::Claims => self.client().0.claim_room.acquire_many(Batch::ROOM as u32).await.ok(),
+            Lane::Moves | Lane::Challenges | Lane::Other => None,
+        }
     }
 
     /// Tells the listeners, and returns what the judge was too busy for once that may go again.
