@@ -140,7 +140,7 @@ impl Sequencer {
             ticker,
             flights: VecDeque::new(),
             proposed_at: Instant::now(),
-            quickest_trip: LONGEST_TRIP,
+            quickest_trip: None,
         };
         let _closing = Closing(proposer.shared.clone());
         loop {
@@ -177,8 +177,9 @@ struct Proposer {
     ticker: Ticker,
     flights: VecDeque<Flight>,
     proposed_at: Instant,
-    /// The least time that an entry has taken since this replica came to lead.
-    quickest_trip: Duration,
+    /// The least time that an entry has taken since this replica came to lead. Only those of an
+    /// idle judge count: the others wait for its rules, and a wider window would lengthen that.
+    quickest_trip: Option<Duration>,
 }
 
 /// An entry that has been proposed and not yet applied.
@@ -188,6 +189,7 @@ struct Flight {
     fates: Vec<oneshot::Sender<Fate>>,
     weight: usize,
     proposed_at: Instant,
+    is_light: bool,
     has_tick: bool,
     has_chores: bool,
 }
@@ -202,8 +204,8 @@ async fn landing(flights: &mut VecDeque<Flight>) -> Option<ClientWriteResult<Typ
 impl Proposer {
     /// Proposes all that may be proposed now, and says when to try again.
     async fn propose(&mut self, term: u64) -> Instant {
-        let window =
-            WINDOW_ENTRIES * ENTRY_WEIGHT + WEIGHT_PER_US * self.quickest_trip.as_micros() as usize;
+        let trip = self.quickest_trip.unwrap_or_default().min(LONGEST_TRIP);
+        let window = WINDOW_ENTRIES * ENTRY_WEIGHT + WEIGHT_PER_US * trip.as_micros() as usize;
         while self.weight_in_flight() < window {
             let is_light = self.weight_in_flight() < LIGHT_WEIGHT;
             let spaced_at = self.proposed_at + if is_light { SPACING / 2 } else { SPACING };
@@ -223,7 +225,7 @@ impl Proposer {
 
     async fn propose_entry(&mut self, term: u64) -> bool {
         let batches = self.shared.admission.lock().take(ENTRY_WEIGHT);
-        let weight = batches.iter().map(|batch| batch.weight).sum();
+        let weight: usize = batches.iter().map(|batch| batch.weight).sum();
         let mut commands =
             Vec::with_capacity(batches.iter().map(|batch| batch.command.len()).sum());
         let mut fates = Vec::with_capacity(batches.len());
@@ -246,11 +248,13 @@ impl Proposer {
         }
         let (responder, result) = OneshotResponder::new_pair();
         let has_tick = step_ms.is_some();
+        let is_light = self.weight_in_flight() + weight < LIGHT_WEIGHT;
         self.flights.push_back(Flight {
             result,
             fates,
             weight,
             proposed_at: now,
+            is_light,
             has_tick,
             has_chores,
         });
@@ -267,7 +271,8 @@ impl Proposer {
             self.ticker.handle_settled();
         }
         if let Some(Ok(applied)) = result {
-            self.quickest_trip = self.quickest_trip.min(flight.proposed_at.elapsed());
+            let trip = flight.is_light.then(|| flight.proposed_at.elapsed());
+            self.quickest_trip = self.quickest_trip.into_iter().chain(trip).min();
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
                 let _ = fate.send(Fate::Applied(effects));
             }
@@ -279,7 +284,7 @@ impl Proposer {
         let now = Instant::now();
         self.ticker.poll(now.into_std(), None, None);
         self.shared.admission.lock().take(usize::MAX);
-        self.quickest_trip = LONGEST_TRIP;
+        self.quickest_trip = None;
         self.flights.iter_mut().for_each(|flight| flight.fates.clear());
         now
     }
