@@ -1,7 +1,10 @@
-use tokio::time::{Instant, timeout};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::*;
 
-use crate::stage::{ROUND_TRIP, Stage, pick, send_all};
+use crate::stage::{ROUND_TRIP, Stage, pick, piece, send_all};
 
 fn picks_per_batch() -> usize {
     Batch::ROOM / Batch::room_for(encoded_len(&pick(0)))
@@ -15,7 +18,7 @@ async fn an_act_on_an_idle_lane_waits_for_nothing_and_those_behind_it_share_a_ba
     let later = |answer| {
         let party = &party;
         async move {
-            tokio::time::sleep(ROUND_TRIP / 10 * answer as u32).await;
+            sleep(ROUND_TRIP / 10 * answer as u32).await;
             party.act(pick(answer)).await.unwrap()
         }
     };
@@ -63,4 +66,27 @@ async fn an_act_that_nobody_waits_for_is_not_sent_again() {
     stage.edit(|script| script.room = None);
     party.act(pick(1)).await.unwrap();
     assert_eq!(stage.seen.lock().unwrap().batches, [(0, vec![pick(0)]), (0, vec![pick(1)])]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_leader_repeats_only_a_megabyte_of_a_surge_of_claims_and_holds_up_no_move() {
+    const EACH: usize = 2000;
+    let (stage, party) = Stage::open().await;
+    let delay = Duration::from_millis(500);
+    stage.edit(|script| script.delay = delay);
+    let servers =
+        [3, 4, 5, 6].map(|secret| party.client().party(Identity::from_secret([secret; 32])));
+    let surge = join_all(servers.iter().map(|it| send_all(it, vec![piece(it); EACH])));
+    let meanwhile = async {
+        sleep(delay / 2).await;
+        stage.edit(|script| (script.term, script.leader) = (1, 1));
+        sleep(delay / 2).await;
+        timeout(delay + 2 * ROUND_TRIP, servers[0].act(pick(0))).await
+    };
+    let (heard, picked) = tokio::join!(surge, meanwhile);
+    assert!(heard.iter().all(|acts| acts.len() == EACH) && picked.is_ok());
+
+    let sent: usize = stage.seen.lock().unwrap().batches.iter().map(|it| it.1.len()).sum();
+    let repeated_bytes = (sent - 1 - servers.len() * EACH) * encoded_len(&piece(&party));
+    assert!((1..=1 << 20).contains(&repeated_bytes), "{repeated_bytes} bytes went twice");
 }

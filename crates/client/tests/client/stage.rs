@@ -172,6 +172,23 @@ pub fn pick(answer: u64) -> Act {
     Act::Pick { answer: AnswerNo(answer), round: 0, segment: 0 }
 }
 
+/// The stage does not look inside it.
+pub fn piece(server: &Party) -> Act {
+    let root = Root::from([0; 32]);
+    let sampling = Sampling { temperature_q16: 0, top_p_q16: 0, seed: 0 };
+    let order = Order {
+        nonce: [0; 16],
+        server: server.key(),
+        model: root,
+        task: Task { prompt_len: 1, prompt_root: root, sampling, stop: vec![], max_tokens: 1 },
+        tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
+        expires_at: LogTime(0),
+    };
+    let order = server.identity().sign(CLUSTER, order);
+    let claim = Claim { order, output_len: 1, output_root: root, cache_root: root, root };
+    Act::Claim(Box::new(Piece { claim, chunks: vec![] }))
+}
+
 struct Collector(mpsc::UnboundedSender<Act>);
 
 impl Listener for Collector {
