@@ -19,7 +19,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use futures::{Stream, StreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_protocol::{Batch, Done, Lane, Outcome, PartyKey, Refusal, Signed};
@@ -34,8 +33,8 @@ use crate::Replica;
 use crate::host::Pool;
 use crate::state::Effects;
 
-/// How many of a session's batches may wait for a signature check at once.
-const SESSION_CHECKS: usize = 8;
+/// The work that a session may have waiting for signature checks, as [`turn_for`] counts it.
+const SESSION_TURNS: usize = 64;
 /// The memory that a session's unanswered batches may hold, whatever the others do: room for the
 /// guaranteed ones, and as many of claims.
 const SESSION_BYTES: usize = 512 << 10;
@@ -51,6 +50,15 @@ fn held_for(bytes: usize) -> usize {
     let bytes = bytes.min(Batch::MAX_SIGNED_BYTES);
     let acts = (bytes / SMALLEST_ACT_BYTES).min(Batch::ROOM / Batch::room_for(0));
     2048 + 2 * bytes + 112 * acts
+}
+
+/// Every claim has a signature of its own, so a full batch of them is a hundred times the work of
+/// a lone one. Counted alike, sessions with full batches would starve those with lone claims.
+fn turn_for(lane: Lane, bytes: usize) -> u32 {
+    match lane {
+        Lane::Claims => bytes.div_ceil(1024).min(SESSION_TURNS / 2) as u32,
+        Lane::Moves | Lane::Challenges | Lane::Other => SESSION_TURNS as u32 / 8,
+    }
 }
 
 /// Acts that have passed every check that needs no state, ready to be copied into an entry.
@@ -154,13 +162,16 @@ impl Session {
     /// that stopped reading those would hold a ticket, and so the clock, for ever.
     async fn start(self, submission: Submission) -> impl Future<Output = Ack> {
         let (Self { replica, sender, checks }, Submission { id, batch }) = (self, submission);
-        let bytes = held_for(batch.len()) as u32;
+        let (length, bytes) = (batch.len(), held_for(batch.len()) as u32);
         let place = tokio::select! {
             biased;
             place = sender.room.clone().acquire_many_owned(bytes) => place,
             place = replica.intake.shared_room.clone().acquire_many_owned(bytes) => place,
         };
-        let turn = checks.acquire_owned().await.expect("it is never closed");
+        let batch = Batch::decode(&{ batch });
+        let lane = batch.as_ref().map_or(Lane::Other, |batch| batch.body.lane());
+        let turn = checks.acquire_many_owned(turn_for(lane, length)).await;
+        let turn = turn.expect("it is never closed");
         let answering = tokio::spawn(async move { replica.answer(batch, turn, &sender).await });
         async move {
             let response = answering.await.unwrap_or(Response::Elsewhere { leader: None });
@@ -177,17 +188,20 @@ impl Replica {
         submissions: S,
         sender: Arc<Sender>,
     ) -> impl Stream<Item = Ack> + use<S> {
-        let checks = Arc::new(Semaphore::new(SESSION_CHECKS));
+        let checks = Arc::new(Semaphore::new(SESSION_TURNS));
         let session = Session { replica: self.clone(), sender, checks };
         submissions
             .then(move |submission| session.clone().start(submission))
             .buffer_unordered(usize::MAX)
     }
 
-    async fn answer(&self, bytes: Bytes, turn: OwnedSemaphorePermit, sender: &Sender) -> Response {
+    async fn answer(
+        &self,
+        batch: Result<Signed<Batch>, Refusal>,
+        turn: OwnedSemaphorePermit,
+        sender: &Sender,
+    ) -> Response {
         self.machine.meters.batches.add(1);
-        let batch = Batch::decode(&bytes);
-        drop(bytes);
         let outcomes = match batch {
             Ok(batch) => self.outcomes(batch, turn, sender).await,
             Err(refusal) => Some(Err(refusal)),

@@ -68,10 +68,10 @@ impl Replica {
                 }
                 Err(twin) => {
                     self.machine.meters.twin_waits.add(1);
-                    let turns = turn.semaphore().clone();
+                    let (turns, size) = (turn.semaphore().clone(), turn.num_permits() as u32);
                     drop(turn);
                     twin.ended().await;
-                    turn = turns.acquire_owned().await.map_err(io::Error::other)?;
+                    turn = turns.acquire_many_owned(size).await.map_err(io::Error::other)?;
                 }
             }
         }

@@ -52,6 +52,23 @@ async fn a_leader_whose_state_is_slow_hands_over_unless_every_peer_is_as_slow() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn full_batches_of_claims_get_little_more_of_a_busy_replica_than_lone_claims_do() {
+    let bench = Bench::new().await;
+    let [_, one, other, ..] = bench.roles();
+    let claim = bench.claim(0).remove(0);
+    let full = Batch::ROOM / encode(&claim).len();
+    let waiting = async |node: &Node, claims: usize| {
+        node.cpu.stall(Pool::Signatures);
+        let before = node.reading("batches");
+        let mut acks = node.submit(bench.server.identity(), vec![claim.clone(); claims], 100);
+        assert!(timeout(MOMENT, acks.next()).await.is_err());
+        claims as u64 * (node.reading("batches") - before)
+    };
+    let (in_full_batches, alone) = (waiting(one, full).await, waiting(other, 1).await);
+    assert!(in_full_batches <= 4 * alone, "{in_full_batches} claims wait, against {alone}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leader_goes_on_while_it_waits_for_a_lagging_peers_entries() {
     let bench = Bench::new().await;
     let [leader, lagging, ..] = bench.roles();
