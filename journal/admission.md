@@ -31,8 +31,8 @@ would let a party that stops reading hold a ticket, and so the clock, for ever. 
 
 The first window was six entries of 96 KiB. That is 50 ms of picks, or 3 ms of dissections, and a claim
 cannot overtake what is already in the log. A batch now weighs its bytes plus 100 for each act, and the window
-is three entries of about 2 ms, plus the quickest round trip seen. The last term is for distant sites, and has
-not been measured. Only reasoned about: a window that shrinks when latency grows would take a slow fsync for
+is four entries of about 2 ms, plus the quickest round trip seen [with little in flight](fourth-check.md#surge-stopped-log-time). The last
+term is for distant sites, and has not been measured. Only reasoned about: a window that shrinks when latency grows would take a slow fsync for
 congestion, and leave the rules idle.
 
 *Measured* receipts during the storm, 230 a second. The runs were not under the same load:

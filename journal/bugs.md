@@ -138,6 +138,10 @@ them. Tests: rules `a_judge_that_keeps_nothing_in_memory`, `a_dispute_whose_game
 **The judge's own storm benchmark stopped after a round.** It took every event but a dissection for a verdict, and the feed had since come
 to carry demands too. It showed as 32 million picks in 1.3 million acts. No test but the benchmark.
 
+**A surge of claims all but stopped log time, and starved other sellers for minutes.** Each change of leader had the whole surge sent again, a new leader
+kept 56 entries in flight, and full batches crowded lone claims out of the signature checks. See [the fourth check](fourth-check.md#surge-stopped-log-time). Tests: client
+`a_change_of_leader_repeats_only_a_megabyte`; judge `full_batches_of_claims_get_little_more`; for the leader's window, only `surge.json`.
+
 ## Found with 14 million answers
 
 [backlog.md](backlog.md) has the figures.

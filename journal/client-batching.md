@@ -12,7 +12,7 @@ There is no timer. An act that finds its lane idle goes at once. Those that come
 when it is answered or when they come to 4 KiB for each batch in flight, up to [a batch of 32](storm-under-a-second.md#signatures-a-larger-batch). Batches so grow exactly as the judge slows. Claims do not gather unless the
 window is full: a user waits for each, and its order's signature has to be checked anyway.
 
-A party may have 64 batches in flight in each lane. On `Busy` it falls back to the guaranteed two, and widens by one for each batch
+A party may have 64 batches in flight in each lane, and a client [a megabyte of claims](fourth-check.md#surge-stopped-log-time) in all. On `Busy` it falls back to the guaranteed two, and widens by one for each batch
 that is taken. An act that gets no outcome goes back to the head of its queue, and is not resent as the same bytes:
 the caller is asked again whether it still wants it, and the batch fills up with newer acts. That costs a second
 signature, and saves sending a storm's picks for answers that were overturned during the failover.
