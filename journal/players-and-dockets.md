@@ -121,7 +121,7 @@ it calls the next. The share of wake-ups in the profile hardly moved (10% to 9%)
 
 **Tried and dropped: the first challenge a round trip ahead** of those of the same process's other watchers, so that the server started on
 every answer at once and one identity led all games. Separate watchers could not do that, and a workload's challenges are to fall due whatever
-became of the others. Its gain was never measured by itself, and the storm was no slower without it.
+became of the others. Its gain was never measured by itself.
 
 A proof waits, for at most a tenth of the window, until the same process's
 other challenges are in. Otherwise a quick game would shut them out of the reward, and a storm would have fewer games than it says.
