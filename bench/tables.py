@@ -13,6 +13,7 @@ GOALS = [
     ("Storm: receipt p99, ms", "storm", "storm_ms", 50),
     ("Storm: claims refused", "storm", "refused", 0),
     ("Storm: slowest check, us", "storm", "check_us", 1000),
+    ("The same by the bare clock", "storm", "reading_us", 1000),
     ("Storm: largest check, bytes", "storm", "check_bytes", 4096),
     ("With faults: verdict p99 within 5 s more", "storm-faults", "p99_s", (1, "storm", "p99_s", 5)),
     ("With faults: longest outage, s", "storm-faults", "outage_s", 1.5),
@@ -94,7 +95,7 @@ def judge(runs, goal):
     ours = select(runs, trial)
     values = figures(ours, figure)
     if not ours or limit is None:
-        result = "not yet measured"
+        result = "no run here"
     elif any("failed" in run for run in ours):
         result = "**a run failed**"
     else:

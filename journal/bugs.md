@@ -53,7 +53,7 @@ moves refused, but by a verdict. Its challenges still lose the protection. Test:
 do not wait for it, and came back to the leader if one batch took over ten ticks. That assumed 64 batches in flight, but a player
 keeps two of picks. Anyone can slow a follower with forgeries. At 300 ms a trip, picks that were allowed 8.1 s took 31.0, and the
 client never left. The fix added up what each trip took beyond three ticks, and left when the sum reached the same limit. That still left
-two thirds of the rate, and moves [now go only to the leader](storm-under-a-second.md#moves-by-way-of-followers-built-and-taken-out). Test: client
+two thirds of the rate, and moves [now go only to the leader](storm-second-pass.md#moves-by-way-of-followers-built-and-taken-out). Test: client
 `moves_go_to_the_leader`.
 
 **A check after long untimed work got 250 us for nothing.** The pulse's buffer had filled meanwhile, so the next sample seemed late and

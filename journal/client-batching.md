@@ -9,7 +9,7 @@ should wait for company.
 ## What it does
 
 There is no timer. An act that finds its lane idle goes at once. Those that come while it is in flight gather, and go
-when it is answered or when they come to 4 KiB for each batch in flight, up to [a batch of 32](storm-under-a-second.md#signatures-a-larger-batch). Batches so grow exactly as the judge slows. Claims do not gather unless the
+when it is answered or when they come to 4 KiB for each batch in flight, up to [a batch of 32](storm-second-pass.md#signatures-a-larger-batch). Batches so grow exactly as the judge slows. Claims do not gather unless the
 window is full: a user waits for each, and its order's signature has to be checked anyway.
 
 A party may have 64 batches in flight in each lane, and a client [a megabyte of claims](fourth-check.md#surge-stopped-log-time) in all. On `Busy` it falls back to the guaranteed two, and widens by one for each batch

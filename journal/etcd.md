@@ -2,8 +2,8 @@
 
 ## The question
 
-The goal was moves at ten times the rate at which a five-member etcd takes batched puts. **It is missed**: picks go at 3.9
-to 5.5 times etcd's rate, and the moves of whole games at about etcd's rate.
+The goal was moves at ten times the rate at which a five-member etcd takes batched puts. **It is missed**: picks go at 6
+to 8 times etcd's rate, and the moves of whole games at about etcd's rate.
 
 ## How it is measured
 
@@ -52,7 +52,7 @@ Between 8 and 128 transactions in flight made no difference that showed. Since t
 | The same, a few commits later | 689 | 177 | 3.9 | 70 | 107 | 0.65 |
 | Later still, under `perf` | 832 | 187 | 4.5 | 88 | 66 | 1.34 |
 
-[The benchmarks](../docs/benchmarks.md) have the latest runs.
+On a quiet machine, after the [work on the storm](storm-second-pass.md), picks went at 6.2, 7.7 and 7.7 times etcd's rate, and whole games at 1.0, 1.2 and 1.2.
 
 An early trial had etcd at 71,000 puts a second, with its default limit of 128 in a transaction. Against that, picks
 alone would about meet the goal. That would be a comparison with a badly driven etcd.

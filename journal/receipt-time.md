@@ -48,7 +48,7 @@ Raft 25% and parties' connections 16%, while each follower used about half as mu
 So receipts in a storm are about at the 50 ms aimed for, and not reliably under it. The last row is the way on, and was
 not kept. A move holds the clock only from when the leader has it, so one that waits in a flooded follower's queue loses
 log time: seconds of it, in `surge.json` on one core. Sending only a party's batches beyond its guaranteed four that way, and repeating them to the leader after half
-a second of log time, should keep the promise. That was built, and [taken out again](storm-under-a-second.md#moves-by-way-of-followers-built-and-taken-out).
+a second of log time, should keep the promise. That was built, and [taken out again](storm-second-pass.md#moves-by-way-of-followers-built-and-taken-out).
 
 At four million games a checkpoint falls inside the storm, and open disputes cannot be saved ahead, since the next round
 changes them. That pause remains.
