@@ -36,7 +36,7 @@ use crate::state::Effects;
 /// The work that a session may have waiting for signature checks, as [`turn_for`] counts it.
 const SESSION_TURNS: usize = 64;
 /// The memory that a session's unanswered batches may hold, whatever the others do: room for the
-/// guaranteed ones, and as many of claims.
+/// guaranteed ones of both timed lanes.
 const SESSION_BYTES: usize = 512 << 10;
 /// How much more all sessions may hold between them.
 const SHARED_BYTES: usize = 128 << 20;

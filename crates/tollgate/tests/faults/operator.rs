@@ -21,7 +21,7 @@ fn host(ports: &mut Ports) -> String {
 }
 
 #[test]
-fn a_founded_cluster_starts_and_takes_the_operators_acts_only_with_the_operators_key() {
+fn a_founded_cluster_comes_up_and_takes_the_operators_acts_only_with_the_operators_key() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
     let (dir, hosts) = (dir.path(), ALL.map(|_| host(&mut ports)));
     let init: Vec<_> = ["init"].into_iter().chain(hosts.iter().map(String::as_str)).collect();

@@ -71,7 +71,7 @@ fn a_power_cut_with_a_lost_disk_is_safe_and_recovers() {
 }
 
 #[test]
-fn a_fresh_cluster_starts_even_if_a_disk_is_lost_meanwhile() {
+fn a_fresh_cluster_comes_up_even_if_a_disk_is_lost_meanwhile() {
     holds(Scope { fresh: true, ..three(Budget { campaigns: 1, ..ONE_BOOT }) });
 }
 
