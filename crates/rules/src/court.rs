@@ -14,7 +14,7 @@ use crate::news::News;
 use crate::store::{FIRST_TOKENS, Rows, Store, Table};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 9;
 
 pub(crate) struct Court<S> {
     pub store: S,

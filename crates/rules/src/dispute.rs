@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{By, Credits, Interval, LogTime, Refusal, Status};
+use tollgate_protocol::{By, Credits, Interval, LogTime, Refusal, Status, encode};
 
 use crate::answer::Answer;
 use crate::clock::{Allowance, Debt};
@@ -17,7 +17,7 @@ use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::roll::{Item, Roll, Weight};
 use crate::spot::{Queue, Spot, SpotNo};
-use crate::store::{ROW_OVERHEAD_BYTES, Store, Table};
+use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Dispute {
@@ -32,7 +32,7 @@ pub(crate) struct Dispute {
     pub open_games: u32,
     /// One for each version of the terms under which games have started.
     pub wagers: Few<Wager>,
-    /// Spots that have changed under the games queued there.
+    /// Spots that have changed under the games queued there. No game joins such a queue.
     pub stirred: Few<SpotNo>,
     /// What is left to undo, once the answer is settled.
     pub unwinding: Option<Unwinding>,
@@ -78,14 +78,24 @@ pub(crate) struct Wager {
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Unwinding {
-    /// The spots on the way to the server's defeat.
+    /// The next spot on the way up from the server's defeat. These come first.
+    pub climbing: Option<SpotNo>,
+    /// The spots that have been climbed.
     pub winning_path: Vec<SpotNo>,
-    /// The reward for each game that is at one of them.
-    pub share: Credits,
+    /// How many games are at them.
+    pub winners: u64,
+    /// What is left for those games to share.
+    pub reward: Credits,
     /// Every challenger before this one has had its bond back.
     pub games_from: AccountNo,
     /// How many spots have been cleared away. They come after the games.
     pub spots_done: u32,
+}
+
+impl Unwinding {
+    pub fn share(&self) -> Credits {
+        Credits(self.reward.0.checked_div(self.winners).unwrap_or(0))
+    }
 }
 
 impl Game {
@@ -137,6 +147,11 @@ impl Dispute {
         if self.open_games > 0 { Status::Pending } else { self.answer.undisputed_status(now) }
     }
 
+    /// No later than any deadline in it.
+    pub fn earliest(&self) -> LogTime {
+        self.spots.earliest().min(self.games.earliest())
+    }
+
     pub fn is_empty(&self) -> bool {
         self.games.len() == 0
     }
@@ -161,31 +176,33 @@ impl Dispute {
         self.spots.fetch(store, game.spot.0).map(|_| game)
     }
 
+    /// Adds a spot. Most disputes have only a page of them, which is searched. Each later one gets a
+    /// row under its interval, since a walk down from the top would read a page for every round.
+    pub fn add(&mut self, store: &mut impl Store, spot: Spot) {
+        if spot.no.0 as usize >= Spot::PER_PAGE {
+            store.write(Table::Pages, &self.signpost(spot.interval), &spot.no);
+        }
+        self.spots.put(spot);
+    }
+
     /// The spot at `interval`, if any game has reached it.
     pub fn locate(&self, store: &impl Store, interval: Interval) -> Result<SpotNo, Refusal> {
-        // Unless games have parted ways, every move is at the newest spot.
-        let newest = self.spots.fetch(store, self.spots.len().saturating_sub(1))?;
-        if newest.interval == interval {
-            return Ok(newest.no);
+        let first_page = self.spots.page_with(store, SpotNo::TOP.0)?;
+        if let Some(spot) = first_page.iter().rfind(|spot| spot.interval == interval) {
+            return Ok(spot.no);
         }
-        let mut spot = self.spots.fetch(store, SpotNo::TOP.0)?;
-        while spot.interval != interval {
-            spot = self.spots.fetch(store, spot.toward(interval).ok_or(Refusal::OutOfTurn)?.0)?;
-        }
-        Ok(spot.no)
+        let spot: Option<SpotNo> = store.read(Table::Pages, &self.signpost(interval));
+        Ok(self.spots.fetch(store, spot.ok_or(Refusal::OutOfTurn)?.0)?.no)
+    }
+
+    fn signpost(&self, interval: Interval) -> Vec<u8> {
+        encode(&(self.answer.key(), b'i', interval))
     }
 
     /// `spot` and the spots above it, up to the whole run.
     pub fn path(&self, store: &impl Store, spot: SpotNo) -> impl Iterator<Item = &Spot> {
         let fetch = |spot: SpotNo| self.spots.fetch(store, spot.0).ok();
         iter::successors(fetch(spot), move |spot| fetch(spot.parent?))
-    }
-
-    /// Whether the way to `spot` went through `segment` in `round`.
-    pub fn was_picked(&self, store: &impl Store, spot: SpotNo, round: u8, segment: u8) -> bool {
-        let from = self.path(store, spot).find(|from| from.round == round);
-        let to = from.and_then(|from| from.child(segment));
-        self.path(store, spot).any(|passed| Some(passed.no) == to)
     }
 
     /// The wager for a new game, if that has been worked out. A dispute that has seen the terms
@@ -238,12 +255,22 @@ impl Dispute {
         *queue = Queue { last: game.challenger, len: queue.len + 1 };
     }
 
-    /// Takes a game out of the queue at `spot`, unless that is empty.
-    pub fn dequeue(&mut self, store: &impl Store, spot: SpotNo) -> Result<Option<Game>, Refusal> {
+    /// Has the games that are queued at `spot` told that it has changed.
+    pub fn stir(&mut self, spot: SpotNo) {
+        if self[spot].queue.len > 0 {
+            self.stirred.push(spot);
+        }
+    }
+
+    /// Takes a game out of the queue at the spot that was last stirred, if there is one.
+    pub fn dequeue(&mut self, store: &impl Store) -> Result<Option<Game>, Refusal> {
+        let Some(&spot) = self.stirred.last() else { return Ok(None) };
         let Queue { last, len } = self.spots.fetch(store, spot.0)?.queue;
-        let Some(len) = len.checked_sub(1) else { return Ok(None) };
         let game = self.game(store, last)?;
-        self[spot].queue = Queue { last: game.behind, len };
+        self[spot].queue = Queue { last: game.behind, len: len - 1 };
+        if len == 1 {
+            self.stirred.pop();
+        }
         Ok(Some(game))
     }
 }

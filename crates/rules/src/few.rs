@@ -45,6 +45,9 @@ impl<T: BorshSerialize> BorshSerialize for Few<T> {
 
 impl<T: BorshDeserialize> BorshDeserialize for Few<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Vec::deserialize_reader(reader).map(|items| Self(items.into_iter().collect()))
+        Vec::deserialize_reader(reader).map(|items| match <[T; 1]>::try_from(items) {
+            Ok(only) => Self(only.into()),
+            Err(items) => Self(SmallVec::from_vec(items)),
+        })
     }
 }

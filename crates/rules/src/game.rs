@@ -109,7 +109,7 @@ impl<S: Store> Court<S> {
         dispute[spot].state = SpotState::Dissected;
         // Or a server's duties would be looked for on every page where it has ever had one.
         dispute.spots.tighten(spot.0);
-        dispute.stirred.push(spot);
+        dispute.stir(spot);
         let (answer, roots) = (dispute.answer.no, roots.clone());
         dispute.dissections.post(&mut self.store, answer, spot, roots.clone());
         self.events.push(Event::Dissected { answer, interval, roots });
@@ -130,7 +130,7 @@ impl<S: Store> Court<S> {
             return Err(Refusal::GameOver);
         }
         if round != dispute[from].round || !matches!(dispute[from].state, SpotState::Dissected) {
-            let was_made = dispute.was_picked(&self.store, from, round, segment);
+            let was_made = dispute[from].came_through(self.genesis.settings.arity, round, segment);
             return Err(if was_made { Refusal::Repeated } else { Refusal::OutOfTurn });
         }
         if game.deadline().is_some_and(|deadline| self.head.now > deadline) {
@@ -165,7 +165,7 @@ impl<S: Store> Court<S> {
         self.store.write(Table::Proofs, &spot.key(dispute.answer.no), proof);
         if after == dispute[spot].disputed {
             dispute[spot].state = SpotState::Upheld;
-            dispute.stirred.push(spot);
+            dispute.stir(spot);
         } else {
             self.overturn_at(dispute, spot, By::Step);
         }
@@ -195,8 +195,8 @@ impl<S: Store> Court<S> {
         };
         dispute.spots.find(&self.store, dispute.spots.len())?;
 
-        let to = self.reach(dispute, Some(from), interval, ends, game.challenger);
-        dispute[from].branches.push(Branch { segment, interval, to });
+        let to = self.reach(dispute, Some((from, segment)), interval, ends, game.challenger);
+        dispute[from].branches.push(Branch { segment, to });
         if interval.lone_step().is_none() {
             game.fees_paid += 1;
             self.ledger.burn(game.challenger, dispute.wager(*game).fee);
@@ -208,12 +208,12 @@ impl<S: Store> Court<S> {
     fn reach(
         &mut self,
         dispute: &mut Dispute,
-        parent: Option<SpotNo>,
+        pick: Option<(SpotNo, u8)>,
         interval: Interval,
         (agreed, disputed): (Root, Root),
         first: AccountNo,
     ) -> SpotNo {
-        let (spot, answer) = (SpotNo(dispute.spots.len()), &dispute.answer);
+        let (no, answer) = (SpotNo(dispute.spots.len()), &dispute.answer);
         let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
         let [server_work, work] = [Side::Server, Side::Challenger]
             .map(|side| quote::work(settings, manifest, answer.lengths, side, interval));
@@ -226,22 +226,27 @@ impl<S: Store> Court<S> {
             self.events.push(Event::Demanded { answer, server, interval, deadline });
             SpotState::Demanded(debt)
         };
-        dispute.spots.put(Spot {
-            no: spot,
+        let (round, picks) = pick.map_or_else(Default::default, |(from, segment)| {
+            (dispute[from].round + 1, dispute[from].picks.then(settings.arity, segment))
+        });
+        let spot = Spot {
+            no,
             interval,
             agreed,
             disputed,
             state,
-            parent,
+            parent: pick.map(|(from, _)| from),
             branches: Few::default(),
-            round: parent.map_or(0, |parent| dispute[parent].round + 1),
+            round,
+            picks,
             work,
             first,
             arrivals: 0,
             present: 0,
             queue: Queue::default(),
-        });
-        spot
+        };
+        dispute.add(&mut self.store, spot);
+        no
     }
 
     fn arrive(&mut self, dispute: &mut Dispute, game: Game) -> Done {

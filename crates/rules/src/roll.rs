@@ -100,6 +100,10 @@ impl<T: Item> Roll<T> {
         self.find(store, key)?.ok_or(Refusal::OutOfTurn)
     }
 
+    pub fn page_with(&self, store: &impl Store, key: u32) -> Result<&[T], Refusal> {
+        self.load(store, self.page_of(key))
+    }
+
     /// The items from `key` on, in order.
     pub fn iter_from(&self, store: &impl Store, key: u32) -> impl Iterator<Item = &T> {
         let pages = (self.page_of(key)..self.pages()).map_while(|page| self.load(store, page).ok());

@@ -26,6 +26,7 @@ pub(crate) struct Spot {
     pub branches: Few<Branch>,
     /// How many picks lead here.
     pub round: u8,
+    pub picks: Picks,
     /// The work of a challenger's move from here.
     pub work: Work,
     /// Whose move made the spot.
@@ -54,9 +55,13 @@ pub(crate) enum SpotState {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Branch {
     pub segment: u8,
-    pub interval: Interval,
     pub to: SpotNo,
 }
+
+/// The segments that lead to a spot, as the digits of a number whose base is the arity. There are
+/// fewer than 2^64 steps, and each of a game's three stages wastes less than a digit.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Picks(u128);
 
 /// Each game names the one before it, so that a spot is no larger for having a crowd.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -84,23 +89,17 @@ impl Spot {
         self.branches.iter().find(|branch| branch.segment == segment).map(|branch| branch.to)
     }
 
-    /// The next spot on the way from here to `goal`, if any game has gone that way.
-    pub fn toward(&self, goal: Interval) -> Option<SpotNo> {
-        let branch = self.branches.iter().find(|branch| starts_within(goal, branch.interval));
-        branch.map(|branch| branch.to)
+    /// Whether the way here went through `segment` in `round`.
+    pub fn came_through(&self, arity: u8, round: u8, segment: u8) -> bool {
+        let arity = u128::from(arity);
+        let digit = |later: u8| self.picks.0 / arity.pow(later.into()) % arity;
+        round < self.round && digit(self.round - round - 1) == segment.into()
     }
 }
 
-fn starts_within(inner: Interval, outer: Interval) -> bool {
-    use Interval::{Nodes, Steps};
-    match (inner, outer) {
-        (Nodes { start: node, .. } | Steps { node, .. }, Nodes { start, end }) => {
-            (start..end).contains(&node)
-        }
-        (Steps { node: inner, start: step, .. }, Steps { node, start, end }) => {
-            inner == node && (start..end).contains(&step)
-        }
-        (Nodes { .. }, Steps { .. }) => false,
+impl Picks {
+    pub fn then(self, arity: u8, segment: u8) -> Self {
+        Self(self.0 * u128::from(arity) + u128::from(segment))
     }
 }
 

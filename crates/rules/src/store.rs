@@ -37,7 +37,7 @@ pub enum Table {
     Disputes,
     /// All other disputes, by answer.
     Stories,
-    /// The games and spots of both, by answer and page.
+    /// The games and spots of both, by answer and page; and late spots' numbers, by interval.
     Pages,
     /// Unsettled answers' dissections, by answer and spot.
     Dissections,

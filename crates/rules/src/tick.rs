@@ -16,9 +16,10 @@ impl Budget {
     const ROW: u32 = 16;
 
     /// Enough that an ordinary dispute never leaves a chore for later. In a large one, each chore
-    /// may have to read pages of its own, whatever this replica happens to have in memory.
+    /// may have to read three pages of its own, whatever this replica happens to have in memory.
+    /// Either way, an act reads at most eight rows.
     pub fn for_act(dispute: &Dispute) -> Self {
-        Self(if dispute.games.pages() + dispute.spots.pages() <= 8 { 128 } else { 4 })
+        Self(if dispute.games.pages() + dispute.spots.pages() <= 6 { 128 } else { 1 })
     }
 
     /// A tick has one of these for each of its kinds of work, so that none can starve another.
@@ -107,11 +108,13 @@ impl<S: Store> Court<S> {
             let Ok(Some(units)) = self.do_chore(dispute) else { break };
             budget.spend(units);
         }
-        let next = match (budget.0, dispute.open_games) {
+        let now = self.head.now;
+        let is_closing = dispute.unwinding.is_some() || dispute.status(now) == Status::Final;
+        let next = match dispute.open_games {
             _ if dispute.is_closed() => None,
-            (0, _) => Some(self.head.now),
-            (_, 0) => None,
-            _ => Some(dispute.spots.earliest().min(dispute.games.earliest()).after(1)),
+            _ if is_closing || !dispute.stirred.is_empty() => Some(now),
+            0 => None,
+            _ => Some(dispute.earliest().after(1).max(now)),
         };
         // An alarm that rings early does no harm, so most moves leave the agenda alone.
         if next.zip(dispute.alarm).is_none_or(|(next, alarm)| next < alarm) {
@@ -126,18 +129,16 @@ impl<S: Store> Court<S> {
             return Ok(None);
         } else if dispute.unwinding.is_some() {
             self.unwind_one(dispute)?;
-        } else if let Some(&spot) = dispute.stirred.last() {
-            match dispute.dequeue(&self.store, spot)? {
-                Some(game) if game.lost().is_none() => self.prompt(dispute, game),
-                Some(_) => {}
-                None => _ = dispute.stirred.pop(),
+        } else if let Some(game) = dispute.dequeue(&self.store)? {
+            if game.lost().is_none() {
+                self.prompt(dispute, game);
             }
         } else if dispute.status(now) == Status::Final {
             self.pay(&mut dispute.answer);
             self.record(&dispute.answer);
             self.close(dispute, Unwinding::default());
             return Ok(Some(Budget::ROW));
-        } else if dispute.spots.earliest().min(dispute.games.earliest()) < now {
+        } else if dispute.earliest() < now {
             self.forfeit(dispute)?;
             let pages = dispute.spots.pages() + dispute.games.pages();
             return Ok(Some(2 + (pages / 256) as u32));
@@ -149,7 +150,7 @@ impl<S: Store> Court<S> {
 
     /// Ends the game whose move is longest overdue, or finds that the move had been made.
     fn forfeit(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
-        let deadline = dispute.spots.earliest().min(dispute.games.earliest());
+        let deadline = dispute.earliest();
         let loser = if deadline == dispute.spots.earliest() {
             let Some(spot) = dispute.spots.first_due(&self.store)? else { return Ok(()) };
             let spot = spot.no;

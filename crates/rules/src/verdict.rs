@@ -8,7 +8,7 @@ use crate::court::Court;
 use crate::dispute::{Dispute, Game, Standing, Unwinding, Wager};
 use crate::game::pending;
 use crate::ledger::AccountNo;
-use crate::spot::{SpotNo, SpotState};
+use crate::spot::{Spot, SpotNo, SpotState};
 use crate::store::Store;
 use crate::tick::Budget;
 
@@ -60,28 +60,9 @@ impl<S: Store> Court<S> {
     }
 
     /// The server loses at `spot`, and with that every game on the answer.
-    ///
-    /// The reward first repays the fee of whoever demanded each dissection on the way there, so
-    /// that following is never a better deal than leading. The games on that way share the rest.
     pub fn overturn_at(&mut self, dispute: &mut Dispute, spot: SpotNo, by: By) {
-        let server = dispute.answer.server;
-        let mut reward = self.overturn(&mut dispute.answer, by);
-        let (mut winning_path, mut winners) = (Vec::new(), 0);
-        for spot in dispute.path(&self.store, spot) {
-            winning_path.push(spot.no);
-            winners += u64::from(spot.present);
-            if let Ok(&game) = dispute.games.fetch(&self.store, spot.first.0)
-                && game.lost().is_none()
-                && spot.interval.lone_step().is_none()
-            {
-                let fee = dispute.wager(game).fee.min(reward);
-                self.ledger.reward(server, spot.first, fee);
-                reward -= fee;
-            }
-        }
-        let share = Credits(reward.0.checked_div(winners).unwrap_or(0));
-        self.ledger.burn(server, reward - share.times(winners));
-        self.close(dispute, Unwinding { winning_path, share, ..Unwinding::default() });
+        let reward = self.overturn(&mut dispute.answer, by);
+        self.close(dispute, Unwinding { climbing: Some(spot), reward, ..Unwinding::default() });
     }
 
     /// The answer is final: the server gets the price, and its collateral back.
@@ -119,14 +100,42 @@ impl<S: Store> Court<S> {
         dispute.unwinding = Some(unwinding);
     }
 
-    /// Undoes one game, or else one spot, of a dispute that is closing.
+    /// Takes one step up from the server's defeat.
+    ///
+    /// The reward first repays the fee of whoever demanded each dissection on the way there, so
+    /// that following is never a better deal than leading. The games on that way share the rest.
+    fn climb(&mut self, dispute: &mut Dispute, spot: SpotNo) -> Result<(), Refusal> {
+        let server = dispute.answer.server;
+        let &Spot { interval, parent, first, present, .. } =
+            dispute.spots.fetch(&self.store, spot.0)?;
+        let leader = *dispute.games.fetch(&self.store, first.0)?;
+        let fee = dispute.wager(leader).fee;
+        let left = dispute.unwinding.as_mut().expect("the answer is settled");
+        if leader.lost().is_none() && interval.lone_step().is_none() {
+            let repaid = fee.min(left.reward);
+            self.ledger.reward(server, first, repaid);
+            left.reward -= repaid;
+        }
+        left.winning_path.push(spot);
+        left.winners += u64::from(present);
+        left.climbing = parent;
+        if parent.is_none() {
+            self.ledger.burn(server, left.reward - left.share().times(left.winners));
+        }
+        Ok(())
+    }
+
+    /// Does the next chore of a dispute that is closing: the winning path, its games, its spots.
     pub fn unwind_one(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
         let server = dispute.answer.server;
         let left = dispute.unwinding.as_mut().expect("the answer is settled");
+        if let Some(spot) = left.climbing {
+            return self.climb(dispute, spot);
+        }
         if let Some(&game) = dispute.games.iter_from(&self.store, left.games_from.0).next() {
             let challenger = game.challenger;
             left.games_from = AccountNo(challenger.0 + 1);
-            let share = left.winning_path.contains(&game.spot).then_some(left.share);
+            let share = left.winning_path.contains(&game.spot).then(|| left.share());
             if game.lost().is_none() {
                 dispute.spots.fetch(&self.store, game.spot.0)?;
                 let Wager { bond, reserve, .. } = dispute.wager(game);

@@ -2,8 +2,8 @@
 
 use tollgate_protocol::{
     AccountView, Act, AnswerNo, AnswerRef, AnswerView, Claim, ClusterId, Course, Credits, Done,
-    Duty, Genesis, Identity, LogTime, Order, Overview, PartyKey, Query, Refusal, Reply, Scope,
-    Settings, Status, Tariff, Task, Terms, Token, Turn, Verdict,
+    Duty, Genesis, Identity, LogTime, Manifest, Order, Overview, PartyKey, Query, Refusal, Reply,
+    Scope, Settings, Status, Tariff, Task, Terms, Token, Turn, Verdict,
 };
 use tollgate_rules::{MemoryStore, Quote, Rules, Store};
 use tollgate_vm::tokens_root;
@@ -92,11 +92,15 @@ impl Courtroom {
 
 impl<S: Store> Courtroom<S> {
     pub fn over(store: S, settings: Settings, parties: u32) -> Self {
+        Self::for_model(&TOY.manifest, store, settings, parties)
+    }
+
+    pub fn for_model(manifest: &Manifest, store: S, settings: Settings, parties: u32) -> Self {
         let (operator, terms) = (OPERATOR.key(), Terms::default());
         let genesis = Genesis { cluster: CLUSTER, operator, judge: operator, settings, terms };
         let rules = Rules::open(store, &genesis).unwrap();
         let mut room = Self { rules, genesis, parties, orders: 0 };
-        room.must(OPERATOR, Act::Register(Box::new(TOY.manifest.clone())));
+        room.must(OPERATOR, Act::Register(Box::new(manifest.clone())));
         for party in (1..parties).map(Party) {
             room.must(OPERATOR, Act::Issue { to: party.key(), total: STAKE });
             if party != USER {

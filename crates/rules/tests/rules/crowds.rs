@@ -154,11 +154,9 @@ fn a_move_reads_only_a_few_pages_of_a_dispute_that_is_not_in_memory() {
     let whole_bytes = room.rules.held_bytes();
     room.challenge(WATCHER, answer);
     let proof = room.play_to_proof(answer, &lie, (WATCHER, &honest));
-    let rounds = usize::from(room.duties(WATCHER, answer)[0].round);
     for (party, act) in [(RIVAL, Act::Challenge { answer }), (WATCHER, proof)] {
         let rows = rows_read(&mut room, |rules| _ = rules.act(party.key(), &act).unwrap());
-        // Each spot on the way may have a page to itself, and so may the game that made it.
-        assert!(rows.len() <= 1 + 2 * (1 + rounds), "{rows:?}");
+        assert!(rows.len() <= 8, "{rows:?}");
         let read_bytes: usize = rows.iter().sum();
         assert!(
             read_bytes < 64 << 10 && read_bytes < whole_bytes / 2,

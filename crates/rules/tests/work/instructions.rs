@@ -5,7 +5,8 @@ use std::io::Write;
 use std::process::Command;
 use std::{env, fs};
 
-use crate::ordeal;
+use crate::ordeal::Meter;
+use crate::{maze, ordeal};
 
 /// Half a millisecond, at one instruction a cycle and 2 GHz.
 const MOST_INSTRUCTIONS: u64 = 1_000_000;
@@ -24,7 +25,7 @@ fn counted_check(check: &mut dyn FnMut()) {
 #[ignore = "the next test runs it"]
 fn under_callgrind() {
     let mut seen = BTreeMap::<_, u64>::new();
-    ordeal::run(100_000, &mut |kind, check| {
+    let meter: Meter = &mut |kind, check| {
         let earlier = seen.entry(kind).and_modify(|seen| *seen += 1).or_default();
         if *earlier < 16 || earlier.is_power_of_two() {
             counted_check(check);
@@ -32,7 +33,9 @@ fn under_callgrind() {
         } else {
             check();
         }
-    });
+    };
+    ordeal::run(100_000, meter);
+    maze::run(2, meter);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 #[expect(dead_code, unused_imports, reason = "the other tests use the rest")]
 mod courtroom;
 mod instructions;
+mod maze;
 mod ordeal;
 mod store;
 #[path = "../rules/toy.rs"]
@@ -14,6 +15,8 @@ mod toy;
 use std::collections::BTreeMap;
 
 use tollgate_vm::{MAX_TOKENS, Token};
+
+use crate::ordeal::Meter;
 
 /// The most that any check of one kind did.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,8 +37,22 @@ const MOST_READS: u64 = 8;
 
 #[test]
 fn among_a_million_games_no_check_moves_frees_or_reads_much() {
+    assert_little_work(|meter| ordeal::run(1_000_000, meter));
+}
+
+#[test]
+fn no_check_reads_much_of_a_cold_and_scattered_dispute_at_arity_2() {
+    assert_little_work(|meter| maze::run(2, meter));
+}
+
+#[test]
+fn no_check_reads_much_of_a_cold_and_scattered_dispute_at_arity_32() {
+    assert_little_work(|meter| maze::run(32, meter));
+}
+
+fn assert_little_work(play: impl FnOnce(Meter)) {
     let mut worst = BTreeMap::<_, Worst>::new();
-    ordeal::run(1_000_000, &mut |kind, check| {
+    play(&mut |kind, check| {
         let before = store::reads();
         let heap = allocation_counter::measure(check);
         let freed_blocks = heap.count_total.strict_sub_signed(heap.count_current);
