@@ -19,12 +19,15 @@ const STAGGER_BYTES: u64 = USUAL_BYTES / 16;
 
 /// A checkpoint rewrites the games that have changed, and the next round makes them stale again. So
 /// each open game puts it off by about the log that a whole game takes, up to a limit. Memory must
-/// hold that limit three times: one checkpoint's rows, the store's copy of them, and the next's.
+/// hold that limit twice: one checkpoint's rows, which the store shares, and the next's.
 const GAME_BYTES: u64 = 512;
 const MOST_BYTES: u64 = 80 << 20;
 /// A checkpoint that is due is saved over many entries, or it would stop the rules for every account
 /// and dispute. After each, this much less is unsaved than before it: about a millisecond's worth.
 const SAVED_AT_ONCE_BYTES: usize = 512 << 10;
+/// Or this many times the entry's own bytes, if that is more. What entries add meanwhile joins the
+/// checkpoint, and large ones would otherwise double it.
+const SAVED_PER_ENTRY_BYTE: usize = 16;
 /// Games go on counting for this long, or the checkpoint would fall on a storm's last verdicts.
 const AFTERMATH_MS: u64 = 2000;
 
@@ -44,6 +47,8 @@ pub struct Schedule {
     peak_at: LogTime,
     /// While a checkpoint is being saved, how much of it the last entry left.
     left_bytes: Option<usize>,
+    /// How much more of it the last entry must save.
+    portion_bytes: usize,
     dispute_bytes: usize,
 }
 
@@ -51,14 +56,22 @@ impl Schedule {
     pub fn new(id: ReplicaId, log_retention_bytes: u64) -> Self {
         let usual_bytes = USUAL_BYTES - id * STAGGER_BYTES;
         let most_bytes = MOST_BYTES.min(log_retention_bytes / 2);
-        let (log_bytes, peak_games, peak_at, left_bytes) = Default::default();
-        let dispute_bytes = *DISPUTE_BYTES.end();
-        Self { usual_bytes, most_bytes, log_bytes, peak_games, peak_at, left_bytes, dispute_bytes }
+        Self {
+            usual_bytes,
+            most_bytes,
+            log_bytes: 0,
+            peak_games: 0,
+            peak_at: LogTime(0),
+            left_bytes: None,
+            portion_bytes: SAVED_AT_ONCE_BYTES,
+            dispute_bytes: *DISPUTE_BYTES.end(),
+        }
     }
 
     /// Takes an entry that has been applied, and the games that it has left open.
     pub fn handle_entry(&mut self, bytes: usize, open_games: u64, now: LogTime) {
         self.log_bytes += bytes as u64 + ENTRY_WEIGHT_BYTES;
+        self.portion_bytes = SAVED_AT_ONCE_BYTES.max(SAVED_PER_ENTRY_BYTE * bytes);
         if now.since(self.peak_at) > AFTERMATH_MS {
             self.peak_games = 0;
         }
@@ -81,7 +94,7 @@ impl Schedule {
         let allowed = wanted.min(self.most_bytes);
         let is_due = self.log_bytes.max((buffered_bytes + unsaved_bytes) as u64) >= allowed;
         let left_bytes = self.left_bytes.or(is_due.then_some(unsaved_bytes))?.min(unsaved_bytes);
-        self.left_bytes = Some(left_bytes.saturating_sub(SAVED_AT_ONCE_BYTES));
+        self.left_bytes = Some(left_bytes.saturating_sub(self.portion_bytes));
         self.left_bytes
     }
 
@@ -135,5 +148,15 @@ mod tests {
         let mut schedule = Schedule::new(0, u64::MAX);
         let left = [0; 4].map(|_| schedule.poll_save(0, MOST_BYTES as usize, false).unwrap());
         assert_eq!(left, [1, 2, 3, 4].map(|nth| MOST_BYTES as usize - nth * SAVED_AT_ONCE_BYTES));
+    }
+
+    #[test]
+    fn large_entries_cannot_add_much_to_a_checkpoint_while_it_is_saved() {
+        let (mut schedule, entry_bytes) = (Schedule::new(0, u64::MAX), 256 << 10);
+        let is_saving = |_: &usize| {
+            schedule.handle_entry(entry_bytes, 0, LogTime(0));
+            schedule.poll_save(0, MOST_BYTES as usize, false) != Some(0)
+        };
+        assert!((0..).take_while(is_saving).count() * entry_bytes < MOST_BYTES as usize / 10);
     }
 }
