@@ -70,7 +70,7 @@ impl StateDisk for FileState {
 
     fn get(&self, table: TableNo, key: &[u8]) -> io::Result<Option<Bytes>> {
         let value = self.current.read().tables[usize::from(table)].get(key).map_err(explain)?;
-        Ok(value.map(Bytes::from_owner))
+        Ok(value.map(Bytes::from))
     }
 
     fn scan(&self, table: TableNo, from: &[u8], visit: &mut Visit) -> io::Result<()> {
@@ -106,7 +106,7 @@ impl StateDisk for FileState {
         let rows = rows.map(move |(table, row)| {
             let _files_stay = &generation;
             let (key, value) = row.into_inner().map_err(|error| explain(error.into()))?;
-            Ok(Row { table, key: Bytes::from_owner(key), value: Bytes::from_owner(value) })
+            Ok(Row { table, key: key.into(), value: value.into() })
         });
         Ok(Export { position, rows: Box::new(rows) })
     }
@@ -153,18 +153,29 @@ impl Generation {
         bytes.map_or(Ok(Position::default()), |bytes| borsh::from_slice(&bytes))
     }
 
-    fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
-        // `fjall` would let four checkpoints wait in memory for their turn to be sorted into files.
+    /// Sees the last checkpoint out of memory. `fjall` would let four wait for their turn to be
+    /// sorted into files, and even then keep each for readers of the past until another had filled.
+    fn make_room(&self) -> fjall::Result<()> {
         while self.tables.iter().any(|table| table.tree.sealed_memtable_count() > 0) {
-            // This fails if they never will be.
-            self.database.persist(PersistMode::Buffer).map_err(explain)?;
+            // This fails if they never will be sorted.
+            self.database.persist(PersistMode::Buffer)?;
             thread::sleep(FLUSH_POLL);
         }
+        // Only an export reads the past, and once it has started it holds what it needs.
+        let _writing = self.writing.lock();
+        for table in &self.tables {
+            table.tree.get_version_history_lock().maintenance(table.path(), self.now())?;
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
+        self.make_room().map_err(explain)?;
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
         for (table, rows) in self.tables.iter().zip(changes) {
             for (key, value) in rows {
                 match value {
-                    Some(value) => batch.insert(table, &key[..], &value[..]),
+                    Some(value) => batch.insert(table, &key[..], value.clone()),
                     None => batch.remove(table, &key[..]),
                 }
             }
@@ -264,5 +275,27 @@ impl Staged for Incoming {
         let old = std::mem::replace(&mut *self.current.write(), Arc::new(self.generation));
         old.directory.chosen.store(false, Ordering::Relaxed);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_that_are_in_a_file_leave_memory_by_the_next_checkpoint() {
+        let directory = tempfile::tempdir().unwrap();
+        let generation = Generation::open(directory.path().join("0"), false).unwrap();
+        let table = &generation.tables[0];
+        table.insert("key", "value").unwrap();
+        let rows = Arc::downgrade(&table.tree.active_memtable());
+        table.rotate_memtable().unwrap();
+        // The thread that wrote the file may take a moment more to let go.
+        let has_left = |_| {
+            generation.checkpoint(&Changes::new(), Position::default()).unwrap();
+            thread::sleep(FLUSH_POLL);
+            rows.strong_count() == 0
+        };
+        assert!((0..1000).any(has_left));
     }
 }
