@@ -196,3 +196,10 @@ the kernel queued 128 connections. It now asks for 4,096. Test: load `hundreds_o
 
 **Claims waited 3 s after a partition healed**, most likely on [a connection that had died while idle](stuck-replicas.md#after-a-partition).
 Test: judge `a_connection_to_a_peer_that_goes_dead_while_idle`.
+
+**A move in a cold, scattered dispute read a page or two for each round**: 104 rows for a proof at arity 2. See
+[dispute-memory](dispute-memory.md#eight-rows-whatever-the-arity). Tests: rules `no_check_reads_much_of_a_cold_and_scattered_dispute`.
+
+**Checkpoints took a replica past 1 GiB.** They grew while they were saved, and the store copied and then kept them. See
+[dispute-memory](dispute-memory.md#forty-thousand-whole-games). Tests: judge `large_entries_cannot_add_much_to_a_checkpoint`,
+`rows_that_are_in_a_file_leave_memory`.

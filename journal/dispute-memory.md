@@ -32,11 +32,11 @@ All but the last were only reasoned about.
 Whatever was the size of a dispute had to go, since it could not be read a page at a time.
 
 - The tree of games is a sorted list in pages of 128, and the spots one in pages of 32 (`roll`).
-- The index from interval to spot is a walk down from the top.
+- The index from interval to spot was at first a walk down from the top, and is [now rows](#eight-rows-whatever-the-arity).
 - The set of deadlines is [a bound for each page](deadlines.md#finding-the-deadlines-that-have-passed).
 - A spot's list of waiting games is a chain through the games. A game can move before it has been told to, and would then be in two
   chains. So it joins no other until it has been told, wherever it is by then.
-- An act did up to 128 chores, and each may now read pages of its own. In a dispute of over eight pages it does four, and leaves the
+- An act did up to 128 chores, and each may now read pages of its own. In a dispute of over six pages it does one, and leaves the
   rest to ticks. That goes by the dispute's size and not by what is in memory, which differs between replicas.
 
 Flat pages are quicker too. In `cargo bench -p tollgate-rules`, on a busy machine, a pick went from 436 to 382 ns and a proof from 11.8 to
@@ -47,7 +47,7 @@ A dispute with no game open leaves memory at the next save, and costs none after
 
 ## Saving
 
-A checkpoint that is due is saved after each entry, until half a megabyte less is unsaved than after the one before. So it ends however
+A checkpoint that is due is saved after each entry, until half a megabyte less is unsaved than after the one before, or sixteen times the entry's bytes. So it ends however
 fast games change, and no entry waits for much more than its own changes. What is unsaved counts toward the limit, which is now 80 MiB.
 
 I expected that limit to set the peak, and it did not: 96 and 80 MiB gave the same. `fjall` lets four full memtables of each table wait to
@@ -75,7 +75,72 @@ So the receipts' tail in this storm is no shorter than it was. The price is proc
 
 With the cache set to nothing, so that every entry reads its disputes from the store, 150 simulated runs and `every-play.json` kept every promise.
 
+## Eight rows, whatever the arity
+
+An attacker can give each spot on the way to a proof a page of its own, and the game that made it another. The test of work now builds
+that dispute (`tests/work/maze.rs`), with 51 rounds at arity 2 and 11 at arity 32, and drops it from memory before every act.
+
+| Most rows read, at arity 2 and 32 | Before | After |
+|---|--:|--:|
+| Proof | 104, 24 | 5, 5 |
+| Dissection | 54, 14 | 6, 6 |
+| A repeated move, which is refused | 53, 13 | 5, 5 |
+| Pick | 10, 8 | 8, 7 |
+
+Only the proof had been noticed. There were four causes.
+
+- **Finding a spot by its interval** walked down from the top. The first page is now searched, and each spot after it has a small row
+  under its interval. So an ordinary game writes no more than it did. Those rows stay, as the pages do.
+- **Telling a repeated pick from a wrong one** walked up. A spot now carries the picks that led to it, as one number.
+- **Repaying the leaders** walked up, with a game for each spot. That is now a chore, a spot at a time. The sums are the same.
+- **An act's own chores** can read three rows each. It now does one in a large dispute, where it did four, and large begins at seven pages.
+
+So the worst is a pick: the dispute, its game, its spot, the dissection, the last page of spots, and one chore.
+
+Two other ways were only reasoned about. Sorting the spots by interval needs no index, but takes a game from 24 bytes to 32, and has
+every pick work out its segment. Having a move name its spot by number changes the protocol and every player.
+
+## Forty thousand whole games
+
+`cargo bench -p tollgate-judge -- moves` took each replica to about 1 GiB. I expected the disputes to be miscounted. A throwaway build
+with jemalloc's heap profile showed them to be a fifth of it. At the highest sample:
+
+| MiB | Before | After |
+|---|--:|--:|
+| The store's own copies of checkpoints | 297 | about 20 |
+| Rows that wait for a checkpoint, or are in one | 188 | about 180 |
+| Disputes | 153 | about 140 |
+| The feed, with the roots that it shares with them | 71 | 71 |
+| The log | 62 | 55 |
+| All that is allocated | 787 | 508 |
+
+The rest of a replica's peak, 200 MiB or so, is what the allocator keeps after it has been freed. Three things were wrong.
+
+1. **`fjall` keeps a memtable after it has been written to a file**, for readers of the past, until another memtable fills. So waiting
+   for the last checkpoint to leave memory had not made it leave. The replica now has the old versions dropped. That takes a call which
+   `fjall` does not document, so a test holds it.
+2. **A checkpoint of 80 MiB could double while it was saved.** At half a megabyte an entry that takes 160 entries, and all that they
+   write joins it. An entry now saves sixteen times its own bytes, if that is more.
+3. **The store copied every value.** With its feature `bytes_1` it shares them.
+
+| One run each, with the profiler, at load averages of 50 to 90 | Most allocated, MiB | The five replicas' peaks |
+|---|--:|--:|
+| Before | 758 | 956 to 1,014 |
+| Old versions dropped | 748 | 884 to 1,023 |
+| And saved in proportion | 551 | 850 to 927 |
+| **And values shared** | 517 | **688 to 760** |
+
+The first did nothing for the peak alone. That run was half as fast, and more checkpoints waited for the disk. It was not taken out again
+to see what it gives beside the other two.
+
 ## What is left
 
 Connections at their worst on top of games at theirs have not been run together. By the sums that is a little over 1 GiB. A page that
-must come from the disk itself stops the rules while it does. A dispute's own row lists its pages, and so still grows, by 12 bytes for each.
+must come from the disk itself stops the rules while it does. Disputes are counted by their items and not by the room that their lists have
+reserved, which can be half as much again, or more for a dispute of one game.
+
+**A dispute's own row lists its pages, and so still grows**: by 12 bytes on disk and 56 in memory for each 64 to 128 games, and for each 32
+spots. A check may read that list, double it, or look through it for the next deadline. With 100,000 challengers on one answer the worst
+check that the test of work sees allocates 232 KB. Challengers who scatter make a spot in every round, so it takes fewer of them. Each needs an account
+from the operator and a bond, and each spot burns a fee. To bound it, the list must itself be in pages, with deadlines at both levels. That
+would make `roll` a B-tree, and was judged to cost an auditor more than it gives.

@@ -52,7 +52,7 @@ What it can miss:
 The test of work, which uses no clock, is new and is the better evidence. But its worst case is not the worst. It allows a check eight rows,
 and **a proof in a scattered dispute read 13, of 44 KB**, after a restart with 700 challengers. An attacker can put each spot on the way, and the
 game that made it, on a page of its own: two rows a round. That is about 20 at the default arity and 80 at arity 2 (reasoned), where
-a cold store could take over the millisecond. It is **still open**; `a_move_reads_only_a_few_pages` now holds it to two a round.
+a cold store could take over the millisecond. It was [fixed later](dispute-memory.md#eight-rows-whatever-the-arity).
 
 ## Other tests and checks that were changed
 
