@@ -21,7 +21,7 @@ pub(crate) struct Queued<T> {
 }
 
 pub(crate) struct Queues<T> {
-    lanes: [Queue<T>; 4],
+    lanes: [Queue<T>; Lane::ALL.len()],
 }
 
 struct Queue<T> {
@@ -74,8 +74,7 @@ impl<T> Queues<T> {
     /// A lane in which a batch should start now. It must [`load`](Self::load), and then
     /// [`finish`](Self::finish).
     pub(crate) fn start(&mut self) -> Option<Lane> {
-        let by_urgency = [Lane::Moves, Lane::Challenges, Lane::Claims, Lane::Other];
-        let lane = by_urgency.into_iter().find(|&lane| self.lanes[lane as usize].is_ready(lane))?;
+        let lane = Lane::ALL.into_iter().find(|&lane| self.lanes[lane as usize].is_ready(lane))?;
         let queue = &mut self.lanes[lane as usize];
         queue.in_flight += 1;
         queue.loading += 1;

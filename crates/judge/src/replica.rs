@@ -14,7 +14,7 @@ use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pulse, Submission, Unavailable
 
 use crate::halt::{Halt, Stopped};
 use crate::host::Pool;
-use crate::intake::{Forwarder, Intake, Sequencer};
+use crate::intake::{Forwarder, Intake, Sequencer, Session};
 use crate::raft::{self, Leadership, Raft};
 use crate::reads::Reads;
 use crate::rejoin::Rejoin;
@@ -236,7 +236,7 @@ impl Judge for Replica {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        self.until_stopped(self.session(submissions, Arc::default()))
+        self.until_stopped(Arc::<Session>::default().serve(self.clone(), submissions))
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {

@@ -124,7 +124,9 @@ pub struct Offer {
 }
 
 /// The judge's queues, most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum Lane {
     /// Acts that a deadline hangs on.
     Moves,
@@ -137,6 +139,14 @@ pub enum Lane {
 }
 
 impl Lane {
+    /// Every lane, in order.
+    pub const ALL: [Self; 4] = [Self::Moves, Self::Challenges, Self::Claims, Self::Other];
+
+    /// That of the least urgent of `acts`, so that nothing jumps a queue behind a move.
+    pub fn of(acts: &[Act]) -> Self {
+        acts.iter().map(Act::lane).max().unwrap_or(Self::Other)
+    }
+
     /// Whether a deadline or a window hangs on its acts.
     pub fn is_timed(self) -> bool {
         self <= Self::Challenges

@@ -61,8 +61,8 @@ impl Batch {
         })
     }
 
-    /// The lane of its least urgent act, so that nothing jumps a queue behind a move.
+    /// The queue that it waits in.
     pub fn lane(&self) -> Lane {
-        self.acts.iter().map(Act::lane).max().unwrap_or(Lane::Other)
+        Lane::of(&self.acts)
     }
 }

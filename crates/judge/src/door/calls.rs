@@ -20,7 +20,7 @@ use tower::ServiceExt;
 
 use super::{Charge, Door, Guest, Owner};
 use crate::Replica;
-use crate::intake::Sender;
+use crate::intake::Session;
 
 /// A call's task, and its two buffers as they start.
 const CALL_BYTES: usize = 20 << 10;
@@ -166,14 +166,14 @@ impl Judge for Visit {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let sender = Arc::<Sender>::default();
-        let mut acks = self.replica.session(submissions, sender.clone()).boxed();
+        let session = Arc::<Session>::default();
+        let mut acks = session.clone().serve(self.replica.clone(), submissions).boxed();
         let (held, mut stranger) = (self.guest.charge(0), Some(self.guest.clone()));
         // A session takes in batches, and lets go of them, only while it is polled.
         self.replica.until_stopped(stream::poll_fn(move |context| {
             let ack = acks.poll_next_unpin(context);
-            held.set(sender.held_bytes());
-            if let Some(party) = sender.bonded()
+            held.set(session.held_bytes());
+            if let Some(party) = session.bonded()
                 && let Some(guest) = stranger.take()
             {
                 guest.identify(Owner::Party(party));

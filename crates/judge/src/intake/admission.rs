@@ -10,8 +10,6 @@ use tollgate_protocol::{GUARANTEED_BATCHES, Lane, PartyKey};
 /// signers have one share between them.
 pub type Sharer = Option<PartyKey>;
 
-pub const LANES: [Lane; 4] = [Lane::Moves, Lane::Challenges, Lane::Claims, Lane::Other];
-
 /// What a waiting batch costs beyond its weight.
 const OVERHEAD: usize = 128;
 
@@ -27,7 +25,7 @@ fn turn(lane: Lane) -> usize {
 }
 
 pub struct Admission<T> {
-    lanes: [Queue<T>; LANES.len()],
+    lanes: [Queue<T>; Lane::ALL.len()],
     lane_room: usize,
 }
 
@@ -47,7 +45,7 @@ impl<T> Admission<T> {
     pub fn new(lane_room: usize) -> Self {
         Self {
             lane_room,
-            lanes: LANES.map(|_| Queue {
+            lanes: Lane::ALL.map(|_| Queue {
                 shares: BTreeMap::new(),
                 turns: VecDeque::new(),
                 weight: 0,
@@ -87,7 +85,7 @@ impl<T> Admission<T> {
     pub fn take(&mut self, weight: usize) -> Vec<T> {
         let (mut taken, until) = (vec![], self.weight().saturating_sub(weight));
         while self.weight() > until {
-            for (lane, queue) in LANES.into_iter().zip(&mut self.lanes) {
+            for (lane, queue) in Lane::ALL.into_iter().zip(&mut self.lanes) {
                 let until = queue.weight.saturating_sub(turn(lane));
                 while queue.weight > until {
                     taken.push(queue.pop());
@@ -158,14 +156,14 @@ mod tests {
     #[test]
     fn a_newcomer_is_served_in_the_next_entry_however_much_is_waiting() {
         let mut admission = Admission::new(LANE_ROOM);
-        for lane in LANES {
+        for lane in Lane::ALL {
             flood(&mut admission, lane, party(0));
             admission.offer(lane, party(1), 100, (lane, party(1))).unwrap();
         }
         let entry = admission.take(512 << 10);
-        assert!(LANES.iter().all(|&lane| entry.contains(&(lane, party(1)))));
+        assert!(Lane::ALL.iter().all(|&lane| entry.contains(&(lane, party(1)))));
         let count = |wanted| entry.iter().filter(|(lane, _)| *lane == wanted).count();
-        assert!(LANES.map(count).is_sorted_by(|urgent, later| urgent > later));
+        assert!(Lane::ALL.map(count).is_sorted_by(|urgent, later| urgent > later));
     }
 
     #[test]

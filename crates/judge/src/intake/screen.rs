@@ -51,7 +51,6 @@ impl Screened {
 }
 
 impl Replica {
-    /// `turn` is the session's leave to have a signature checked.
     pub(super) async fn screen(
         &self,
         batch: Signed<Batch>,

@@ -18,7 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tollgate_protocol::{
-    Act, Done, Genesis, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
+    Act, Done, Genesis, Lane, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
 };
 use tollgate_rules::{Entry, Rules, Table};
 
@@ -208,8 +208,8 @@ impl Machine {
                 stopwatch.lap();
                 let is_bonded = rules.is_bonded(*signer);
                 self.digest.note_bond(*signer, is_bonded);
-                let lane = acts.iter().map(Act::lane).max();
-                if let Some(lane) = lane.filter(|lane| is_bonded && lane.is_timed()) {
+                let lane = Lane::of(acts);
+                if is_bonded && lane.is_timed() {
                     self.waste.note(*signer, lane, &effects, rules.now());
                 }
                 effects
