@@ -1,16 +1,15 @@
 //! The way of a batch, from a party's stream to its acknowledgement.
 //!
 //! ```text
-//! session -> lobby -> screen -> (forward, on a follower) -> admission -> sequencer -> log -> rules
+//! session -> screen -> (forward, on a follower) -> admission -> sequencer -> log -> rules
 //! ```
 //!
 //! Until its signature has been checked a batch could be anyone's, so up to there fairness is by
-//! session: one that sends too much can delay, or get refused, only its own. From there on it is by
-//! identity.
+//! session, and a session that sends too much is simply not read. From there on it is by identity,
+//! and a party that sends too much is refused.
 
 mod admission;
 mod forward;
-mod lobby;
 mod screen;
 mod sequencer;
 mod session;
@@ -34,8 +33,6 @@ use crate::Replica;
 use crate::host::Pool;
 use crate::state::Effects;
 
-/// About how long a full queue takes to make room.
-const RETRY_AFTER_MS: u32 = 50;
 /// So few are signed sooner than another thread is woken to do it.
 const RECEIPTS_IN_PLACE: usize = 2;
 

@@ -15,7 +15,7 @@ use tollgate_protocol::encode;
 use tollgate_rules::Entry;
 
 use super::admission::Admission;
-use super::{Checked, Fate, RETRY_AFTER_MS};
+use super::{Checked, Fate};
 use crate::ReplicaId;
 use crate::raft::{Commands, Leadership, Raft, Types};
 use crate::state::{Command, Machine};
@@ -38,6 +38,8 @@ const LIGHT_WEIGHT: usize = ENTRY_WEIGHT / 16;
 const POLL: Duration = Duration::from_millis(4);
 /// How many ticks of no length an entry carries while the rules have chores.
 const CHORE_TICKS: usize = 8;
+/// About how long full lanes take to make room.
+const RETRY_AFTER_MS: u32 = 50;
 
 #[derive(Clone)]
 pub struct Sequencer(Arc<Shared>);

@@ -4,14 +4,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use futures::{Stream, StreamExt};
-use tokio::sync::{Semaphore, oneshot};
-use tollgate_protocol::{Batch, Lane, PartyKey, Refusal, Signed};
+use tokio::sync::Semaphore;
+use tollgate_protocol::{Batch, Lane, PartyKey};
 use tollgate_wire::{Ack, Response, Submission};
 
-use super::RETRY_AFTER_MS;
-use super::lobby::{Lobby, Seat, TURNS};
 use crate::Replica;
 
+/// The work that a session may have waiting for signature checks, as [`turn_for`] counts it.
+const TURNS: u32 = 64;
 /// The memory that a session's unanswered batches may hold, whatever the others do: room for the
 /// guaranteed ones of both timed lanes.
 const SESSION_BYTES: usize = 512 << 10;
@@ -38,24 +38,19 @@ fn turn_for(lane: Lane, bytes: usize) -> u32 {
 
 pub(crate) struct Session {
     room: Arc<Semaphore>,
-    /// One for each lane, so that a move does not wait for its sender's claims.
-    lobbies: [Arc<Lobby>; Lane::ALL.len()],
+    turns: Arc<Semaphore>,
     bonded: OnceLock<PartyKey>,
     is_suspect: [AtomicBool; Lane::ALL.len()],
 }
 
-/// A batch that has been read, and has a place in its lobby.
-struct Seated {
-    batch: Signed<Batch>,
-    lane: Lane,
-    seat: Seat,
-    turn_size: u32,
-}
-
 impl Default for Session {
     fn default() -> Self {
-        let (lobbies, bonded, is_suspect) = Default::default();
-        Self { room: Arc::new(Semaphore::new(SESSION_BYTES)), lobbies, bonded, is_suspect }
+        Self {
+            room: Arc::new(Semaphore::new(SESSION_BYTES)),
+            turns: Arc::new(Semaphore::new(TURNS as usize)),
+            bonded: OnceLock::new(),
+            is_suspect: Default::default(),
+        }
     }
 }
 
@@ -91,61 +86,40 @@ impl Session {
         submissions: S,
     ) -> impl Stream<Item = Ack> + use<S> {
         submissions
-            .then(move |submission| self.clone().read(replica.clone(), submission))
+            .then(move |submission| self.clone().start(replica.clone(), submission))
             .buffer_unordered(usize::MAX)
     }
 
-    /// Waits for room, and gives what will answer `submission`.
-    async fn read(
+    /// Waits for room, and sets `submission` going.
+    ///
+    /// It goes on in a task of its own. Were it driven by the stream of acknowledgements, a party
+    /// that stopped reading those would hold a ticket, and so the clock, for ever.
+    async fn start(
         self: Arc<Self>,
         replica: Replica,
         Submission { id, batch }: Submission,
     ) -> impl Future<Output = Ack> {
-        let bytes = held_for(batch.len()) as u32;
+        let (length, bytes) = (batch.len(), held_for(batch.len()) as u32);
         let place = tokio::select! {
             biased;
             place = self.room.clone().acquire_many_owned(bytes) => place,
             place = replica.intake.shared_room.clone().acquire_many_owned(bytes) => place,
         };
         replica.machine.meters.batches.add(1);
-        let (reply, response) = oneshot::channel();
-        match self.seat(&replica, &batch) {
-            Ok(seated) => _ = tokio::spawn(self.answer(replica, seated, reply)),
-            Err(refusal) => _ = reply.send(Response::Refused(refusal)),
-        }
+        let batch = Batch::decode(&{ batch });
+        let lane = batch.as_ref().map_or(Lane::Other, |batch| batch.body.lane());
+        let turn = self.turns.clone().acquire_many_owned(turn_for(lane, length)).await;
+        let turn = turn.expect("it is never closed");
+        let answering = tokio::spawn(async move {
+            match batch {
+                Ok(batch) => replica.answer(batch, lane, turn, &self).await,
+                Err(refusal) => Response::Refused(refusal),
+            }
+        });
         async move {
-            let response = response.await.unwrap_or(Response::Elsewhere { leader: None });
+            let response = answering.await.unwrap_or(Response::Elsewhere { leader: None });
             drop(place);
             Ack { id, response }
-        }
-    }
-
-    fn seat(&self, replica: &Replica, bytes: &[u8]) -> Result<Seated, Refusal> {
-        let batch = Batch::decode(bytes)?;
-        let lane = batch.body.lane();
-        let Some(seat) = self.lobbies[lane as usize].enter(batch.signer, held_for(bytes.len()))
-        else {
-            replica.machine.meters.busy_batches.add(1);
-            return Err(Refusal::Busy { retry_after_ms: RETRY_AFTER_MS });
-        };
-        Ok(Seated { batch, lane, seat, turn_size: turn_for(lane, bytes.len()) })
-    }
-
-    /// A task of its own. Were it driven by the stream of acknowledgements, a party that stopped
-    /// reading those would hold a ticket, and so the clock, for ever.
-    async fn answer(
-        self: Arc<Self>,
-        replica: Replica,
-        Seated { batch, lane, seat, turn_size }: Seated,
-        mut reply: oneshot::Sender<Response>,
-    ) {
-        tokio::select! {
-            biased;
-            turn = seat.turn(turn_size) => {
-                let _ = reply.send(replica.answer(batch, lane, turn, &self).await);
-            }
-            // Its sender has hung up, and will send it again if it still matters.
-            () = reply.closed() => {}
         }
     }
 }

@@ -321,31 +321,6 @@ async fn a_flood_gets_an_answer_to_every_batch_and_takes_nobodys_guarantee() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_session_that_is_far_behind_hears_so_at_once_and_keeps_each_names_guarantee() {
-    const FLOOD: usize = 10_000;
-    let bench = Bench::new().await;
-    let watcher = bench.stall.party(&bench.client, 2).await;
-    let [leader, ..] = bench.roles();
-    leader.cpu.stall(Pool::Signatures);
-    let copies = |signer: &Identity, count| {
-        let acts = vec![Act::Pick { answer: AnswerNo(0), round: 0, segment: 0 }];
-        vec![Bytes::from(encode(&signer.sign(genesis().cluster, Batch { acts }))); count]
-    };
-    let batches = [copies(&identity(99), FLOOD), copies(watcher.identity(), GUARANTEED_BATCHES)];
-    let submissions = (0..).zip(batches.concat()).map(|(id, batch)| Submission { id, batch });
-    let mut acks = leader.replica.submit(stream::iter(submissions).boxed());
-
-    let refused: Vec<_> = acks.by_ref().take_until(sleep(MOMENT)).collect().await;
-    let is_busy = |ack: &Ack| matches!(ack.response, Response::Refused(Refusal::Busy { .. }));
-    assert!(refused.len() > FLOOD / 2 && refused.iter().all(is_busy));
-    leader.cpu.resume();
-    let rest: Vec<_> = acks.collect().await;
-    assert_eq!(refused.len() + rest.len(), FLOOD + GUARANTEED_BATCHES);
-    let modest = rest.iter().filter(|ack| ack.id >= FLOOD as u64 && !is_busy(ack));
-    assert_eq!(modest.count(), GUARANTEED_BATCHES);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_leader_that_is_cut_off_answers_no_read_and_its_feed_falls_silent() {
     let bench = Bench::new().await;
     let [deposed, ..] = bench.roles();
