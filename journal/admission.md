@@ -56,6 +56,32 @@ thread that applies entries then waits for whichever thread was preempted while 
 not measured by itself. Verdicts now go into a fixed table of atomics, which may forget and so send a moot act
 to the log, but cannot be wrong.
 
+## A session that is far behind
+
+In `flood.json` 1,500 false challengers share one connection, and keep some 50,000 batches of garbage in it. The leader has a fifth of a core and
+answers about 4,000 a second, so each waits over 10 s. The run ended with them queued, and [`answered` failed](fourth-check.md#flood-and-answered).
+
+**Tried: refuse early.** The session was read without pause into a lobby for each lane. With 8 MiB waiting there, a batch was refused as busy if the name
+on it had its two guaranteed ones there already. That needs no signature, and can wrong only the session's owner. It is in the history as
+`judge: refuse a far-behind session's batches by the names on them, before their signatures`. *Measured* on eight cores of a busy machine:
+
+| | Garbage's wait, median | Longest | The run |
+|---|--:|--:|---|
+| Not reading (before, and now) | 0.7 to 7.8 s | 20 to 23 s | |
+| Lobby, driven by the stream of acknowledgements | 0.1 s | 17 and 29 s | Passed twice, by luck |
+| Lobby, with a task for each batch | 0.9 s | 58 s | Failed |
+
+My guess was that the signature is most of a batch's cost. For one so small it is not: the leader made only about 6,000 refusals a second. And they crowded
+out what had been let in, which fell to a few hundred a second. That is receive livelock, and not reading is its usual cure. So the lobby was taken out.
+
+**The check was wrong.** Promise 5 allows delay, and a sender's wait behind its own queue is the queue over the rate, whatever the judge does. `answered` took any batch
+that was 10 s old at the end for a dropped one, and passed over any that was younger. Now `load` stops sending at the end, and waits for as long as answers keep
+coming. Whatever is left then is 10 s old, so a batch dropped in the last 10 s is caught too, as is one of a surge, which used to pass for disconnected. What it gives up:
+a queue at the end may now take 30 s and not 10. No delay in the middle of a run was ever limited. The checker is unchanged.
+
+**Also tried: a truer weight for claims**, 1,500 an act in place of 100. One pair of `surge.json`, side by side on a very busy machine, took 214 s against 236, and log time
+ran at the same 0.65 of real time. That is within the noise, and it would narrow the window for claims, so it was not kept.
+
 ## What is left
 
 The rules' thread is the limit: about half of a follower's 5 to 6.5 s of processor time in this storm, most of

@@ -93,6 +93,8 @@ first two changes, again unchallenged. With a 60 s window, after the fix, all 36
 
 ## `flood` and `answered`
 
+*Since then [the check was found wrong, and replaced](admission.md#a-session-that-is-far-behind).*
+
 The false challengers keep some 50,000 batches of garbage in flight on one session, and go on after their games have ended. The replicas' shared core is
 saturated, and the leader answers about 4,200 a second, so each waits up to 13 s. The run ends with them queued, and the checker allows 10 s.
 

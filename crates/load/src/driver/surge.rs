@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 use tollgate_model::{Commitment, Engine, Kernels};
@@ -41,7 +42,12 @@ impl Run {
     /// Returns when every claim has had its answer.
     pub(super) async fn surge(self: &Arc<Self>, zero: Moment) -> Result<()> {
         let Some(surge) = self.plan.workload.surge else { return Ok(()) };
-        let (sale, sellers) = (Arc::new(self.run_once()?), self.sellers());
+        let tap = |number| {
+            let name = format!("surge-{number}");
+            Tap::new(self.cluster.clone(), &name, self.scribe.clone(), self.clock.clone())
+        };
+        let taps = Vec::from_iter((0..CLIENTS).map(tap));
+        let (sale, sellers) = (Arc::new(self.run_once()?), self.sellers(&taps));
         let mut claims = JoinSet::new();
         for (index, seller) in (0..surge.claims).zip(sellers.iter().cycle()) {
             self.clock.sleep_until(zero + surge.due(index)).await;
@@ -52,6 +58,7 @@ impl Run {
         while let Some(claimed) = claims.join_next().await {
             claimed??;
         }
+        join_all(taps.iter().map(Tap::close)).await;
         Ok(())
     }
 
@@ -65,14 +72,11 @@ impl Run {
         Ok(Sale { wish, output: run.output().to_vec(), cache_root, root })
     }
 
-    fn sellers(&self) -> Vec<Arc<Seller>> {
-        let connect = |number: u32| {
-            let name = format!("surge-{number}");
-            let tap =
-                Tap::new(self.cluster.clone(), &name, self.scribe.clone(), self.clock.clone());
-            Client::new(self.cluster.genesis.clone(), tap, number.into())
-        };
-        let (clients, workload) = (Vec::from_iter((0..CLIENTS).map(connect)), &self.plan.workload);
+    fn sellers(&self, taps: &[Tap]) -> Vec<Arc<Seller>> {
+        let connect =
+            |(tap, seed): (&Tap, _)| Client::new(self.cluster.genesis.clone(), tap.clone(), seed);
+        let (clients, workload) =
+            (Vec::from_iter(taps.iter().zip(0..).map(connect)), &self.plan.workload);
         let seller = |(server, client): (u32, &Client)| {
             let party = client.party(self.cast.identity(Member::Server(server)));
             let user = self.cast.identity(Member::User(server % workload.users));

@@ -2,13 +2,16 @@
 //! it was made, and the production code need know nothing of it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
 use tollgate_protocol::{ClusterId, Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pulse, ReplicaId, Submission, Unavailable,
@@ -19,12 +22,17 @@ use super::describe::{self, Fate};
 use crate::clock::{Clock, Moment};
 use crate::lock;
 
+/// So long without one answer, and what is left has been dropped. The checker has the same patience.
+const PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(20);
+
 /// The way to a cluster, recording what passes if a history is kept.
 #[derive(Clone)]
 pub struct Tap {
     cluster: Arc<Cluster>,
     clerk: Clerk,
     streams: Arc<Mutex<Vec<Weak<Unanswered>>>>,
+    is_closed: Arc<AtomicBool>,
 }
 
 #[derive(Clone)]
@@ -40,14 +48,33 @@ impl Tap {
     pub fn new(cluster: Cluster, client: &str, scribe: Scribe, clock: Clock) -> Self {
         let clerk =
             Clerk { client: client.into(), cluster: cluster.genesis.cluster, scribe, clock };
-        Self { cluster: Arc::new(cluster), clerk, streams: Arc::default() }
+        Self {
+            cluster: Arc::new(cluster),
+            clerk,
+            streams: Arc::default(),
+            is_closed: Arc::default(),
+        }
     }
 
-    /// Records the batches that are still waiting for an answer.
-    pub fn close(&self) {
-        for stream in lock(&self.streams).iter().filter_map(Weak::upgrade) {
-            stream.record_all(&Fate::Waiting);
+    /// Lets no more batches out, and waits for those in flight for as long as answers keep coming.
+    /// Only then can one that was dropped be told from one that is at the back of a long queue.
+    ///
+    /// The client must outlive this, or they would all pass for disconnected.
+    pub async fn close(&self) {
+        self.is_closed.store(true, Ordering::Relaxed);
+        let (mut waiting, mut heard_at) = (usize::MAX, Instant::now());
+        while waiting > 0 && heard_at.elapsed() < PATIENCE {
+            sleep(POLL).await;
+            let left = self.streams().iter().map(|stream| lock(&stream.batches).len()).sum();
+            if left != waiting {
+                (waiting, heard_at) = (left, Instant::now());
+            }
         }
+        self.streams().iter().for_each(|stream| stream.record_all(&Fate::Waiting));
+    }
+
+    fn streams(&self) -> Vec<Arc<Unanswered>> {
+        lock(&self.streams).iter().filter_map(Weak::upgrade).collect()
     }
 }
 
@@ -117,6 +144,8 @@ impl Judge for Tapped {
         let unanswered = Arc::new(Unanswered { clerk, replica, batches: Mutex::default() });
         let sending = Arc::downgrade(&unanswered);
         lock(&self.tap.streams).push(sending.clone());
+        let is_closed = self.tap.is_closed.clone();
+        let submissions = submissions.filter(move |_| ready(!is_closed.load(Ordering::Relaxed)));
         let submissions = submissions.inspect(move |Submission { id, batch }| {
             if let Some(stream) = sending.upgrade() {
                 lock(&stream.batches).insert(*id, (stream.clerk.clock.now(), batch.clone()));

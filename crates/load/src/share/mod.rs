@@ -80,7 +80,7 @@ pub async fn play(options: ShareOptions) -> Result<()> {
     let client = Client::new(briefing.cluster.genesis.clone(), tap.clone(), seed);
 
     let perform = {
-        let (phase, scribe) = (phase.clone(), scribe.clone());
+        let (client, phase, scribe) = (client.clone(), phase.clone(), scribe.clone());
         async move {
             let manifest = client.models().await.into_iter().find(|it| it.root() == model.root());
             let manifest = manifest.context("this build's model is not the driver's")?;
@@ -103,7 +103,7 @@ pub async fn play(options: ShareOptions) -> Result<()> {
         failure = perform => return failure,
         over = phase.wait_for(|phase| phase.is_over) => over.map(drop).context("the driver has gone")?,
     }
-    tap.close();
+    tap.close().await;
     scribe.note(Note::Goodbye);
     // Only the driver may end the connection, or it could not tell this from a crash.
     while phase.changed().await.is_ok() {}
