@@ -262,16 +262,15 @@ impl Dispute {
         }
     }
 
-    /// Takes a game out of the queue at the spot that was last stirred, if there is one.
-    pub fn dequeue(&mut self, store: &impl Store) -> Result<Option<Game>, Refusal> {
-        let Some(&spot) = self.stirred.last() else { return Ok(None) };
+    /// Takes a game out of the queue at `spot`, which was the last to be stirred.
+    pub fn dequeue(&mut self, store: &impl Store, spot: SpotNo) -> Result<Game, Refusal> {
         let Queue { last, len } = self.spots.fetch(store, spot.0)?.queue;
         let game = self.game(store, last)?;
         self[spot].queue = Queue { last: game.behind, len: len - 1 };
         if len == 1 {
             self.stirred.pop();
         }
-        Ok(Some(game))
+        Ok(game)
     }
 }
 

@@ -109,10 +109,10 @@ impl<S: Store> Court<S> {
             budget.spend(units);
         }
         let now = self.head.now;
-        let is_closing = dispute.unwinding.is_some() || dispute.status(now) == Status::Final;
         let next = match dispute.open_games {
             _ if dispute.is_closed() => None,
-            _ if is_closing || !dispute.stirred.is_empty() => Some(now),
+            _ if !dispute.stirred.is_empty() => Some(now),
+            0 if dispute.status(now) != Status::Pending => Some(now),
             0 => None,
             _ => Some(dispute.earliest().after(1).max(now)),
         };
@@ -129,7 +129,8 @@ impl<S: Store> Court<S> {
             return Ok(None);
         } else if dispute.unwinding.is_some() {
             self.unwind_one(dispute)?;
-        } else if let Some(game) = dispute.dequeue(&self.store)? {
+        } else if let Some(&spot) = dispute.stirred.last() {
+            let game = dispute.dequeue(&self.store, spot)?;
             if game.lost().is_none() {
                 self.prompt(dispute, game);
             }
