@@ -1,10 +1,14 @@
 //! Checks answers by running them again, and has the wrong ones challenged.
 //!
-//! A watcher needs nothing from any server: prompts and outputs are in the judge's log. It reads them
-//! in log order, which is also the order in which their windows close.
+//! A watcher needs nothing from any server: prompts and outputs are in the judge's log. It checks them
+//! in log order, which is also the order in which their windows close. If it falls behind it also
+//! checks by secret lot, and favours the answers of servers that have been caught.
 
+mod hat;
 mod intake;
 mod patrol;
+mod sweep;
+mod triage;
 
 use std::sync::Arc;
 
@@ -22,11 +26,13 @@ use crate::patrol::Patrol;
 pub struct Config {
     /// Answers of other models are passed over.
     pub model: Arc<Model>,
+    /// Its secret decides which answers come first when there is not time for all.
+    pub identity: Identity,
     /// Where it computes. It takes only half of them while the advocate has moves to work out.
     pub workers: Arc<dyn Workers>,
     /// Answers before this one are passed over, as are all whose windows have closed.
     pub from: AnswerNo,
-    /// Whether to check an answer.
+    /// Whether to check an answer. It may be asked again about one that it has said yes to.
     pub select: Arc<dyn Fn(&Transcript) -> bool + Send + Sync>,
     /// Called with each wrong answer, to [challenge](Advocate::challenge) it. It must not block.
     pub accuse: Arc<dyn Fn(Arc<Transcript>) + Send + Sync>,
@@ -47,7 +53,8 @@ pub struct Progress {
     pub checked: u64,
     /// Those of them that were wrong.
     pub wrong: u64,
-    /// Answers that it meant to check, and did not get to while their windows were open.
+    /// Answers that it did not get to while their windows were open. Any that it never read count,
+    /// selected or not.
     pub missed: u64,
 }
 

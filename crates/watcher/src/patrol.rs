@@ -1,19 +1,30 @@
-//! The watcher's one task: it hands answers to workers, and acts on what they find.
+//! The watcher's one task: it hands answers to workers, and acts on what they find. It waits for no
+//! replay and no query, so it is always reading the feed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 use tollgate_advocate::{Advocate, Prosecution};
 use tollgate_client::Client;
 use tollgate_player::Honest;
-use tollgate_protocol::{AnswerNo, Topics, Transcript};
+use tollgate_protocol::{AnswerNo, PartyKey, Scope, Topics, Transcript};
 
-use crate::intake::Intake;
+use crate::intake::{Errand, Intake};
 use crate::{Config, Progress};
 
-/// An answer, and whether it is wrong.
-type Finding = (AnswerNo, bool);
+/// 16 MiB.
+const ROOM_TOKENS: usize = 1 << 22;
+
+struct Finding {
+    answer: AnswerNo,
+    /// Its server, if it is wrong.
+    liar: Option<PartyKey>,
+}
+
+/// Tells the intake what an errand has brought.
+type Delivery = Box<dyn FnOnce(&mut Intake) + Send>;
 
 pub(crate) struct Patrol {
     client: Client,
@@ -22,38 +33,47 @@ pub(crate) struct Patrol {
     intake: Intake,
     in_hand: BTreeSet<AnswerNo>,
     progress: Progress,
-    is_behind: bool,
+    was_behind: bool,
 }
 
 impl Patrol {
     pub fn new(client: Client, advocate: Advocate<Prosecution>, config: Config) -> Self {
-        let (intake, in_hand, progress) = (Intake::new(&config), [].into(), Progress::default());
-        Self { client, advocate, config, intake, in_hand, progress, is_behind: false }
+        let (model, select) = (config.model.root(), config.select.clone());
+        let select = Box::new(move |it: &Transcript| it.model == model && select(it));
+        let settings = client.genesis().settings;
+        let intake = Intake::new(settings, &config.identity, config.from, select, ROOM_TOKENS);
+        let (in_hand, progress) = Default::default();
+        Self { client, advocate, config, intake, in_hand, progress, was_behind: false }
     }
 
     pub async fn run(mut self, reporter: watch::Sender<Progress>) {
-        let mut feed = self.client.feed(Topics { claims: true, ..Topics::default() });
-        let (finder, mut findings) = mpsc::unbounded_channel::<Finding>();
+        let topics = Topics { claims: true, settlements: true, ..Topics::default() };
+        let (mut feed, mut errands) = (self.client.feed(topics), JoinSet::<Delivery>::new());
+        let (finder, mut findings) = mpsc::unbounded_channel();
         loop {
             tokio::select! {
                 biased;
-                Some((answer, is_wrong)) = findings.recv() => {
-                    self.in_hand.remove(&answer);
-                    self.progress.checked += 1;
-                    self.progress.wrong += u64::from(is_wrong);
-                }
+                Some(Ok(deliver)) = errands.join_next() => deliver(&mut self.intake),
                 news = feed.next() => {
-                    self.intake.handle_news(&self.client, news).await;
+                    self.intake.handle_news(news);
                     self.progress.is_following = true;
                 }
-                () = async {}, if self.intake.can_catch_up() => {
-                    self.intake.catch_up(&self.client).await;
-                }
+                Some(finding) = findings.recv() => self.handle_finding(finding),
             }
+            while let Ok(finding) = findings.try_recv() {
+                self.handle_finding(finding);
+            }
+            let now = self.client.now();
+            self.intake.handle_time(now);
             while self.in_hand.len() < self.hands()
-                && let Some(transcript) = self.next_answer()
+                && let Some(transcript) = self.intake.take(now)
             {
                 self.check(transcript, finder.clone());
+            }
+            if errands.is_empty()
+                && let Some(errand) = self.intake.poll_errand()
+            {
+                errands.spawn(run_errand(self.client.clone(), errand, self.intake.claimed()));
             }
             self.take_stock();
             reporter.send_replace(self.progress);
@@ -64,24 +84,6 @@ impl Patrol {
     fn hands(&self) -> usize {
         let all = self.config.workers.count().get();
         if self.advocate.is_busy() { all.div_ceil(2) } else { all }
-    }
-
-    /// A watcher that cannot keep up would always be checking an answer in its last moment, and find
-    /// each lie too late. So, while others wait, it passes over those that have next to no time left.
-    fn next_answer(&mut self) -> Option<Arc<Transcript>> {
-        let settings = self.client.genesis().settings;
-        let margin_ms = settings.response_window_ms.min(settings.challenge_window_ms) / 20;
-        loop {
-            let transcript = self.intake.pop()?;
-            let margin_ms = if self.intake.oldest().is_some() { margin_ms } else { 0 };
-            if transcript.window_closes_at.since(self.client.now()) > margin_ms {
-                return Some(transcript);
-            }
-            self.progress.missed += 1;
-            if self.progress.missed.is_power_of_two() {
-                tracing::warn!(missed = self.progress.missed, "windows have closed unchecked");
-            }
-        }
     }
 
     fn check(&mut self, transcript: Arc<Transcript>, finder: mpsc::UnboundedSender<Finding>) {
@@ -95,29 +97,56 @@ impl Patrol {
                     return;
                 }
             }
-            let (answer, is_wrong) = (transcript.answer, replay.root() != transcript.root);
-            if is_wrong {
+            let liar = (replay.root() != transcript.root).then_some(transcript.server);
+            let finding = Finding { answer: transcript.answer, liar };
+            if liar.is_some() {
                 advocate.keep(transcript.clone(), Box::new(replay));
                 accuse(transcript);
             }
-            _ = finder.send((answer, is_wrong));
+            _ = finder.send(finding);
         }));
     }
 
-    fn take_stock(&mut self) {
-        let window_ms = self.client.genesis().settings.challenge_window_ms;
-        let left_ms = |oldest: &Transcript| oldest.window_closes_at.since(self.client.now());
-        let lag_ms = window_ms.saturating_sub(self.intake.oldest().map_or(window_ms, left_ms));
-        let backlog = self.intake.backlog() + self.in_hand.len() as u64;
-        let frontier = self.in_hand.first().copied().unwrap_or(self.intake.frontier());
-        self.progress = Progress { frontier, backlog, lag_ms, ..self.progress };
+    fn handle_finding(&mut self, Finding { answer, liar }: Finding) {
+        self.in_hand.remove(&answer);
+        self.progress.checked += 1;
+        if let Some(liar) = liar {
+            self.progress.wrong += 1;
+            self.intake.suspect(liar);
+        }
+    }
 
-        if !self.is_behind && lag_ms > window_ms / 4 {
-            self.is_behind = true;
-            tracing::warn!(backlog, lag_ms, "falling behind; add threads or check a smaller share");
-        } else if self.is_behind && lag_ms < window_ms / 8 {
-            self.is_behind = false;
-            tracing::info!(backlog, lag_ms, "caught up");
+    fn take_stock(&mut self) {
+        let (lag_ms, missed) = (self.intake.lag_ms(), self.intake.missed());
+        let backlog = self.intake.backlog() + self.in_hand.len() as u64;
+        let waiting = self.intake.frontier();
+        let frontier = self.in_hand.first().map_or(waiting, |&first| first.min(waiting));
+        if missed.checked_ilog2() > self.progress.missed.checked_ilog2() {
+            tracing::warn!(missed, "windows have closed unchecked");
+        }
+        self.progress = Progress { frontier, backlog, lag_ms, missed, ..self.progress };
+
+        match (self.was_behind, self.intake.is_behind()) {
+            (false, true) => {
+                tracing::warn!(backlog, lag_ms, "falling behind, so checking by lot; add threads");
+            }
+            (true, false) => tracing::info!(backlog, lag_ms, missed, "caught up"),
+            _ => {}
+        }
+        self.was_behind = self.intake.is_behind();
+    }
+}
+
+async fn run_errand(client: Client, errand: Errand, claimed: AnswerNo) -> Delivery {
+    match errand {
+        Errand::Overview => {
+            let overview = client.overview().await;
+            let claimed = AnswerNo(overview.counts.claimed);
+            Box::new(move |intake| intake.handle_overview(overview.first_open, claimed))
+        }
+        Errand::Sweep(from) | Errand::Search(from) => {
+            let page = client.transcripts(Scope::From(from)).await;
+            Box::new(move |intake| intake.handle_page(errand, claimed, page))
         }
     }
 }

@@ -95,7 +95,8 @@ impl Town {
         let (accuser, everyone) = (advocate.clone(), everyone(parties));
         let accuse = Arc::new(move |transcript| accuser.challenge(transcript, everyone.clone()));
         let (model, from, select) = (TINY.clone(), AnswerNo(0), Arc::new(|_: &Transcript| true));
-        let config = Config { model, workers, from, select, accuse };
+        let identity = parties[0].identity().clone();
+        let config = Config { model, identity, workers, from, select, accuse };
         (Watcher::start(&self.client, advocate.clone(), config), advocate)
     }
 

@@ -106,6 +106,7 @@ async fn watch(
 ) -> Troupe {
     let config = Config {
         model: stage.model.clone(),
+        identity: stage.briefing.cast.identity(stage.members[0]),
         workers: setup.workers.clone(),
         from: stage.briefing.first_answer,
         select: Arc::new(select),

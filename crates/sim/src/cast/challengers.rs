@@ -23,10 +23,12 @@ impl Actor {
         let (client, parties) = self.connect();
         let setup = self.setup(&client).await;
         let (workers, all) = (setup.workers.clone(), (0..parties.len() as u32).map(PartyNo));
+        let identity = parties[0].identity().clone();
         let advocate = Advocate::prosecute(&client, parties, setup);
         let accuser = advocate.clone();
         let config = Config {
             model: MODEL.clone(),
+            identity,
             workers,
             from: AnswerNo(0),
             select: Arc::new(|_| true),

@@ -112,8 +112,8 @@ async fn start(
     };
     let is_in_share = secret_share(party.identity(), args.share);
     let select = Arc::new(move |transcript: &Transcript| is_in_share(transcript.id));
-    let (workers, from) = (setup.workers, bookmark.start());
-    let config = Config { model, workers, from, select, accuse: Arc::new(accuse) };
+    let (identity, workers, from) = (party.identity().clone(), setup.workers, bookmark.start());
+    let config = Config { model, identity, workers, from, select, accuse: Arc::new(accuse) };
     let watcher = Watcher::start(&client, advocate.clone(), config);
     publish(probes, account, &watcher, &advocate);
     tracing::info!(key = %party.key(), "watching, at {headroom:.1} times the floor speed");

@@ -1,0 +1,245 @@
+//! Which answers wait, which is next, and what must be read from the judge. It does no I/O.
+//!
+//! Answers that do not fit in memory wait at the judge, and are read again in two ways. The *sweep*
+//! goes through them once, in order, as it has room. While the watcher is behind, a *search* runs
+//! ahead of it for those that the triage would take sooner.
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tollgate_client::News;
+use tollgate_protocol::{
+    AnswerNo, Event, Identity, LogTime, Page, PartyKey, Settings, Status, Transcript,
+};
+
+use crate::sweep::Sweep;
+use crate::triage::Triage;
+
+pub(crate) type Select = Box<dyn Fn(&Transcript) -> bool + Send>;
+
+/// Something to ask the judge. Only one is under way at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Errand {
+    Overview,
+    Sweep(AnswerNo),
+    Search(AnswerNo),
+}
+
+pub(crate) struct Intake {
+    settings: Settings,
+    select: Select,
+    sweep: Sweep,
+    triage: Triage,
+    /// Every answer before this one is known to exist.
+    claimed: AnswerNo,
+    /// Answers that the triage has yet to be shown.
+    unsearched: Range<AnswerNo>,
+    needs_overview: bool,
+    is_searchs_turn: bool,
+    is_behind: bool,
+    lag_ms: u64,
+    missed: u64,
+}
+
+impl Intake {
+    /// It holds transcripts of at most six times `room_tokens`, and a page.
+    pub fn new(
+        settings: Settings,
+        watcher: &Identity,
+        from: AnswerNo,
+        select: Select,
+        room_tokens: usize,
+    ) -> Self {
+        Self {
+            settings,
+            select,
+            sweep: Sweep::new(from, room_tokens),
+            triage: Triage::new(watcher, room_tokens),
+            claimed: from,
+            unsearched: from..from,
+            needs_overview: false,
+            is_searchs_turn: false,
+            is_behind: false,
+            lag_ms: 0,
+            missed: 0,
+        }
+    }
+
+    pub fn handle_news(&mut self, news: News) {
+        match news {
+            News::Gap { .. } => self.needs_overview = true,
+            News::Events { events, .. } => events.into_iter().for_each(|it| self.handle_event(it)),
+        }
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Claimed(transcript) => {
+                self.learn_of(transcript.answer);
+                self.claimed = self.claimed.max(transcript.answer.next());
+                self.consider(&transcript);
+                if transcript.answer == self.sweep.next() && self.sweep.has_room() {
+                    self.sweep.push(transcript);
+                }
+            }
+            Event::Settled { answer, server, status: Status::Overturned(_), .. } => {
+                self.strike(answer, server);
+                self.suspect(server);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn suspect(&mut self, server: PartyKey) {
+        self.triage.suspect(server);
+    }
+
+    pub fn poll_errand(&mut self) -> Option<Errand> {
+        if mem::take(&mut self.needs_overview) {
+            return Some(Errand::Overview);
+        }
+        let is_sweep_due = self.sweep.next() < self.claimed && self.sweep.is_low();
+        let sweep = is_sweep_due.then_some(Errand::Sweep(self.sweep.next()));
+        let search = self.poll_search().map(Errand::Search);
+        self.is_searchs_turn = !self.is_searchs_turn;
+        if self.is_searchs_turn { search.or(sweep) } else { sweep.or(search) }
+    }
+
+    /// One search ends before the next begins, so that no run of new suspects keeps it from the end.
+    fn poll_search(&mut self) -> Option<AnswerNo> {
+        if !self.is_behind && self.sweep.next() < self.claimed {
+            return None;
+        }
+        self.unsearched.start = self.unsearched.start.max(self.sweep.next());
+        if self.unsearched.is_empty() && self.triage.poll_refill() {
+            self.sweep.queue().for_each(|transcript| self.triage.put(transcript));
+            self.unsearched = self.sweep.next()..self.claimed;
+        }
+        (!self.unsearched.is_empty()).then_some(self.unsearched.start)
+    }
+
+    pub fn handle_overview(&mut self, first_open: AnswerNo, claimed: AnswerNo) {
+        self.learn_of(claimed);
+        // A watcher that has no place yet never meant to check what closed before its time.
+        let has_place = self.sweep.next() > AnswerNo(0);
+        let unread = self.sweep.skip_to(first_open);
+        self.missed += if has_place { unread } else { 0 };
+    }
+
+    /// `asked_until` is what [`claimed`](Self::claimed) was when the page was asked for.
+    pub fn handle_page(&mut self, errand: Errand, asked_until: AnswerNo, page: Page<Transcript>) {
+        let end = page.next.map_or(asked_until, AnswerNo);
+        let is_sweeps = matches!(errand, Errand::Sweep(_));
+        for transcript in page.items.into_iter().map(Arc::new) {
+            self.consider(&transcript);
+            if is_sweeps && transcript.answer >= self.sweep.next() {
+                // What a page leaves out has been pruned.
+                self.missed += self.sweep.skip_to(transcript.answer);
+                self.sweep.push(transcript);
+            }
+        }
+        if is_sweeps {
+            self.missed += self.sweep.skip_to(end);
+        } else {
+            self.unsearched.start = end;
+        }
+    }
+
+    /// The answer to check next. It counts as dealt with.
+    pub fn take(&mut self, now: LogTime) -> Option<Arc<Transcript>> {
+        loop {
+            let oldest = self.sweep.queue().next();
+            let chosen = match oldest {
+                Some(oldest) if !self.is_behind => oldest.clone(),
+                _ => self.triage.choose(oldest)?,
+            };
+            let is_late = self.is_late(&chosen, now);
+            if self.strike(chosen.answer, chosen.server) {
+                if !is_late {
+                    return Some(chosen);
+                }
+                self.missed += 1;
+            }
+        }
+    }
+
+    /// Gives up on the oldest answers if it is too late for them, and sees how far behind it is.
+    pub fn handle_time(&mut self, now: LogTime) {
+        let window_ms = self.settings.challenge_window_ms;
+        let oldest = |sweep: &Sweep| sweep.queue().next().cloned();
+        while let Some(late) = oldest(&self.sweep).filter(|it| self.is_late(it, now)) {
+            self.strike(late.answer, late.server);
+            (self.missed, self.lag_ms) = (self.missed + 1, window_ms);
+            // If the queue ends in closed windows, more may follow that are not worth reading.
+            self.needs_overview |= self.sweep.queue().len() == 0 && self.backlog() > 0;
+        }
+        self.lag_ms = match oldest(&self.sweep) {
+            Some(oldest) => window_ms.saturating_sub(oldest.window_closes_at.since(now)),
+            None if self.backlog() > 0 => self.lag_ms,
+            None => 0,
+        };
+        self.is_behind = self.lag_ms > window_ms / if self.is_behind { 8 } else { 4 };
+    }
+
+    /// A watcher that cannot keep up would always be checking an answer in its last moment, and find
+    /// each lie too late. So, while others wait, it passes over those that have next to no time left.
+    fn is_late(&self, transcript: &Transcript, now: LogTime) -> bool {
+        let Settings { response_window_ms, challenge_window_ms, .. } = self.settings;
+        let margin_ms = response_window_ms.min(challenge_window_ms) / 20;
+        transcript.window_closes_at.since(now) <= if self.backlog() > 1 { margin_ms } else { 0 }
+    }
+
+    pub fn claimed(&self) -> AnswerNo {
+        self.claimed
+    }
+
+    /// The first answer that has been neither taken nor passed over.
+    pub fn frontier(&self) -> AnswerNo {
+        self.sweep.queue().next().map_or(self.sweep.next(), |oldest| oldest.answer)
+    }
+
+    pub fn backlog(&self) -> u64 {
+        self.sweep.backlog(self.claimed)
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    pub fn lag_ms(&self) -> u64 {
+        self.lag_ms
+    }
+
+    pub fn missed(&self) -> u64 {
+        self.missed
+    }
+
+    /// Notes that there are answers up to `claimed`, which the feed has not brought.
+    fn learn_of(&mut self, claimed: AnswerNo) {
+        if claimed > self.claimed {
+            let is_searching = !self.unsearched.is_empty();
+            let start = if is_searching { self.unsearched.start } else { self.claimed };
+            (self.unsearched, self.claimed) = (start..claimed, claimed);
+        }
+    }
+
+    fn consider(&mut self, transcript: &Arc<Transcript>) {
+        if !self.sweep.awaits(transcript.answer) {
+            return;
+        }
+        if (self.select)(transcript) {
+            self.triage.put(transcript);
+        } else {
+            self.sweep.strike(transcript.answer);
+        }
+    }
+
+    fn strike(&mut self, answer: AnswerNo, server: PartyKey) -> bool {
+        self.triage.remove(answer, server);
+        self.sweep.strike(answer)
+    }
+}
+
+#[cfg(test)]
+mod tests;

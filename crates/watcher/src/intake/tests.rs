@@ -1,0 +1,233 @@
+//! An intake against a log, a clock and a fixed number of checks a second.
+
+use std::collections::BTreeSet;
+
+use tollgate_protocol::{AnswerId, By, Root, Sampling, Task};
+
+use super::*;
+
+const WINDOW_S: u64 = 20;
+const PAGE: usize = 50;
+const PAGES_A_SECOND: usize = 100;
+const ROOM_ANSWERS: usize = 320;
+
+struct Market {
+    intake: Intake,
+    now: LogTime,
+    log: Vec<Arc<Transcript>>,
+    lies: BTreeSet<AnswerNo>,
+    checked: Vec<AnswerNo>,
+    checks_a_second: usize,
+    is_feed_up: bool,
+}
+
+impl Market {
+    fn new(watcher: u8, checks_a_second: usize) -> Self {
+        let (intake, (now, log, lies, checked)) = (intake(watcher, 0), Default::default());
+        Self { intake, now, log, lies, checked, checks_a_second, is_feed_up: true }
+    }
+
+    fn sell(&mut self, server: u8, count: usize) -> Vec<AnswerNo> {
+        let first = self.log.len() as u64;
+        let answers = Vec::from_iter((first..).map(AnswerNo).take(count));
+        for &answer in &answers {
+            self.log.push(Arc::new(transcript(answer, server, self.now)));
+            self.tell(Event::Claimed(self.log[answer.0 as usize].clone()));
+        }
+        answers
+    }
+
+    fn lie(&mut self, server: u8, count: usize) -> Vec<AnswerNo> {
+        let answers = self.sell(server, count);
+        self.lies.extend(&answers);
+        answers
+    }
+
+    fn overturn(&mut self, answer: AnswerNo) {
+        let Transcript { id, server, .. } = *self.log[answer.0 as usize];
+        self.tell(Event::Settled { answer, id, server, status: Status::Overturned(By::Step) });
+    }
+
+    fn tell(&mut self, event: Event) {
+        if self.is_feed_up {
+            self.intake.handle_news(News::Events { now: self.now, events: vec![event] });
+        }
+    }
+
+    fn end_gap(&mut self) {
+        self.is_feed_up = true;
+        self.intake.handle_news(News::Gap { now: self.now });
+    }
+
+    fn pass(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            for step in 0..PAGES_A_SECOND {
+                self.now.0 += 1000 / PAGES_A_SECOND as u64;
+                self.intake.handle_time(self.now);
+                self.run_errand();
+                let due = |step| step * self.checks_a_second / PAGES_A_SECOND;
+                (due(step)..due(step + 1)).for_each(|_| self.check());
+            }
+            assert!(self.intake.sweep.queue().len() <= ROOM_ANSWERS + PAGE);
+        }
+    }
+
+    fn run_errand(&mut self) {
+        let claimed = AnswerNo(self.log.len() as u64);
+        match self.intake.poll_errand() {
+            None => {}
+            Some(Errand::Overview) => {
+                let closed = self.log.partition_point(|it| it.window_closes_at <= self.now);
+                self.intake.handle_overview(AnswerNo(closed as u64), claimed);
+            }
+            Some(errand @ (Errand::Sweep(from) | Errand::Search(from))) => {
+                let items = self.log[from.0 as usize..].iter().take(PAGE);
+                let items = items.map(|it| Transcript::clone(it)).collect();
+                let next = Some(from.0 + PAGE as u64).filter(|&next| next < claimed.0);
+                self.intake.handle_page(errand, self.intake.claimed(), Page { items, next });
+            }
+        }
+    }
+
+    fn check(&mut self) {
+        let Some(transcript) = self.intake.take(self.now) else { return };
+        assert!(transcript.window_closes_at > self.now, "it checked a closed answer");
+        self.checked.push(transcript.answer);
+        if self.lies.contains(&transcript.answer) {
+            self.intake.suspect(transcript.server);
+        }
+    }
+
+    fn checked_of(&self, answers: &[AnswerNo]) -> usize {
+        let checked = BTreeSet::from_iter(&self.checked);
+        assert_eq!(checked.len(), self.checked.len(), "it checked an answer twice");
+        answers.iter().filter(|it| checked.contains(it)).count()
+    }
+}
+
+fn intake(watcher: u8, from: u64) -> Intake {
+    let settings = Settings { challenge_window_ms: WINDOW_S * 1000, ..Settings::default() };
+    let room_tokens = ROOM_ANSWERS * crate::hat::weight(&transcript(AnswerNo(0), 0, LogTime(0)));
+    let watcher = Identity::from_secret([watcher; 32]);
+    Intake::new(settings, &watcher, AnswerNo(from), Box::new(|_| true), room_tokens)
+}
+
+fn transcript(answer: AnswerNo, server: u8, now: LogTime) -> Transcript {
+    let (root, sampling) = (Root::from([0; 32]), Sampling::GREEDY);
+    Transcript {
+        answer,
+        id: AnswerId([0; 32]),
+        server: PartyKey([server; 32]),
+        model: root,
+        task: Task { prompt_len: 1, prompt_root: root, sampling, stop: vec![], max_tokens: 1 },
+        prompt: vec![0],
+        output: vec![0],
+        root,
+        window_closes_at: LogTime(now.0 + WINDOW_S * 1000),
+    }
+}
+
+#[test]
+fn a_watcher_that_keeps_up_checks_everything_in_order_though_it_does_not_fit_in_memory() {
+    let mut market = Market::new(1, 500);
+    let answers = [market.lie(1, 10), market.sell(2, 1000), market.lie(1, 10)].concat();
+    market.pass(3);
+    assert_eq!(market.checked, answers);
+}
+
+#[test]
+fn a_watcher_that_was_away_for_most_of_a_window_still_misses_nothing() {
+    let mut market = Market::new(1, 0);
+    market.is_feed_up = false;
+    for second in 0..3 * WINDOW_S {
+        if second == WINDOW_S - 2 {
+            market.checks_a_second = 200;
+            market.end_gap();
+        }
+        market.sell(1, 100);
+        market.pass(1);
+    }
+    assert_eq!((market.checked.len(), market.intake.missed()), (market.log.len(), 0));
+}
+
+#[test]
+fn a_server_that_has_been_caught_cannot_bury_lies_under_the_answers_of_others() {
+    let mut market = Market::new(1, 100);
+    market.lie(1, 1);
+    for second in 0..40 {
+        market.is_feed_up = !(20..23).contains(&second);
+        if second == 23 {
+            market.end_gap();
+        }
+        market.sell(2, 500);
+        market.lie(1, 5);
+        market.pass(1);
+    }
+    market.pass(WINDOW_S);
+    let lies = Vec::from_iter(market.lies.iter().copied());
+    assert_eq!(market.checked_of(&lies), lies.len());
+}
+
+#[test]
+fn one_lie_that_another_watcher_finds_leads_to_those_that_are_buried_before_and_after_it() {
+    let mut market = Market::new(1, 100);
+    market.sell(2, 5000);
+    let lies = market.lie(1, 41);
+    market.sell(2, 5000);
+    market.overturn(lies[20]);
+    market.pass(WINDOW_S);
+    assert_eq!((market.checked_of(&lies), market.checked_of(&lies[20..=20])), (40, 0));
+}
+
+#[test]
+fn a_server_that_gets_caught_on_purpose_shields_neither_suspects_nor_strangers() {
+    let mut market = Market::new(1, 100);
+    market.lie(1, 1);
+    market.lie(2, 1);
+    market.sell(1, 5000);
+    let (suspects, strangers) = (market.lie(2, 100), market.sell(3, 5000));
+    market.pass(WINDOW_S);
+    assert_eq!(market.checked_of(&suspects), 100);
+    assert!(market.checked_of(&strangers) > 200);
+}
+
+#[test]
+fn no_place_in_a_flood_is_safe_and_each_watcher_checks_other_answers() {
+    let [one, other] = [1, 2].map(|watcher| {
+        let mut market = Market::new(watcher, 100);
+        market.sell(1, 10_000);
+        market.pass(WINDOW_S);
+        market
+    });
+    let all = Vec::from_iter(one.log.iter().map(|it| it.answer));
+    // A quarter of its time passes before it is behind, and half of the rest goes by lot: 7%.
+    for tenth in all.chunks(1000).skip(2) {
+        assert!((45..110).contains(&one.checked_of(tenth)));
+    }
+    let by_lot = Vec::from_iter(other.checked.into_iter().filter(|it| it.0 >= 2000));
+    assert!(one.checked_of(&by_lot) < by_lot.len() / 5);
+}
+
+#[test]
+fn the_frontier_passes_only_answers_that_were_checked_or_counted_as_missed() {
+    let mut market = Market::new(1, 100);
+    for second in 0..60 {
+        market.sell(1, if second < 30 { 1000 } else { 0 });
+        market.pass(1);
+        let frontier = market.intake.frontier();
+        let checked = market.checked.iter().filter(|&&it| it < frontier).count() as u64;
+        assert!(checked + market.intake.missed() >= frontier.0);
+    }
+    let dealt_with = market.checked.len() as u64 + market.intake.missed();
+    assert_eq!((dealt_with, market.intake.frontier().0), (30_000, 30_000));
+    assert_eq!((market.intake.backlog(), market.intake.is_behind()), (0, false));
+}
+
+#[test]
+fn windows_that_closed_while_a_watcher_was_down_count_as_missed_unless_it_is_new() {
+    for (from, missed) in [(30, 70), (0, 0)] {
+        let mut intake = intake(1, from);
+        intake.handle_overview(AnswerNo(100), AnswerNo(200));
+        assert_eq!((intake.missed(), intake.frontier()), (missed, AnswerNo(100)));
+    }
+}

@@ -1,0 +1,94 @@
+//! The answers in log order, and the account of which have been dealt with.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tollgate_protocol::{AnswerNo, Transcript};
+
+use crate::hat::weight;
+
+pub(crate) struct Sweep {
+    /// Every answer before `next` that has not been dealt with.
+    queue: BTreeMap<AnswerNo, Arc<Transcript>>,
+    tokens: usize,
+    room_tokens: usize,
+    next: AnswerNo,
+    /// A bit for each answer from `next` on that has been dealt with, in words of 64.
+    ahead: BTreeMap<u64, u64>,
+    ahead_count: u64,
+}
+
+impl Sweep {
+    pub fn new(next: AnswerNo, room_tokens: usize) -> Self {
+        let (queue, ahead) = Default::default();
+        Self { queue, tokens: 0, room_tokens, next, ahead, ahead_count: 0 }
+    }
+
+    /// The first answer that it has not reached.
+    pub fn next(&self) -> AnswerNo {
+        self.next
+    }
+
+    /// The answers that it has reached and that wait, oldest first.
+    pub fn queue(&self) -> impl ExactSizeIterator<Item = &Arc<Transcript>> {
+        self.queue.values()
+    }
+
+    /// How many of the answers before `claimed` have not been dealt with.
+    pub fn backlog(&self, claimed: AnswerNo) -> u64 {
+        self.queue.len() as u64 + claimed.0.saturating_sub(self.next.0 + self.ahead_count)
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.tokens < self.room_tokens
+    }
+
+    pub fn is_low(&self) -> bool {
+        self.tokens < self.room_tokens / 2
+    }
+
+    /// Whether `answer` is beyond its reach, and has not been dealt with.
+    pub fn awaits(&self, answer: AnswerNo) -> bool {
+        let (word, bit) = place(answer);
+        answer >= self.next && self.ahead.get(&word).is_none_or(|bits| bits & bit == 0)
+    }
+
+    /// Takes in the next answer.
+    pub fn push(&mut self, transcript: Arc<Transcript>) {
+        assert_eq!(transcript.answer, self.next, "the sweep leaves no answer out");
+        if self.skip_to(self.next.next()) > 0 {
+            self.tokens += weight(&transcript);
+            self.queue.insert(transcript.answer, transcript);
+        }
+    }
+
+    /// Notes that `answer` has been dealt with, and says whether that is news.
+    pub fn strike(&mut self, answer: AnswerNo) -> bool {
+        if self.awaits(answer) {
+            let (word, bit) = place(answer);
+            *self.ahead.entry(word).or_default() |= bit;
+            self.ahead_count += 1;
+            return true;
+        }
+        self.queue.remove(&answer).inspect(|it| self.tokens -= weight(it)).is_some()
+    }
+
+    /// Goes on from `next`, if that is further. Returns how many that it passed had not been dealt with.
+    pub fn skip_to(&mut self, next: AnswerNo) -> u64 {
+        let ((word, bit), mut struck) = (place(next), 0);
+        while let Some(first) = self.ahead.first_entry().filter(|it| *it.key() < word) {
+            struck += u64::from(first.remove().count_ones());
+        }
+        if let Some(bits) = self.ahead.get_mut(&word) {
+            struck += u64::from((*bits & (bit - 1)).count_ones());
+            *bits &= !(bit - 1);
+        }
+        let passed = next.0.saturating_sub(self.next.0);
+        (self.next, self.ahead_count) = (self.next.max(next), self.ahead_count - struck);
+        passed - struck
+    }
+}
+
+fn place(answer: AnswerNo) -> (u64, u64) {
+    (answer.0 / 64, 1 << (answer.0 % 64))
+}

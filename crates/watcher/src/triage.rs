@@ -1,0 +1,99 @@
+//! What a watcher checks next when it may not get to everything.
+//!
+//! Its work goes in equal parts to three kinds of answer, so that a flood of one cannot shut out
+//! another:
+//!
+//! - The oldest, so that a watcher that is only late still misses nothing.
+//! - Any at all, by secret lot. Each has the same chance whoever sold it and whenever, because a
+//!   cheater would put its lies wherever the chance was least.
+//! - Those of *suspects*, which are servers that have been caught. They take turns, or one that got
+//!   caught on purpose could shield the rest.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tollgate_protocol::{AnswerNo, Identity, PartyKey, Transcript};
+
+use crate::hat::{Hat, Lottery};
+
+/// Those caught longest ago give way. Pushing one out costs the collateral of this many answers.
+const MAX_SUSPECTS: usize = 64;
+
+pub(crate) struct Triage {
+    lottery: Lottery,
+    oldest_turn: Turn,
+    anyone: (Hat, Turn),
+    suspects: VecDeque<Suspect>,
+    suspect_room_tokens: usize,
+    /// The turn that was taken last.
+    now: Turn,
+}
+
+struct Suspect {
+    server: PartyKey,
+    hat: Hat,
+    turn: Turn,
+}
+
+/// When a kind of answer is next served, on a clock that counts positions replayed. Counting answers
+/// would favour whoever made its own long.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn(u64);
+
+impl Triage {
+    /// The suspects together have four times `room_tokens`.
+    pub fn new(watcher: &Identity, room_tokens: usize) -> Self {
+        Self {
+            lottery: Lottery::new(watcher),
+            oldest_turn: Turn::default(),
+            anyone: (Hat::new(room_tokens), Turn::default()),
+            suspects: VecDeque::new(),
+            suspect_room_tokens: 4 * room_tokens / MAX_SUSPECTS,
+            now: Turn::default(),
+        }
+    }
+
+    pub fn suspect(&mut self, server: PartyKey) {
+        let place = self.suspects.iter().position(|it| it.server == server);
+        let known = place.and_then(|place| self.suspects.remove(place));
+        let new = || Suspect { server, hat: Hat::new(self.suspect_room_tokens), turn: self.now };
+        self.suspects.push_front(known.unwrap_or_else(new));
+        self.suspects.truncate(MAX_SUSPECTS);
+    }
+
+    pub fn put(&mut self, transcript: &Arc<Transcript>) {
+        let lot = self.lottery.lot(transcript.answer);
+        self.hats(transcript.server).for_each(|hat| hat.put(lot, transcript));
+    }
+
+    pub fn remove(&mut self, answer: AnswerNo, server: PartyKey) {
+        let lot = self.lottery.lot(answer);
+        self.hats(server).for_each(|hat| hat.remove(lot));
+    }
+
+    /// Whether every answer that waits should be put in again.
+    pub fn poll_refill(&mut self) -> bool {
+        let suspects = self.suspects.iter_mut().map(|it| &mut it.hat);
+        suspects.fold(self.anyone.0.poll_refill(), |is_due, hat| hat.poll_refill() | is_due)
+    }
+
+    /// The answer whose turn it is. It stays until it is removed.
+    pub fn choose(&mut self, oldest: Option<&Arc<Transcript>>) -> Option<Arc<Transcript>> {
+        let sharers = self.suspects.iter().filter(|it| it.hat.first().is_some()).count() as u64;
+        let suspects = self.suspects.iter_mut().map(|it| (it.hat.first(), &mut it.turn, sharers));
+        let others =
+            [(self.anyone.0.first(), &mut self.anyone.1, 1), (oldest, &mut self.oldest_turn, 1)];
+        let (transcript, turn, sharers) = (suspects.chain(others))
+            .filter_map(|(first, turn, sharers)| Some((first?, turn, sharers)))
+            .min_by_key(|(_, turn, _)| **turn)?;
+        // Turns that went unused are not saved up.
+        self.now = self.now.max(*turn);
+        *turn = Turn(self.now.0 + sharers * u64::from(transcript.lengths().positions()));
+        Some(transcript.clone())
+    }
+
+    fn hats(&mut self, server: PartyKey) -> impl Iterator<Item = &mut Hat> {
+        let suspect = self.suspects.iter_mut().find(|it| it.server == server);
+        suspect.map(|it| &mut it.hat).into_iter().chain([&mut self.anyone.0])
+    }
+}
