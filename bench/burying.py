@@ -89,8 +89,13 @@ def many_keys(second):
 
 
 def burst(second):
-    """A burst, and the lies just behind it."""
-    return [(100, 10_000, 0)] if second == 10 else [(100, 0, 30 * (second == 11))]
+    """One burst, with the lies at its end."""
+    return [(100, 10_000, 30)] if second == 10 else []
+
+
+def idle_keys(second):
+    """Many keys that never lie use up the turns. One floods and lies."""
+    return [(101 + key, 2, 0) for key in range(200)] + [(100, 600, 1 * (second >= 10))]
 
 
 def decoy(second):
@@ -110,7 +115,7 @@ def run(policy, attack, watchers, seed):
     for second in range(40 + WINDOW):
         sales = [(server, 1, 0) for server in range(HONEST)] + attack(second) if second < 40 else []
         sold = [(server, at >= right) for server, right, wrong in sales for at in range(right + wrong)]
-        rng.shuffle(sold)
+        sold.sort(key=lambda sale: (sale[1], rng.random()))  # A cheater sends its lies last.
         sold = [Answer(next(numbers), second, *sale) for sale in sold]
         lies.update(it for it in sold if it.is_lie and not (attack is decoy and it.server == 100))
         for watcher in team:
@@ -127,7 +132,7 @@ def run(policy, attack, watchers, seed):
 
 
 def main():
-    attacks = [under_others, own_flood, many_keys, burst, decoy, late]
+    attacks = [under_others, own_flood, many_keys, burst, idle_keys, decoy, late]
     policies = "oldest by_server suspects_then_servers by_lot suspects_then_lot halves thirds".split()
     print("Percent of lies found, by one watcher; by five\n")
     print("| Policy | " + " | ".join(attack.__name__ for attack in attacks) + " |")

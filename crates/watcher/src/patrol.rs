@@ -1,7 +1,7 @@
 //! The watcher's one task: it hands answers to workers, and acts on what they find. It waits for no
 //! replay and no query, so it is always reading the feed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio::sync::{mpsc, watch};
@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use tollgate_advocate::{Advocate, Prosecution};
 use tollgate_client::Client;
 use tollgate_player::Honest;
-use tollgate_protocol::{AnswerNo, PartyKey, Scope, Topics, Transcript};
+use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Scope, Topics, Transcript};
 
 use crate::intake::{Errand, Intake};
 use crate::{Config, Progress};
@@ -17,10 +17,14 @@ use crate::{Config, Progress};
 /// 16 MiB.
 const ROOM_TOKENS: usize = 1 << 22;
 
+/// As many as one answer of ordinary length has, so that nothing waits much longer for a worker.
+const HANDFUL_POSITIONS: u32 = 256;
+
+/// What came of a handful of answers.
 struct Finding {
-    answer: AnswerNo,
-    /// Its server, if it is wrong.
-    liar: Option<PartyKey>,
+    first: AnswerNo,
+    /// The server of each that is wrong.
+    liars: Vec<PartyKey>,
 }
 
 /// Tells the intake what an errand has brought.
@@ -31,7 +35,8 @@ pub(crate) struct Patrol {
     advocate: Advocate<Prosecution>,
     config: Config,
     intake: Intake,
-    in_hand: BTreeSet<AnswerNo>,
+    /// The size of each handful that a worker has, by its oldest answer.
+    in_hand: BTreeMap<AnswerNo, u64>,
     progress: Progress,
     was_behind: bool,
 }
@@ -66,9 +71,9 @@ impl Patrol {
             let now = self.client.now();
             self.intake.handle_time(now);
             while self.in_hand.len() < self.hands()
-                && let Some(transcript) = self.intake.take(now)
+                && let Some(handful) = self.take_handful(now)
             {
-                self.check(transcript, finder.clone());
+                self.check(handful, finder.clone());
             }
             if errands.is_empty()
                 && let Some(errand) = self.intake.poll_errand()
@@ -86,41 +91,56 @@ impl Patrol {
         if self.advocate.is_busy() { all.div_ceil(2) } else { all }
     }
 
-    fn check(&mut self, transcript: Arc<Transcript>, finder: mpsc::UnboundedSender<Finding>) {
-        self.in_hand.insert(transcript.answer);
+    /// Waking a worker can take longer than a short replay. So it is given several, as long as that
+    /// leaves some for the others.
+    fn take_handful(&mut self, now: LogTime) -> Option<Vec<Arc<Transcript>>> {
+        let (mut handful, mut positions) = (vec![], 0);
+        let workers = self.config.workers.count().get() as u64;
+        while let Some(transcript) = self.intake.take(now) {
+            positions += transcript.lengths().positions();
+            handful.push(transcript);
+            if positions >= HANDFUL_POSITIONS || self.intake.backlog() < workers {
+                break;
+            }
+        }
+        (!handful.is_empty()).then_some(handful)
+    }
+
+    fn check(&mut self, handful: Vec<Arc<Transcript>>, finder: mpsc::UnboundedSender<Finding>) {
+        let first = handful.iter().map(|it| it.answer).min().expect("a handful is not empty");
+        self.in_hand.insert(first, handful.len() as u64);
         let (honest, accuse) = (Honest(self.config.model.clone()), self.config.accuse.clone());
         let advocate = self.advocate.clone();
         self.config.workers.spawn(Box::new(move || {
-            let mut replay = honest.replay(&transcript);
-            while replay.advance() {
-                if finder.is_closed() {
-                    return;
+            let mut liars = vec![];
+            for transcript in handful {
+                let mut replay = honest.replay(&transcript);
+                while replay.advance() {
+                    if finder.is_closed() {
+                        return;
+                    }
+                }
+                if replay.root() != transcript.root {
+                    liars.push(transcript.server);
+                    advocate.keep(transcript.clone(), Box::new(replay));
+                    accuse(transcript);
                 }
             }
-            let liar = (replay.root() != transcript.root).then_some(transcript.server);
-            let finding = Finding { answer: transcript.answer, liar };
-            if liar.is_some() {
-                advocate.keep(transcript.clone(), Box::new(replay));
-                accuse(transcript);
-            }
-            _ = finder.send(finding);
+            _ = finder.send(Finding { first, liars });
         }));
     }
 
-    fn handle_finding(&mut self, Finding { answer, liar }: Finding) {
-        self.in_hand.remove(&answer);
-        self.progress.checked += 1;
-        if let Some(liar) = liar {
-            self.progress.wrong += 1;
-            self.intake.suspect(liar);
-        }
+    fn handle_finding(&mut self, Finding { first, liars }: Finding) {
+        self.progress.checked += self.in_hand.remove(&first).expect("it was handed out");
+        self.progress.wrong += liars.len() as u64;
+        liars.into_iter().for_each(|liar| self.intake.suspect(liar));
     }
 
     fn take_stock(&mut self) {
         let (lag_ms, missed) = (self.intake.lag_ms(), self.intake.missed());
-        let backlog = self.intake.backlog() + self.in_hand.len() as u64;
+        let backlog = self.intake.backlog() + self.in_hand.values().sum::<u64>();
         let waiting = self.intake.frontier();
-        let frontier = self.in_hand.first().map_or(waiting, |&first| first.min(waiting));
+        let frontier = self.in_hand.keys().next().map_or(waiting, |&first| first.min(waiting));
         if missed.checked_ilog2() > self.progress.missed.checked_ilog2() {
             tracing::warn!(missed, "windows have closed unchecked");
         }
