@@ -13,7 +13,7 @@ use tollgate_wire::{Addresses, Cluster, ReplicaSecrets};
 use crate::door::{Door, serve_parties};
 use crate::os::{
     AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores,
-    report_footprint, serve_peers,
+    report_footprint, serve_peers, touch_program,
 };
 use crate::{Boot, Config, Host, Replica, Stopped, http};
 
@@ -150,6 +150,9 @@ fn run(
     // The first touch of a huge page clears 2 MiB, which would take a check far over its budget.
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
+    if let Err(why) = touch_program() {
+        tracing::info!("cannot load the whole program ({why}); the first checks may be slow");
+    }
     let threads = Threads::start(is_profiled).map_err(misconfigured)?;
     // They share the cores with the rules and the signatures. More threads would only wake each other.
     let workers = cores().div_ceil(2);

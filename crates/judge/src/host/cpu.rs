@@ -29,6 +29,10 @@ pub trait Cpu: Send + Sync + 'static {
     /// Runs `job` now or later. Callers bound how many jobs they have waiting.
     fn spawn(&self, pool: Pool, job: Job);
 
+    /// Touches memory that the calling thread's next checks may need, as is done before each job.
+    /// The work does not depend on what they are.
+    fn prepare_for_checks(&self) {}
+
     /// The processor time that the calling thread has used.
     fn thread_time(&self) -> ThreadTime;
 

@@ -7,6 +7,7 @@ mod interrupts;
 mod log;
 mod network;
 mod pulse;
+mod reserve;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -18,5 +19,6 @@ pub(crate) use self::directory::claim_directory;
 pub(crate) use self::footprint::report_footprint;
 pub(crate) use self::log::FileLog;
 pub(crate) use self::network::{GrpcNetwork, MAX_MESSAGE_BYTES, serve_peers};
+pub(crate) use self::reserve::touch_program;
 pub(crate) use self::state::FileState;
 pub(crate) use self::threads::{Threads, cores};

@@ -7,6 +7,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 
 use super::pulse;
+use super::reserve::Reserve;
 use crate::host::{Cpu, Job, Pool, ThreadTime};
 
 /// The cores that this process may use. Past eight, the one thread that applies entries is the
@@ -37,20 +38,25 @@ impl Threads {
     pub fn start(is_profiled: bool) -> io::Result<Self> {
         let (running, stopped) = unbounded();
         let (mut threads, mut waiting) = (vec![], vec![]);
-        let mut pool = |name: &str, size: usize| -> io::Result<Sender<Job>> {
-            let (queue, jobs) = unbounded();
-            for _ in 0..size {
-                let (jobs, stopped) = (jobs.clone(), stopped.clone());
-                let thread = thread::Builder::new().name(name.to_owned());
-                threads.push(thread.spawn(move || work(&jobs, &stopped))?);
-            }
-            waiting.push(jobs);
-            Ok(queue)
+        let mut pool =
+            |name: &str, size: usize, reserve: Option<Reserve>| -> io::Result<Sender<Job>> {
+                let (queue, jobs) = unbounded();
+                for _ in 0..size {
+                    let (jobs, stopped) = (jobs.clone(), stopped.clone());
+                    let thread = thread::Builder::new().name(name.to_owned());
+                    threads.push(thread.spawn(move || work(&jobs, &stopped, reserve))?);
+                }
+                waiting.push(jobs);
+                Ok(queue)
+            };
+        let queues = Queues {
+            signatures: pool("signatures", cores(), Some(Reserve::SMALL))?,
+            rules: pool("rules", 1, Some(Reserve::LARGE))?,
+            // Two, so that sending a snapshot never holds up a checkpoint.
+            disk: pool("disk", 2, None)?,
+            log: pool("log", 1, None)?,
+            is_profiled,
         };
-        // Two for the disk, so that sending a snapshot never holds up a checkpoint.
-        let (signatures, rules, disk) =
-            (pool("signatures", cores())?, pool("rules", 1)?, pool("disk", 2)?);
-        let queues = Queues { signatures, rules, disk, log: pool("log", 1)?, is_profiled };
         Ok(Self { queues, running: Some(running), threads, waiting })
     }
 
@@ -59,12 +65,19 @@ impl Threads {
     }
 }
 
-fn work(jobs: &Receiver<Job>, stopped: &Receiver<()>) {
+fn work(jobs: &Receiver<Job>, stopped: &Receiver<()>, reserve: Option<Reserve>) {
+    if let Some(reserve) = reserve {
+        reserve.keep();
+    }
     loop {
-        select_biased! {
+        let job = select_biased! {
             recv(stopped) -> _ => return,
-            recv(jobs) -> job => job.map_or((), |job| job()),
-        }
+            recv(jobs) -> job => job,
+        };
+        let Ok(job) = job else { return };
+        // Before any job, since a check may be given the rest of a run of pages that it begins.
+        Reserve::refill();
+        job();
     }
 }
 
@@ -90,6 +103,10 @@ impl Cpu for Queues {
         };
         // Once the threads have stopped the job is dropped, which tells whoever waits for it.
         let _ = queue.send(job);
+    }
+
+    fn prepare_for_checks(&self) {
+        Reserve::refill();
     }
 
     fn resolution(&self) -> Duration {

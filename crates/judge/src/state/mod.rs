@@ -185,6 +185,7 @@ impl Machine {
     }
 
     fn apply_command(&self, command: &Entry, stopwatch: &mut Stopwatch) -> Effects {
+        self.host.cpu.prepare_for_checks();
         let mut rules = self.rules();
         stopwatch.skip();
         match command {
