@@ -56,7 +56,7 @@ client never left. The fix added up what each trip took beyond three ticks, and 
 two thirds of the rate, and moves [now go only to the leader](storm-second-pass.md#moves-by-way-of-followers-built-and-taken-out). Test: client
 `moves_go_to_the_leader`.
 
-**A check after long untimed work got 250 us for nothing.** The pulse's buffer had filled meanwhile, so the next sample seemed late and
+**A check after long untimed work got 250 us for nothing.** The strobe's buffer had filled meanwhile, so the next sample seemed late and
 its period was left out. Of 20 stalls of 1.1 ms, five passed. Test: judge `samples_that_were_lost_do_not_make_the_next_one_late`.
 
 **The variable that was to turn profiling on did nothing.** Every flag's variable is named after its command, which overrode the name that the
@@ -182,7 +182,7 @@ no setting, but one in flight at a time is what makes a stall cost no log time (
 
 **Checks of 5 to 20 ms on every replica.** That build still had the allocator's walk of its heap, above. A control loop with no
 reading over 0.3 ms seemed to clear the machines, but it had too few laps: a denser one, beside busy replicas, read up to 14 ms for
-15 us of arithmetic. How much was which is not known, nor the cause of one check of 1,024 us since. A [pulse](slow-checks.md) now tells them apart.
+15 us of arithmetic. How much was which is not known, nor the cause of one check of 1,024 us since. A [strobe](slow-checks.md) now tells them apart.
 
 **A restarted replica found its port taken**, which failed the fault test `the_lead_never_goes_to_a_replica_that_is_down`. Local
 clusters chose ports under 32,768 to keep clear of outgoing connections, but that machine numbered those from 16,384. They now

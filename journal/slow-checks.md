@@ -35,7 +35,7 @@ let 4 KiB reserve a megabyte.
 
 **Fresh pages: a guess dropped too soon.** One store to a fresh page reads up to 1.07 ms, once in two million, and few long readings had
 a fault in them. Then `flood` failed with 4.2 ms, and dozens of readings were all inside the kernel's clearing of a page. The host
-was probably finding memory for each, slowly enough to add up and quickly enough for pulses to stay on time. Nearly all were before
+was probably finding memory for each, slowly enough to add up and quickly enough for strobes to stay on time. Nearly all were before
 the log, where a signature's digest first encoded its whole batch, into up to 16 new pages. It now hashes through a buffer of two.
 A few were in the rules, the worst 1.1 ms, and **those can happen again**. No reserve of touched pages was built: jemalloc gives no say
 in which pages it hands out next.
@@ -84,20 +84,20 @@ make that 2 MB.
 | Leave out laps that had a page fault | Hides a check that touches too much memory, and misses interrupts |
 | A percentile | Hides a check that is slow for one rare input, which is what the promise is about |
 | Time it again, or ask what a majority of peers took | Built, and [found weaker](second-check.md): it excuses a stall of our own that is rare, or on one replica |
-| **A pulse** | Chosen, though it has a cost; [later made an option](#the-pulse-became-an-option) |
+| **A strobe** | Chosen, though it has a cost; [later made an option](#the-strobe-became-an-option) |
 
 Each checking thread has the kernel's profiling timer interrupt it after every 250 us of its time. A check counts for the least of
-its reading and one period more than it had pulses. It took three tries to say which pulses.
+its reading and one period more than it had strobes. It took three tries to say which strobes.
 
-1. *All of them.* That is a strict upper bound, since a stopped processor takes one pulse however many it missed. But when the host
-   makes every interrupt slow, pulses follow one another with no work between. Two of nine runs failed, with 2.8 and 3.5 ms.
-2. *Those that come on time*, within 50 us. Three of four runs failed, with 1.2 to 2.8 ms. Pulses are punctual inside the kernel's
+1. *All of them.* That is a strict upper bound, since a stopped processor takes one strobe however many it missed. But when the host
+   makes every interrupt slow, strobes follow one another with no work between. Two of nine runs failed, with 2.8 and 3.5 ms.
+2. *Those that come on time*, within 50 us. Three of four runs failed, with 1.2 to 2.8 ms. Strobes are punctual inside the kernel's
    handling of interrupts, and these runs shared the disk's core.
 3. *Those that come on time, and do not find the kernel in that handler.* Later, nor on its way back from an interrupt, where a
    thread is preempted. System calls and page faults still count.
 
 The first build of the third had a bug: the library's parser refused some samples, so threads fell back on the clock alone.
-`storm-faults` then failed on four replicas, with 1.0 to 1.9 ms, as it first had. A test now takes the pulse round its buffer.
+`storm-faults` then failed on four replicas, with 1.0 to 1.9 ms, as it first had. A test now takes the strobe round its buffer.
 
 **It can fail.** Stalls were planted in `smoke.json`, each only once in the run. Without one, the slowest check was 271 us.
 
@@ -112,14 +112,14 @@ The first build of the third had a bug: the library's parser refused some sample
 
 **What it gives up.**
 
-- A stall of ours loses a period for each pulse that is late, or in an interrupt. In a C loop at load 64, stalls of 1.1 ms were caught 995
-  times in 1,000, and those of 1.5 and 2.5 ms every time. A reviewer found page faults and blocking reads to make pulses late as well:
+- A stall of ours loses a period for each strobe that is late, or in an interrupt. In a C loop at load 64, stalls of 1.1 ms were caught 995
+  times in 1,000, and those of 1.5 and 2.5 ms every time. A reviewer found page faults and blocking reads to make strobes late as well:
   1.1 ms of them was [caught](third-check.md) 41 to 94% of the time, 1.5 ms 94 to 100%, and 2 ms always. **So this is not quite as strict as the bare clock.**
-- A host that crawls while its pulses stay punctual still counts against us. Three runs below came to exactly 1,000 us.
-- A pulse costs 15 us in this VM, and each switch of threads 8 us more. Sampling two replicas of five from outside, in a short storm,
-  added about 0.6 s to a follower's 9.3 s, and 30% to its two checking pools. A finer pulse would cost more.
+- A host that crawls while its strobes stay punctual still counts against us. Three runs below came to exactly 1,000 us.
+- A strobe costs 15 us in this VM, and each switch of threads 8 us more. Sampling two replicas of five from outside, in a short storm,
+  added about 0.6 s to a follower's 9.3 s, and 30% to its two checking pools. A finer strobe would cost more.
 - It needs root or `CAP_PERFMON`, and the kernel's symbols to know an interrupt. Without them the measure is only stricter, and the
-  replica's log says when it has no pulse. The clock alone is always reported too, as `longest_reading_us`.
+  replica's log says when it has no strobe. The clock alone is always reported too, as `longest_reading_us`.
 
 ## The large runs
 
@@ -142,23 +142,23 @@ A full `market` on separate virtual machines, with the third rule, **failed** wi
 
 So the work of a check is bounded, and the only causes of ours known to be left are fresh pages and a huge dispute's list of pages.
 **A large run on a contended host can still fail.**
-The limit and the pulse's slack were left as they were.
+The limit and the strobe's slack were left as they were.
 
-## The pulse became an option
+## The strobe became an option
 
 Two things showed once the storm was quick. Short storms on an EPYC whose host was a little contended, taking turns:
 
 | | Verdict p99 | Runs that failed the 1 ms |
 |---|---|---|
-| With the pulse | 1.09, 1.09, 1.11, 1.14, 1.14 s | 4 of 21, counting other variants: 1,029 to 2,593 us |
+| With the strobe | 1.09, 1.09, 1.11, 1.14, 1.14 s | 4 of 21, counting other variants: 1,029 to 2,593 us |
 | Without, and every reading as it is | 0.91, 0.91, 0.94, 0.97, 1.00 s | 0 of 5; the longest read 830 us |
 
-So it cost a sixth of the number that matters most, needed root, and did not keep a host's noise out. Each pulse is an exit to the host, and may
+So it cost a sixth of the number that matters most, needed root, and did not keep a host's noise out. Each strobe is an exit to the host, and may
 well cause some. The bare clock is no answer either: in a full `storm-faults` one replica read 1,819 us, and the other four at most 715 by then.
 
 No measure that was found is free, sure of a single stall and deaf to the host. So there are two, and [the third check](third-check.md) says how strict each is.
 
 - **Always:** a long reading is timed again, or counts for what a majority took. `check-readings` fails a history in which three replicas have any.
-- **With `--profile-checks`:** the pulse as well, so that one stall on one replica counts. That is for audits.
+- **With `--profile-checks`:** the strobe as well, so that one stall on one replica counts. That is for audits.
 
 The benchmarks use the first, and give the bare clock beside it.

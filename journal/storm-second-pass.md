@@ -91,7 +91,7 @@ of it, and after the fix it was still only two thirds. Meanwhile cheaper signatu
 ## The measure of a check
 
 For a while every checking thread carried a profiling timer, to tell a slow check from a stopped processor. It cost 1.09 to 1.14 s against 0.91 to
-1.00. It is [now an option](slow-checks.md#the-pulse-became-an-option).
+1.00. It is [now an option](slow-checks.md#the-strobe-became-an-option).
 
 ## What is left
 

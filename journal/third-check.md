@@ -11,15 +11,15 @@ It was "every reading of the thread's clock is at most 1 ms". There are now two 
 | | A long reading counts | It misses |
 |---|---|---|
 | By default | If the same work is slow again, or on a majority. `check-readings` also fails a history in which three replicas have any | A stall of any length on one or two replicas, the leader included. With no history, also one on all five at different entries |
-| With `--profile-checks` | That way too, and by itself, [less some periods of a pulse](slow-checks.md#the-measure-in-a-run) | What is listed below |
+| With `--profile-checks` | That way too, and by itself, [less some periods of a strobe](slow-checks.md#the-measure-in-a-run) | What is listed below |
 
-The pulse was at first always on, and `check-readings` was dropped for it. It was then made an option, for its cost and because it still failed
+The strobe was at first always on, and `check-readings` was dropped for it. It was then made an option, for its cost and because it still failed
 runs on a shared host, and timing again came back. `check-readings` did not, which left the default weaker than before any of this; nor did a history say
 which measure it had. It says now, and `check-readings` holds for every replica that is not profiled. The default is so exactly what the
 [second check](second-check.md) reviewed, but that one quick peer no longer excuses a reading while others have yet to apply the entry.
 **A run without the option says little about rare stalls.** `load` passes `TOLLGATE_JUDGE_PROFILE_CHECKS=true` on to the replicas that it starts.
 
-The rest of this section is about the pulse.
+The rest of this section is about the strobe.
 
 A throwaway test did each kind of work until the thread's clock had billed it for a given time, 200 times over, and asked whether the
 measure was over 1 ms. *Measured* once, on a busy machine:
@@ -35,14 +35,14 @@ measure was over 1 ms. *Measured* once, on a busy machine:
 | Sleeping every 10 us, as reads from a cold disk would | **83** | 193 | 200 | 200 |
 
 An earlier run, before the way back from an interrupt was left out, caught 142 of the last row at 1.1 ms and 188 of the one before it at 1.5.
-Many short laps hide nothing, since a lap that takes no reading is added to the next. A thread with no pulse is billed in full. Those
-two are from reading the code, and from `without_a_pulse_every_reading_counts_as_it_is`.
+Many short laps hide nothing, since a lap that takes no reading is added to the next. A thread with no strobe is billed in full. Those
+two are from reading the code, and from `without_a_strobe_every_reading_counts_as_it_is`.
 
 What it can miss:
 
-- **A rare check of up to about 1.5 ms, if it faults or blocks.** A pulse that is 50 us late takes all of its 250 us off the bill. One that
-  comes often is caught. Nothing of 2 ms got past, but nothing proves that it cannot: work that made every pulse late would count as 250 us.
-- **A slowest check of exactly 500, 750 or 1,000 us is a count of pulses.** The clock read more. Read `longest_reading_us` beside it.
+- **A rare check of up to about 1.5 ms, if it faults or blocks.** A strobe that is 50 us late takes all of its 250 us off the bill. One that
+  comes often is caught. Nothing of 2 ms got past, but nothing proves that it cannot: work that made every strobe late would count as 250 us.
+- **A slowest check of exactly 500, 750 or 1,000 us is a count of strobes.** The clock read more. Read `longest_reading_us` beside it.
 - **Waiting.** A check that waits 10 ms for a disk uses no processor. That was always so.
 - **Work outside the stopwatch**: ticks, queries, saving and shedding, and decoding a batch, which is now 32 KiB. Unpacking a claim's tokens
   for the feed was inside the last piece's check, and has been moved out. It is up to half a megabyte, on the rules' thread.
@@ -58,7 +58,7 @@ a cold store could take over the millisecond. It was [fixed later](dispute-memor
 
 | Change | As strict? | What was done |
 |---|---|---|
-| Four tests of timing again and of asking peers went, and came back beside four of the pulse | Yes: they assert what they did | Nothing |
+| Four tests of timing again and of asking peers went, and came back beside four of the strobe | Yes: they assert what they did | Nothing |
 | `check-readings` and its doctored history went | No: see above | Both are back, for replicas that are not profiled |
 | The test of a first challenge that is never answered no longer expects the others to wait | Yes: they no longer do, and the rest of it stands | Nothing |
 | `client-clocks` is new, and a share's clock never runs backwards | Stricter | Nothing |
@@ -85,7 +85,7 @@ All thirteen planted bugs still apply. The seven nearest to the changes were pla
 `finality-over-an-open-game`, `checkpoint-misses-burns`, `restarted-server-forgets`, `watcher-skips-a-gap`, `acknowledging-before-fsync` and
 `dropped-refusal`. The other six were not run.
 
-`two-faced`, `last-moment`, `accomplices` and `amnesia` kept every promise with their histories, in one run each, after the first three fixes and with the pulse.
+`two-faced`, `last-moment`, `accomplices` and `amnesia` kept every promise with their histories, in one run each, after the first three fixes and with the strobe.
 
 ## Reasoned, and left as it is
 

@@ -297,7 +297,7 @@ fn a_check_that_is_too_large_or_too_slow_is_caught() {
 }
 
 #[test]
-fn long_readings_on_most_replicas_are_caught_unless_a_pulse_explained_them() {
+fn long_readings_on_most_replicas_are_caught_unless_a_strobe_explained_them() {
     let slow = |replicas, profiled: bool| {
         (0..replicas).fold(History::real(), |history, replica| {
             let status = json!({ "kind": "status", "replica": replica });

@@ -36,8 +36,8 @@ pub trait Cpu: Send + Sync + 'static {
     /// The processor time that the calling thread has used.
     fn thread_time(&self) -> ThreadTime;
 
-    /// Whether every reading counts by itself, less what the thread's pulse shows was not its work.
-    /// A pulse takes about a sixth of a storm's time.
+    /// Whether every reading counts by itself, less what the thread's strobe shows was not its work.
+    /// A strobe takes about a sixth of a storm's time.
     fn is_profiled(&self) -> bool {
         false
     }

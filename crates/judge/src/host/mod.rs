@@ -19,7 +19,7 @@ pub use self::disk::{
     Visit, Vote,
 };
 pub(crate) use self::stopwatch::Stopwatch;
-pub use self::stopwatch::{PULSE, ThreadTime};
+pub use self::stopwatch::{STROBE, ThreadTime};
 use crate::peer::{Request, Response};
 use crate::{Boot, ReplicaId};
 

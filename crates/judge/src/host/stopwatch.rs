@@ -2,8 +2,8 @@
 //!
 //! A thread's clock goes on while the kernel serves the machine's interrupts, and while the host of
 //! a virtual machine has stopped the processor. Either can take over a millisecond. So a profiled thread
-//! also has a *pulse*, a timer that interrupts it after every [`PULSE`] on that clock. A period is
-//! left out if its pulse finds the kernel serving an interrupt, or if it comes late, which means that
+//! also has a *strobe*, a timer that interrupts it after every [`STROBE`] on that clock. A period is
+//! left out if its strobe finds the kernel serving an interrupt, or if it comes late, which means that
 //! the processor was not there to take it. All else counts: our code, the allocator's, system calls
 //! and page faults.
 
@@ -14,17 +14,17 @@ use tokio::time::Instant;
 use super::Cpu;
 use crate::meters::Meters;
 
-/// A quarter of what a check may take. Work of over a millisecond spans four pulses, and an ordinary
+/// A quarter of what a check may take. Work of over a millisecond spans four strobes, and an ordinary
 /// check one or two.
-pub const PULSE: Duration = Duration::from_micros(250);
+pub const STROBE: Duration = Duration::from_micros(250);
 
 /// What a thread has used so far.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ThreadTime {
     /// Its processor clock.
     pub billed: Duration,
-    /// The pulses that found it at its own work. Without a pulse, the whole bill counts.
-    pub pulses: Option<u64>,
+    /// The strobes that found it at its own work. Without a strobe, the whole bill counts.
+    pub strobes: Option<u64>,
 }
 
 impl ThreadTime {
@@ -34,8 +34,9 @@ impl ThreadTime {
 
     /// How long the thread has run since `earlier`, with the periods at both ends rounded up.
     pub(crate) fn ran_since(self, earlier: Self) -> Duration {
-        let pulses = self.pulses.zip(earlier.pulses).map(|(now, then)| (now - then) as u32);
-        self.billed_since(earlier).min(pulses.map_or(Duration::MAX, |pulses| PULSE * (pulses + 1)))
+        let strobes = self.strobes.zip(earlier.strobes).map(|(now, then)| (now - then) as u32);
+        self.billed_since(earlier)
+            .min(strobes.map_or(Duration::MAX, |strobes| STROBE * (strobes + 1)))
     }
 }
 

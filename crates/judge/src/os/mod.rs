@@ -6,9 +6,9 @@ mod footprint;
 mod interrupts;
 mod log;
 mod network;
-mod pulse;
 mod reserve;
 mod state;
+mod strobe;
 #[cfg(test)]
 mod tests;
 mod threads;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 
-use super::pulse;
 use super::reserve::Reserve;
+use super::strobe;
 use crate::host::{Cpu, Job, Pool, ThreadTime};
 
 /// The cores that this process may use. Past eight, the one thread that applies entries is the
@@ -119,9 +119,9 @@ impl Cpu for Queues {
 
     fn thread_time(&self) -> ThreadTime {
         if self.is_profiled {
-            pulse::thread_time()
+            strobe::thread_time()
         } else {
-            ThreadTime { billed: pulse::billed(), pulses: None }
+            ThreadTime { billed: strobe::billed(), strobes: None }
         }
     }
 }

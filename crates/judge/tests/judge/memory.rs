@@ -217,7 +217,7 @@ impl Cpu for Processor {
         let step = if steps.len() > 1 { steps.pop_front() } else { steps.front().copied() };
         let step = step.unwrap_or_default();
         clock.billed += step.billed;
-        clock.pulses = step.pulses.map(|pulses| clock.pulses.unwrap_or(0) + pulses);
+        clock.strobes = step.strobes.map(|strobes| clock.strobes.unwrap_or(0) + strobes);
         *clock
     }
 }

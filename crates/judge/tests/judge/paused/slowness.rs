@@ -90,12 +90,12 @@ async fn a_leader_goes_on_while_it_waits_for_a_lagging_peers_entries() {
 }
 
 /// The slowest check and the longest reading of the one profiled follower whose clock bills [`SLOW`] for
-/// each check of a claim, and which feels `pulses` meanwhile.
-async fn readings(pulses: Option<u64>) -> [u64; 2] {
+/// each check of a claim, and which feels `strobes` meanwhile.
+async fn readings(strobes: Option<u64>) -> [u64; 2] {
     let bench = Bench::new().await;
     let [leader, .., follower] = bench.roles();
     *follower.cpu.is_profiled.lock() = true;
-    *follower.cpu.steps.lock() = [ThreadTime { billed: SLOW, pulses }].into();
+    *follower.cpu.steps.lock() = [ThreadTime { billed: SLOW, strobes }].into();
     leader.submit(bench.server.identity(), bench.claim(0), 1).next().await;
     sleep(SECOND).await;
     ["slowest_check_us", "longest_reading_us"].map(|name| follower.reading(name))
@@ -113,7 +113,7 @@ async fn a_stopped_processor_makes_a_long_reading_but_no_slow_check() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn without_a_pulse_every_reading_counts_as_it_is() {
+async fn without_a_strobe_every_reading_counts_as_it_is() {
     assert_eq!(readings(None).await, [3000, 3000]);
 }
 
@@ -125,13 +125,13 @@ async fn a_check_before_the_log_is_profiled_too() {
     let forged = bench.stall.claim(bench.server.key(), 1).pieces(&OUTPUT, &PROMPT);
     follower.cpu.stall(Pool::Rules);
     *follower.cpu.is_profiled.lock() = true;
-    *follower.cpu.steps.lock() = [ThreadTime { billed: SLOW, pulses: Some(12) }].into();
+    *follower.cpu.steps.lock() = [ThreadTime { billed: SLOW, strobes: Some(12) }].into();
     follower.submit(bench.server.identity(), forged, 1).next().await;
     assert_eq!(follower.reading("slowest_check_us"), 3000);
 }
 
 fn billed(billed: Duration) -> ThreadTime {
-    ThreadTime { billed, pulses: None }
+    ThreadTime { billed, strobes: None }
 }
 
 /// Has the clocks of the last `slow` replicas read long over one claim, which the first screens.
