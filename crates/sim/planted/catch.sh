@@ -3,6 +3,7 @@
 # a time, and expects a run to break a promise.
 #
 #     crates/sim/planted/catch.sh [NAME...]     all of them by default
+#     crates/sim/planted/catch.sh --check       only that each can still be planted; builds nothing
 #
 # RUNS is how many runs a bug may survive, and THREADS how many are made at once.
 set -euo pipefail
@@ -10,15 +11,22 @@ planted=$(cd "$(dirname "$0")" && pwd)
 root=$(cd "$planted/../../.." && pwd)
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target/planted}
 
+for patch in "$planted"/*.patch; do
+    git -C "$root" apply --check "$patch" || { echo "bring $patch up to date" >&2; exit 2; }
+done
+[[ ${1:-} != --check ]] || exit 0
+
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 git -C "$root" ls-files -z | tar -C "$root" --null -T - -c | tar -C "$scratch" -xm
 cd "$scratch"
+# Or git might take a directory above for the root, and pass over every file in a patch.
+git init --quiet
 
 (($#)) || set -- $(basename -s .patch "$planted"/*.patch)
 missed=0
 for bug in "$@"; do
-    patch --silent --no-backup-if-mismatch -p1 <"$planted/$bug.patch"
+    git apply "$planted/$bug.patch"
     cargo build --quiet -p tollgate 2>build.log || { cat build.log >&2; exit 2; }
     "$CARGO_TARGET_DIR/debug/tollgate" sim --runs "${RUNS:-1000}" --stop-early \
         ${THREADS:+--threads "$THREADS"} >summary.txt 2>/dev/null || true
@@ -29,6 +37,6 @@ for bug in "$@"; do
         printf '%-32s MISSED in %s runs\n' "$bug" "$runs"
         missed=1
     fi
-    patch --silent --no-backup-if-mismatch -p1 --reverse <"$planted/$bug.patch"
+    git apply --reverse "$planted/$bug.patch"
 done
 exit $missed
