@@ -5,9 +5,8 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use openraft::impls::OneshotResponder;
 use openraft::raft::ClientWriteResult;
-use openraft::type_config::alias::{CommittedLeaderIdOf, OneshotReceiverOf};
+use openraft::type_config::alias::CommittedLeaderIdOf;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
@@ -17,7 +16,7 @@ use tollgate_rules::Entry;
 use super::admission::Admission;
 use super::{Checked, Fate};
 use crate::ReplicaId;
-use crate::raft::{Commands, Leadership, Raft, Types};
+use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
 use crate::state::{Command, Machine};
 use crate::ticker::Ticker;
 
@@ -154,7 +153,7 @@ impl Sequencer {
             tokio::select! {
                 biased;
                 _ = leadership.changed() => {}
-                result = landing(&mut proposer.flights) => proposer.land(result),
+                landed = landing(&mut proposer.flights) => proposer.land(landed),
                 () = proposer.shared.admitted.notified() => {}
                 () = sleep_until(again_at), if leading => {}
             }
@@ -177,26 +176,24 @@ struct Proposer {
     ticker: Ticker,
     flights: VecDeque<Flight>,
     proposed_at: Instant,
-    /// The least time that an entry has taken since this replica came to lead. Only those of an
-    /// idle judge count: the others wait for its rules, and a wider window would lengthen that.
+    /// The least time that an entry has taken to commit since this replica came to lead. Its wait
+    /// for the rules is left out: a wider window would only lengthen that.
     quickest_trip: Option<Duration>,
 }
 
 /// An entry that has been proposed and not yet applied.
 struct Flight {
-    result: OneshotReceiverOf<Types, ClientWriteResult<Types>>,
+    landing: oneshot::Receiver<Landing<ClientWriteResult<Types>>>,
     /// One for each of its first commands.
     fates: Vec<oneshot::Sender<Fate>>,
     weight: usize,
-    proposed_at: Instant,
-    is_light: bool,
     has_tick: bool,
     has_chores: bool,
 }
 
-async fn landing(flights: &mut VecDeque<Flight>) -> Option<ClientWriteResult<Types>> {
+async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landing<ClientWriteResult<Types>>> {
     match flights.front_mut() {
-        Some(flight) => (&mut flight.result).await.ok(),
+        Some(flight) => (&mut flight.landing).await.ok(),
         None => pending().await,
     }
 }
@@ -225,7 +222,7 @@ impl Proposer {
 
     async fn propose_entry(&mut self, term: u64) -> bool {
         let batches = self.shared.admission.lock().take(ENTRY_WEIGHT);
-        let weight: usize = batches.iter().map(|batch| batch.weight).sum();
+        let weight = batches.iter().map(|batch| batch.weight).sum();
         let mut commands =
             Vec::with_capacity(batches.iter().map(|batch| batch.command.len()).sum());
         let mut fates = Vec::with_capacity(batches.len());
@@ -246,18 +243,9 @@ impl Proposer {
         if commands.is_empty() {
             return false;
         }
-        let (responder, result) = OneshotResponder::new_pair();
+        let (responder, landing) = Responder::new();
         let has_tick = step_ms.is_some();
-        let is_light = self.weight_in_flight() + weight < LIGHT_WEIGHT;
-        self.flights.push_back(Flight {
-            result,
-            fates,
-            weight,
-            proposed_at: now,
-            is_light,
-            has_tick,
-            has_chores,
-        });
+        self.flights.push_back(Flight { landing, fates, weight, has_tick, has_chores });
         self.proposed_at = now;
         // The cache keeps what it is given, spare capacity included.
         let write =
@@ -265,13 +253,12 @@ impl Proposer {
         write.with_leader(CommittedLeaderIdOf::<Types>::new(term)).await.is_ok()
     }
 
-    fn land(&mut self, result: Option<ClientWriteResult<Types>>) {
+    fn land(&mut self, landed: Option<Landing<ClientWriteResult<Types>>>) {
         let flight = self.flights.pop_front().expect("only a flight can land");
         if flight.has_tick {
             self.ticker.handle_settled();
         }
-        if let Some(Ok(applied)) = result {
-            let trip = flight.is_light.then(|| flight.proposed_at.elapsed());
+        if let Some(Landing { result: Ok(applied), trip }) = landed {
             self.quickest_trip = self.quickest_trip.into_iter().chain(trip).min();
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
                 let _ = fate.send(Fate::Applied(effects));

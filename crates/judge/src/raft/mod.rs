@@ -9,6 +9,7 @@ mod convert;
 mod log;
 mod network;
 mod patience;
+mod responder;
 mod runtime;
 mod stall;
 
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
-use openraft::impls::{EmptyNode, OneshotResponder, leader_id_std};
+use openraft::impls::{EmptyNode, leader_id_std};
 use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{Instant, Membership, SnapshotPolicy};
 use tokio::sync::watch;
@@ -29,6 +30,7 @@ pub(crate) use self::compaction::{Transfers, compact};
 pub(crate) use self::convert::{Wire, log_id, position, vote};
 pub(crate) use self::log::LogStore;
 use self::patience::Patience;
+pub(crate) use self::responder::{Landing, Responder};
 use self::runtime::Seeded;
 use crate::halt::{Halt, Stopped};
 use crate::peer::Peers;
@@ -42,7 +44,7 @@ openraft::declare_raft_types!(
         NodeId = ReplicaId,
         Node = EmptyNode,
         LeaderId = leader_id_std::LeaderId<u64, ReplicaId>,
-        Responder<T> = OneshotResponder<Self, T>,
+        Responder<T> = Responder<T>,
         AsyncRuntime = Seeded,
 );
 

@@ -23,6 +23,7 @@ use crate::memory::{Cable, Log, Processor, State, Switch};
 use crate::stall::{OUTPUT, PROMPT, Stall, identity};
 
 mod slowness;
+mod window;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Long enough for many commits, and too short for an election.
