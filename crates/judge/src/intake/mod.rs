@@ -14,6 +14,7 @@ mod screen;
 mod sequencer;
 mod session;
 mod twins;
+mod window;
 
 use std::sync::Arc;
 

@@ -14,20 +14,13 @@ use tollgate_protocol::encode;
 use tollgate_rules::Entry;
 
 use super::admission::Admission;
+use super::window::{ENTRY_WEIGHT, Window};
 use super::{Checked, Fate};
 use crate::ReplicaId;
 use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
 use crate::state::{Command, Machine};
 use crate::ticker::Ticker;
 
-/// An entry is closed once it has this much [weight](Checked::weight): 2 ms of the rules' time.
-const ENTRY_WEIGHT: usize = 384 << 10;
-/// What may be proposed and not yet applied: enough to keep the rules busy for the quickest round
-/// trip seen, and four entries more. The rest waits in the fair queues, where a claim can overtake
-/// it; in the log nothing can.
-const WINDOW_ENTRIES: usize = 4;
-const WEIGHT_PER_US: usize = 200;
-const LONGEST_TRIP: Duration = Duration::from_millis(100);
 /// An entry that is not full follows the last no sooner than this. Each costs four round trips and
 /// five flushes, whatever it holds.
 const SPACING: Duration = Duration::from_millis(2);
@@ -139,7 +132,7 @@ impl Sequencer {
             ticker,
             flights: VecDeque::new(),
             proposed_at: Instant::now(),
-            quickest_trip: None,
+            window: Window::default(),
         };
         let _closing = Closing(proposer.shared.clone());
         loop {
@@ -176,9 +169,7 @@ struct Proposer {
     ticker: Ticker,
     flights: VecDeque<Flight>,
     proposed_at: Instant,
-    /// The least time that an entry has taken to commit since this replica came to lead. Its wait
-    /// for the rules is left out: a wider window would only lengthen that.
-    quickest_trip: Option<Duration>,
+    window: Window,
 }
 
 /// An entry that has been proposed and not yet applied.
@@ -201,9 +192,7 @@ async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landing<ClientWriteRe
 impl Proposer {
     /// Proposes all that may be proposed now, and says when to try again.
     async fn propose(&mut self, term: u64) -> Instant {
-        let trip = self.quickest_trip.unwrap_or_default().min(LONGEST_TRIP);
-        let window = WINDOW_ENTRIES * ENTRY_WEIGHT + WEIGHT_PER_US * trip.as_micros() as usize;
-        while self.weight_in_flight() < window {
+        while self.weight_in_flight() < self.window.weight() {
             let is_light = self.weight_in_flight() < LIGHT_WEIGHT;
             let spaced_at = self.proposed_at + if is_light { SPACING / 2 } else { SPACING };
             if Instant::now() < spaced_at && self.shared.admission.lock().weight() < ENTRY_WEIGHT {
@@ -258,8 +247,10 @@ impl Proposer {
         if flight.has_tick {
             self.ticker.handle_settled();
         }
-        if let Some(Landing { result: Ok(applied), trip }) = landed {
-            self.quickest_trip = self.quickest_trip.into_iter().chain(trip).min();
+        if let Some(Landing { result: Ok(applied), timing }) = landed {
+            if let Some(timing) = timing {
+                self.window.handle_applied(timing);
+            }
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
                 let _ = fate.send(Fate::Applied(effects));
             }
@@ -271,7 +262,7 @@ impl Proposer {
         let now = Instant::now();
         self.ticker.poll(now.into_std(), None, None);
         self.shared.admission.lock().take(usize::MAX);
-        self.quickest_trip = None;
+        self.window = Window::default();
         self.flights.iter_mut().for_each(|flight| flight.fates.clear());
         now
     }

@@ -30,7 +30,7 @@ pub(crate) use self::compaction::{Transfers, compact};
 pub(crate) use self::convert::{Wire, log_id, position, vote};
 pub(crate) use self::log::LogStore;
 use self::patience::Patience;
-pub(crate) use self::responder::{Landing, Responder};
+pub(crate) use self::responder::{Landing, Responder, Timing};
 use self::runtime::Seeded;
 use crate::halt::{Halt, Stopped};
 use crate::peer::Peers;

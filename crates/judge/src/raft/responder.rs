@@ -10,30 +10,38 @@ use super::Types;
 
 pub(crate) struct Landing<T> {
     pub result: T,
-    /// How long the entry took to commit. Any wait for the rules comes after that.
-    pub trip: Option<Duration>,
+    /// None if it was not seen to commit.
+    pub timing: Option<Timing>,
+}
+
+pub(crate) struct Timing {
+    /// From being proposed until it was committed.
+    pub trip: Duration,
+    /// From then until it had been applied.
+    pub wait: Duration,
 }
 
 /// `openraft`'s own can report the commit too, but only by waking someone for it.
 pub(crate) struct Responder<T> {
     proposed_at: Instant,
-    trip: Option<Duration>,
+    committed_at: Option<Instant>,
     landing: oneshot::Sender<Landing<T>>,
 }
 
 impl<T> Responder<T> {
     pub fn new() -> (Self, oneshot::Receiver<Landing<T>>) {
         let (landing, landed) = oneshot::channel();
-        (Self { proposed_at: Instant::now(), trip: None, landing }, landed)
+        (Self { proposed_at: Instant::now(), committed_at: None, landing }, landed)
     }
 }
 
 impl<T: Send + 'static> openraft::raft::responder::Responder<Types, T> for Responder<T> {
     fn on_commit(&mut self, _: LogIdOf<Types>) {
-        self.trip = Some(self.proposed_at.elapsed());
+        self.committed_at = Some(Instant::now());
     }
 
     fn on_complete(self, result: T) {
-        let _ = self.landing.send(Landing { result, trip: self.trip });
+        let timing = |at: Instant| Timing { trip: at - self.proposed_at, wait: at.elapsed() };
+        let _ = self.landing.send(Landing { result, timing: self.committed_at.map(timing) });
     }
 }

@@ -77,3 +77,17 @@ async fn a_long_round_trip_widens_the_window_of_a_leader_that_has_never_been_idl
     // The rules take 2 ms over an entry.
     assert!((35..=50).contains(&entries), "{entries} entries are in flight");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_round_trip_does_not_widen_the_window_of_a_leader_whose_rules_are_as_slow() {
+    let bench = Bench::new().await;
+    let leader = bench.elect().await;
+    bench.nodes.iter().for_each(|node| *node.log.flush_time.lock() = LONG_TRIP);
+    leader.cpu.stall(Pool::Rules);
+    let mut acks = leader.submit(bench.server.identity(), bench.claim(0), 1);
+    assert!(timeout(5 * LONG_TRIP / 2, acks.next()).await.is_err());
+    leader.cpu.resume();
+    acks.next().await;
+    let entries = bench.window(leader).await;
+    assert!((4..=NARROW).contains(&entries), "{entries} entries are in flight");
+}

@@ -1,0 +1,39 @@
+//! How much a leader may have proposed and not yet applied: enough to keep the rules busy for a round
+//! trip, and four entries more. The rest waits in the fair queues, where a claim or a tick can
+//! overtake it; in the log nothing can.
+
+use std::time::Duration;
+
+use crate::raft::Timing;
+
+/// An entry is closed once it has this much [weight](super::Checked::weight): 2 ms of the rules' time.
+pub const ENTRY_WEIGHT: usize = 384 << 10;
+const WEIGHT_PER_US: usize = 200;
+const SPARE_WEIGHT: usize = 4 * ENTRY_WEIGHT;
+const LONGEST_TRIP: Duration = Duration::from_millis(100);
+
+/// Of one reign. It starts narrow.
+#[derive(Default)]
+pub struct Window {
+    quickest_trip: Option<Duration>,
+    last_wait: Duration,
+}
+
+impl Window {
+    /// A starved machine makes for long trips too, but there the rules are not idle meanwhile. So
+    /// what entries wait for them, beyond the spare ones' time, is taken off the trip.
+    pub fn weight(&self) -> usize {
+        let trip = weight_of(self.quickest_trip.unwrap_or_default());
+        let queued = weight_of(self.last_wait).saturating_sub(SPARE_WEIGHT);
+        SPARE_WEIGHT + trip.min(weight_of(LONGEST_TRIP)).saturating_sub(queued)
+    }
+
+    pub fn handle_applied(&mut self, Timing { trip, wait }: Timing) {
+        self.quickest_trip = Some(self.quickest_trip.map_or(trip, |quickest| quickest.min(trip)));
+        self.last_wait = wait;
+    }
+}
+
+fn weight_of(time: Duration) -> usize {
+    WEIGHT_PER_US.saturating_mul(time.as_micros() as usize)
+}
