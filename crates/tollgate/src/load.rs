@@ -12,7 +12,7 @@ use tollgate_protocol::Settings;
 use tollgate_wire::{Cluster, read_key};
 
 use crate::check::check;
-use crate::output::Output;
+use crate::output::{Output, shown};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,6 +30,9 @@ pub struct Args {
     /// The most segments in a dissection
     #[arg(long, value_name = "K", default_value_t = Settings::default().arity, conflicts_with = "cluster")]
     arity: u8,
+    /// How long after its window an answer's tokens are kept
+    #[arg(long, value_name = "D", default_value_t = shown(Settings::default().retention_ms), conflicts_with = "cluster")]
+    retention: humantime::Duration,
     /// Make the five replicas share this many cores, to overload them [default: two each]
     #[arg(long, value_name = "N", conflicts_with = "cluster")]
     judge_cores: Option<NonZeroUsize>,
@@ -100,7 +103,11 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
                 (Cluster::read(&cluster)?.into(), read_key(&operator)?.into());
             Venue::Elsewhere { cluster, operator, listen }
         }
-        _ => Venue::Here { dir, cores: Cores::reserve(args.judge_cores), arity: args.arity },
+        _ => {
+            let retention_ms = args.retention.as_millis().try_into()?;
+            let settings = Settings { arity: args.arity, retention_ms, ..Settings::default() };
+            Venue::Here { dir, cores: Cores::reserve(args.judge_cores), settings }
+        }
     };
     let split = Split {
         users: args.user_shares,

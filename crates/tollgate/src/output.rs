@@ -32,3 +32,8 @@ impl Output {
 pub fn print_error(error: &anyhow::Error) {
     eprintln!("error: {}", format!("{error:#}").replace(char::is_control, " "));
 }
+
+/// A span as flags take it.
+pub fn shown(ms: u64) -> humantime::Duration {
+    std::time::Duration::from_millis(ms).into()
+}

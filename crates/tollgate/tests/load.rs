@@ -106,6 +106,23 @@ fn the_smoke_workload_keeps_every_promise_and_its_history_reads_back_every_recei
 }
 
 #[test]
+fn every_promise_holds_while_tokens_are_pruned_and_replicas_come_back_on_any_disk() {
+    let bench = Bench::new();
+    // The backlog is pruned at 10 s, and later answers from then until the end.
+    let faults = json!([
+        { "at_s": 9, "do": "restore", "on": "followers", "for_s": 3 },
+        { "at_s": 11, "do": "kill", "on": "followers", "for_s": 0.5 },
+        { "at_s": 15, "do": "wipe", "on": "leader", "for_s": 0.5 },
+    ]);
+    // One more than the history has lines for.
+    let mut load = bench.load(&smoke_with(json!({ "backlog": 10_001, "faults": faults })));
+    let output = load.args(["--retention", "100ms"]).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{said}");
+    assert!(said.contains("10001 answers have outlasted their tokens"), "{said}");
+}
+
+#[test]
 fn a_run_that_misses_its_limit_fails_and_its_verdicts_take_for_ever() {
     let bench = Bench::new();
     let output = bench.load(&smoke_with(json!({ "limit_s": 1 }))).output().unwrap();

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
+use tollgate_client::Client;
 use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, By, Course, PartyKey, Side, Status};
 
 use super::Run;
 use super::backlog::Backlog;
+use super::census::Census;
 use super::tally::Violations;
 use crate::control::Stub;
 use crate::lock;
@@ -76,16 +78,25 @@ impl Run {
                 findings.games += view.games.items.len() as u64;
             }
         }
-        let rest = async { tokio::join!(self.count_lost(backlog), self.record_ledger(backlog)).0 };
+        // The history accounts for all but the sample by their prices, so it must not see them read.
+        let untapped = Client::connect(&self.cluster);
+        let census = Census::take(&backlog.answers, |query| untapped.query(query));
+        let rest = async { tokio::join!(census, self.record_ledger(backlog)).0 };
         match timeout(BULK_PATIENCE, rest).await {
-            Ok(0) => {}
-            Ok(lost) => {
-                let what = format!("{lost} answers of the backlog are gone");
-                lock(&self.tally).violations.add("rollback", what);
-            }
+            Ok(census) => self.record_census(census),
             Err(_) => silent(),
         }
         findings
+    }
+
+    fn record_census(&self, Census { pruned, lost }: Census) {
+        if pruned > 0 {
+            eprintln!("backlog: {pruned} answers have outlasted their tokens");
+        }
+        if lost > 0 {
+            let what = format!("{lost} answers of the backlog are gone");
+            lock(&self.tally).violations.add("rollback", what);
+        }
     }
 }
 

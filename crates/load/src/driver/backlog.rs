@@ -12,11 +12,10 @@ use rand::RngExt;
 use serde_json::json;
 use tokio::time::Instant;
 use tollgate_client::{Client, Party};
-use tollgate_protocol::{
-    AnswerId, AnswerNo, Claim, LogTime, Order, PartyKey, Receipt, Root, Scope, Token,
-};
+use tollgate_protocol::{AnswerId, Claim, LogTime, Order, PartyKey, Receipt, Root, Token};
 use tollgate_vm::tokens_root;
 
+use super::census::Filed;
 use super::{PROGRESS_INTERVAL, Run};
 use crate::control::Stub;
 use crate::history::describe;
@@ -24,21 +23,16 @@ use crate::plan::{Member, TARIFF, Ticket};
 
 const GROUP: u64 = 64;
 const GROUPS_AT_ONCE: usize = 48;
-/// How many of them are read back one by one. The rest are looked for a page at a time.
+/// How many of them are read back by id, into the history. All are in the [census](super::census).
 const SAMPLE: u64 = 10_000;
-const PAGERS: usize = 8;
 
 #[derive(Default)]
 pub struct Backlog {
-    /// Every answer's number, in order, with the end of its id.
-    pub answers: Vec<(AnswerNo, [u8; 8])>,
+    /// Every answer, in the order of their numbers.
+    pub answers: Vec<Filed>,
     pub sample: Vec<(AnswerId, Stub)>,
     /// What each user was charged for the answers that are not in the sample.
     pub unsampled_prices: BTreeMap<PartyKey, u64>,
-}
-
-fn tail(id: AnswerId) -> [u8; 8] {
-    std::array::from_fn(|at| id.0[24 + at])
 }
 
 impl Run {
@@ -55,7 +49,7 @@ impl Run {
             (Backlog::default(), Instant::now(), Instant::now());
         while let Some(receipts) = groups.next().await {
             for (user, receipt) in receipts?? {
-                backlog.answers.push((receipt.answer, tail(receipt.id)));
+                backlog.answers.push(Filed::of(&receipt));
                 if receipt.answer.0 % total.div_ceil(SAMPLE) == 0 {
                     backlog.sample.push((receipt.id, Stub::of(&receipt)));
                     let line = move || json!({ "kind": "backlog", "receipt": describe::receipt(&receipt) });
@@ -70,7 +64,7 @@ impl Run {
                 shown = Instant::now();
             }
         }
-        backlog.answers.sort_unstable();
+        backlog.answers.sort_unstable_by_key(Filed::answer);
         Ok(backlog)
     }
 
@@ -112,22 +106,5 @@ impl Run {
         };
         let order = self.cast.identity(Member::User(wish.user)).sign(self.client.cluster(), order);
         (server, Claim { order, output_len, output_root, cache_root, root }, wish.prompt, output)
-    }
-
-    /// How many of the backlog's answers the judge no longer has under their numbers.
-    pub(super) async fn count_lost(&self, backlog: &Backlog) -> usize {
-        let count = async |mut rest: &[(AnswerNo, [u8; 8])]| {
-            let mut lost = 0;
-            while let Some(&(first, _)) = rest.first() {
-                let page = self.client.transcripts(Scope::From(first)).await;
-                let covered = rest.partition_point(|it| page.next.is_none_or(|next| it.0.0 < next));
-                let held: Vec<_> = page.items.iter().map(|it| (it.answer, tail(it.id))).collect();
-                lost += rest[..covered].iter().filter(|it| held.binary_search(it).is_err()).count();
-                rest = &rest[covered..];
-            }
-            lost
-        };
-        let parts = backlog.answers.chunks(backlog.answers.len().div_ceil(PAGERS).max(1));
-        futures::future::join_all(parts.map(count)).await.into_iter().sum()
     }
 }

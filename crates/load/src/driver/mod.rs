@@ -2,6 +2,7 @@
 
 mod audit;
 mod backlog;
+mod census;
 mod faults;
 mod figures;
 mod hub;
@@ -71,8 +72,8 @@ pub enum Venue {
         dir: PathBuf,
         /// Which processes run where.
         cores: Cores,
-        /// The most segments in a dissection.
-        arity: u8,
+        /// The judge's, but for the clocks that the workload sets.
+        settings: Settings,
     },
     /// The judge is running already, and someone else starts the shares.
     Elsewhere {
@@ -167,8 +168,8 @@ impl Run {
         let model = Arc::new(Catalog::from_env().model(name)?);
         let manifest = tollgate_player::manifest(&model, &name.title());
         let (cluster, operator, listen, site) = match venue {
-            Venue::Here { dir, cores, arity } => {
-                let settings = plan.workload.clocks(Settings { arity, ..Settings::default() });
+            Venue::Here { dir, cores, settings } => {
+                let settings = plan.workload.clocks(settings);
                 let site =
                     Site::open(&dir, settings, cores, faults::exposed(&plan, split, Harm::Cut))?;
                 let (cluster, operator) = (site.layout.cluster().clone(), site.layout.operator()?);

@@ -2,14 +2,13 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::ensure;
 use tollgate_protocol::{ClusterId, Settings, Terms};
 use tollgate_wire::{Addresses, Founding};
 
 use super::{parse_host, replicas};
-use crate::output::Output;
+use crate::output::{Output, shown};
 
 /// Make the keys and the cluster file for five hosts
 ///
@@ -35,6 +34,10 @@ pub struct Args {
     /// The most log time that one commit adds; keep it above the time that a commit takes
     #[arg(long, value_name = "D", default_value_t = shown(Settings::default().max_tick_ms))]
     max_tick: humantime::Duration,
+
+    /// How long after its window an answer's tokens are kept; the rest of it is kept for good
+    #[arg(long, value_name = "D", default_value_t = shown(Settings::default().retention_ms))]
+    retention: humantime::Duration,
 
     /// The most segments in a dissection
     #[arg(long, value_name = "K", default_value_t = Settings::default().arity)]
@@ -64,7 +67,7 @@ pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
         response_window_ms: args.response_window.as_millis().try_into()?,
         allowance_ms: args.allowance.as_millis().try_into()?,
         max_tick_ms: args.max_tick.as_millis().try_into()?,
-        ..Settings::default()
+        retention_ms: args.retention.as_millis().try_into()?,
     };
     let founding = tollgate_wire::found(args.hosts, settings, Terms::default())?;
     founding.write(dir)?;
@@ -78,10 +81,6 @@ pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
         operator_key: Founding::operator_path(dir),
         replicas: replicas().zip(founding.cluster.replicas).map(replica).collect(),
     })
-}
-
-fn shown(ms: u64) -> humantime::Duration {
-    Duration::from_millis(ms).into()
 }
 
 impl fmt::Display for Report {

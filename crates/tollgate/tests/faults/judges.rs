@@ -38,6 +38,16 @@ pub fn name(replica: usize) -> String {
     Role::Judge.name(replica)
 }
 
+/// Short enough for answers to become final, and to be overturned, during a test.
+pub fn settings() -> Settings {
+    Settings {
+        challenge_window_ms: 3000,
+        response_window_ms: 2000,
+        allowance_ms: 500,
+        ..Settings::default()
+    }
+}
+
 impl Judges {
     pub async fn start() -> Self {
         Self::start_with(|_, node| node).await
@@ -45,13 +55,10 @@ impl Judges {
 
     /// Starts each replica as `adapt` would have it, and waits until all serve.
     pub async fn start_with(adapt: impl Fn(usize, Node) -> Node) -> Self {
-        // Short enough for answers to become final, and to be overturned, during a test.
-        let settings = Settings {
-            challenge_window_ms: 3000,
-            response_window_ms: 2000,
-            allowance_ms: 500,
-            ..Settings::default()
-        };
+        Self::start_under(settings(), adapt).await
+    }
+
+    pub async fn start_under(settings: Settings, adapt: impl Fn(usize, Node) -> Node) -> Self {
         let (dir, mut ports) = (TempDir::new().unwrap(), Ports::starting_at(0).unwrap());
         let layout =
             Layout::open(dir.path(), PROGRAM.into(), &mut ports, settings, Terms::default())

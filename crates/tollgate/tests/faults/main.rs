@@ -10,6 +10,7 @@ mod judges;
 mod losses;
 mod operator;
 mod pauses;
+mod pruning;
 mod traffic;
 mod upkeep;
 

@@ -24,15 +24,18 @@ fn host(ports: &mut Ports) -> String {
 fn a_founded_cluster_comes_up_and_takes_the_operators_acts_only_with_the_operators_key() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
     let (dir, hosts) = (dir.path(), ALL.map(|_| host(&mut ports)));
-    let init: Vec<_> = ["init"].into_iter().chain(hosts.iter().map(String::as_str)).collect();
-    assert!(operate(dir, &init[..4]).unwrap_err().contains("5 replicas"));
+    let hosts = hosts.iter().map(String::as_str);
+    let init: Vec<_> = ["init", "--retention=90s"].into_iter().chain(hosts).collect();
+    assert!(operate(dir, &init[..5]).unwrap_err().contains("5 replicas"));
     operate(dir, &init).unwrap();
     assert!(operate(dir, &init).unwrap_err().contains("already"));
     assert!(operate(dir, &["status"]).unwrap_err().contains("not serving"));
 
     let mut supervisor = Supervisor::new(dir.join("logs")).unwrap();
     let cluster_path = Founding::cluster_path(dir);
-    for (replica, at) in Cluster::read(&cluster_path).unwrap().replicas.iter().enumerate() {
+    let cluster = Cluster::read(&cluster_path).unwrap();
+    assert_eq!(cluster.genesis.settings.retention_ms, 90_000);
+    for (replica, at) in cluster.replicas.iter().enumerate() {
         let (argv, data) = (vec![PROGRAM.into(), "judge".into()], dir.join(name(replica)));
         let http = format!("http://{}", at.http);
         let node =
