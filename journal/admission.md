@@ -31,7 +31,7 @@ would let a party that stops reading hold a ticket, and so the clock, for ever. 
 
 The first window was six entries of 96 KiB. That is 50 ms of picks, or 3 ms of dissections, and a claim
 cannot overtake what is already in the log. A batch now weighs its bytes plus 100 for each act, and the window
-is four entries of about 2 ms, plus the quickest round trip seen [with little in flight](fourth-check.md#surge-stopped-log-time). The last
+is four entries of about 2 ms, plus the [quickest round trip seen](#the-window-of-a-new-leader). The last
 term is for distant sites, and has not been measured. Only reasoned about: a window that shrinks when latency grows would take a slow fsync for
 congestion, and leave the rules idle.
 
@@ -91,3 +91,23 @@ its four peers.
 A flood of [connections](connections.md) is bounded in memory, but not in the work that it
 asks for. They can slow log time, since every session's eight checks are ahead of the next tick, but by the
 same token they cannot make anyone late.
+
+## The window of a new leader
+
+[After `surge`](fourth-check.md#surge-stopped-log-time), a leader counted only the trips of entries proposed with little in flight, timed until they were applied.
+Writing its test showed that wrong both ways. A new leader does not tick for half a second, so under load it makes no such trip, and kept four
+entries in flight however far away its peers were. And if it did make one, behind slow rules, that one set the window for as long as the load lasted.
+
+*Measured* on the paused clock (`tests/judge/paused/window.rs`), in entries in flight:
+
+| | Wanted | Light entries, until applied | Now |
+|---|---|---|---|
+| An 80 ms trip, and never idle | About 44 | 4 | As wanted |
+| No trip to speak of, and one entry that waited 80 ms for the rules | 4 | 36 | As wanted |
+
+The first remedy was to time every entry, but only until it commits. That passed both. But five replicas on one core are slow to commit too: in two of six
+runs of `surge`, log time was still under 9 s after a minute, against none of five before. So what the last entry waited for the rules is now taken off the
+trip, beyond the 8 ms of the four spare entries. Rules that have a queue are not waiting for the network.
+
+In four more runs of each, log time after 74 s was 61 to 71 s, against 43 to 65 with light entries; receipts were 56,000 to 105,000, against 73,000 to 206,000.
+All these runs were cut short, on a machine with a load of 100 to 280. They show that log time runs, and no more: whether receipts are slower is not settled.

@@ -203,3 +203,9 @@ Test: judge `a_connection_to_a_peer_that_goes_dead_while_idle`.
 **Checkpoints took a replica past 1 GiB.** They grew while they were saved, and the store copied and then kept them. See
 [dispute-memory](dispute-memory.md#forty-thousand-whole-games). Tests: judge `large_entries_cannot_add_much_to_a_checkpoint`,
 `rows_that_are_in_a_file_leave_memory`.
+
+**`load` took pruning for a rollback.** It [looked for the backlog by its tokens](fourth-check.md#pruning-looks-like-a-rollback). Tests: load `census`;
+tollgate `every_promise_holds_while_tokens_are_pruned`, `replicas_that_were_away_while_tokens_were_pruned`.
+
+**A new leader's window stayed narrow far from its peers, and went wide behind slow rules.** See [admission](admission.md#the-window-of-a-new-leader).
+Tests: judge `paused::window`.

@@ -70,7 +70,7 @@ The five replicas share one core, so the leader [looks slow and hands over](stuc
 | And the second | 182; 261 | 161; 199 | 376; 394 |
 | **And the third** | **142; 160** | **10.6; 3.1** | 369; 371 |
 
-These runs do not show that the second helps, and it has no test of its own. It is kept because the log showed 40 to 50 entries between ticks under new leaders.
+These runs do not show that the second helps. It had no test, and [was wrong](admission.md#the-window-of-a-new-leader). It was kept because the log showed 40 to 50 entries between ticks under new leaders.
 With the first two alone, `overload` passed, `storm-faults` failed only `check-readings` (415; 7,134), and 5,000 simulated runs had no violation.
 
 What it costs, on separate machines: one client filed two million claims in 63 and 84 s, against 55 and 79. From 80 ms away it filed 50,000 in 10 s,
@@ -105,7 +105,26 @@ the violations listed. **It is not cured**: to answer sooner, a replica would ha
 
 Tokens are kept for an hour after their window, and `operator init` has no flag for it, so no run of real processes had ever pruned. With `retention_ms`
 edited to 5 s, `load` reported "50000 answers of the backlog are gone" in all eight runs. It looks for the backlog by its tokens. The answers were there: the
-10,000 that it reads by id were found, and the judge's count was exactly the backlog plus the receipts. `load` is not fixed, and will say the same of any run that outlasts the retention.
+10,000 that it reads by id were found, and the judge's count was exactly the backlog plus the receipts.
+
+The check has since been replaced (`crates/load/src/driver/census`), and `operator init` and `load` have `--retention`.
+
+| An answer of the backlog | Before | Now |
+|---|---|---|
+| Has a transcript, under its id | Kept | Kept |
+| Has one under another id | Lost | Lost |
+| Has none, and is within its retention | Lost | Lost |
+| Has none, is past its retention, and is missing or has any other receipt | Lost | Lost |
+| Has none, is past its retention, and has the receipt that it was given | Lost | **Kept** |
+
+Tests plant each of those losses in the replies of the real rules. "Past" is by log time just after the page was read, so tokens that go
+early by less than one query's time are excused. Reading every answer by its number would be simpler, but slow, and blind to tokens that go
+early. Trusting the judge's count for the pruned ones would miss a changed one.
+
+The first version read through the driver's recorded client. With a backlog of 300,000, `refunds` then counted each pruned answer twice, once by its
+read and once in `unread_price`. The test's backlog of 200 had hidden that; it is now one more than the history has lines for.
+
+*Measured* on a busy machine, that read-back took 8 s in one run and 39 in another. Its patience is still 600 s, which a pruned backlog of many millions may exceed.
 
 ## The 1 ms
 
