@@ -77,7 +77,7 @@ out what had been let in, which fell to a few hundred a second. That is receive 
 **The check was wrong.** Promise 5 allows delay, and a sender's wait behind its own queue is the queue over the rate, whatever the judge does. `answered` took any batch
 that was 10 s old at the end for a dropped one, and passed over any that was younger. Now `load` stops sending at the end, and waits for as long as answers keep
 coming. Whatever is left then is 10 s old, so a batch dropped in the last 10 s is caught too, as is one of a surge, which used to pass for disconnected. What it gives up:
-a queue at the end may now take 30 s and not 10. No delay in the middle of a run was ever limited. The checker is unchanged.
+a queue at the end may now take 30 s and not 10. No delay in the middle of a run was ever limited. The checker is unchanged. It gave up more than that, and [was tightened](fifth-check.md#two-checks-that-were-replaced).
 
 **Also tried: a truer weight for claims**, 1,500 an act in place of 100. One pair of `surge.json`, side by side on a very busy machine, took 214 s against 236, and log time
 ran at the same 0.65 of real time. That is within the noise, and it would narrow the window for claims, so it was not kept.

@@ -1,6 +1,7 @@
 //! The record of what clients sent and got back. `docs/history.md` describes its format.
 
 pub mod describe;
+mod flight;
 mod tap;
 
 use std::io::{self, BufWriter, Write};

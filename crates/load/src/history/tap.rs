@@ -1,7 +1,6 @@
 //! Listening in between a client and the network, so that the history holds every attempt just as
 //! it was made, and the production code need know nothing of it.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
@@ -11,7 +10,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tollgate_protocol::{ClusterId, Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pulse, ReplicaId, Submission, Unavailable,
@@ -19,11 +18,10 @@ use tollgate_wire::{
 
 use super::Scribe;
 use super::describe::{self, Fate};
+use super::flight::Flight;
 use crate::clock::{Clock, Moment};
 use crate::lock;
 
-/// So long without one answer, and what is left has been dropped. The checker has the same patience.
-const PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
 
 /// The way to a cluster, recording what passes if a history is kept.
@@ -56,21 +54,21 @@ impl Tap {
         }
     }
 
-    /// Lets no more batches out, and waits for those in flight for as long as answers keep coming.
+    /// Lets no more batches out, and waits until those in flight are answered or [overdue](Flight).
     /// Only then can one that was dropped be told from one that is at the back of a long queue.
     ///
     /// The client must outlive this, or they would all pass for disconnected.
     pub async fn close(&self) {
         self.is_closed.store(true, Ordering::Relaxed);
-        let (mut waiting, mut heard_at) = (usize::MAX, Instant::now());
-        while waiting > 0 && heard_at.elapsed() < PATIENCE {
+        loop {
             sleep(POLL).await;
-            let left = self.streams().iter().map(|stream| lock(&stream.batches).len()).sum();
-            if left != waiting {
-                (waiting, heard_at) = (left, Instant::now());
+            let now = self.clerk.clock.now();
+            let overdue = self.streams().into_iter().filter(|it| lock(&it.flight).is_overdue(now));
+            overdue.for_each(|stream| stream.record_all(&Fate::Waiting));
+            if self.streams().iter().all(|stream| lock(&stream.flight).is_empty()) {
+                return;
             }
         }
-        self.streams().iter().for_each(|stream| stream.record_all(&Fate::Waiting));
     }
 
     fn streams(&self) -> Vec<Arc<Unanswered>> {
@@ -113,7 +111,7 @@ struct Tapped {
 struct Unanswered {
     clerk: Clerk,
     replica: ReplicaId,
-    batches: Mutex<BTreeMap<u64, (Moment, Bytes)>>,
+    flight: Mutex<Flight>,
 }
 
 impl Unanswered {
@@ -123,8 +121,8 @@ impl Unanswered {
     }
 
     fn record_all(&self, fate: &Fate) {
-        let batches = std::mem::take(&mut *lock(&self.batches));
-        batches.into_values().for_each(|batch| self.record(batch, fate.clone()));
+        let flight = std::mem::take(&mut *lock(&self.flight));
+        flight.into_batches().for_each(|batch| self.record(batch, fate.clone()));
     }
 }
 
@@ -141,18 +139,19 @@ impl Judge for Tapped {
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
         let (clerk, replica) = (self.tap.clerk.clone(), self.replica);
-        let unanswered = Arc::new(Unanswered { clerk, replica, batches: Mutex::default() });
+        let unanswered = Arc::new(Unanswered { clerk, replica, flight: Mutex::default() });
         let sending = Arc::downgrade(&unanswered);
         lock(&self.tap.streams).push(sending.clone());
         let is_closed = self.tap.is_closed.clone();
         let submissions = submissions.filter(move |_| ready(!is_closed.load(Ordering::Relaxed)));
         let submissions = submissions.inspect(move |Submission { id, batch }| {
             if let Some(stream) = sending.upgrade() {
-                lock(&stream.batches).insert(*id, (stream.clerk.clock.now(), batch.clone()));
+                lock(&stream.flight).handle_send(*id, batch.clone(), stream.clerk.clock.now());
             }
         });
         let record = move |Ack { id, response }: &Ack| {
-            if let Some(batch) = lock(&unanswered.batches).remove(id) {
+            let now = unanswered.clerk.clock.now();
+            if let Some(batch) = lock(&unanswered.flight).handle_ack(*id, now) {
                 unanswered.record(batch, Fate::Answered(response.clone()));
             }
         };
