@@ -75,7 +75,7 @@ as likely to mean weak checks as sound code, hence the planted bugs. Each is a p
 | The refund goes to the server | 1 | conservation |
 | A restart forgets the credits burned | 1 | conservation |
 
-No planted bug has yet been caught by the checks of the feed, the round bound, agreement or progress.
+None was caught by the checks of the feed, the round bound, agreement or progress.
 
 The first try at that table showed two blind spots, neither of which a clean run would have:
 
@@ -106,3 +106,27 @@ tried once each and found nothing: 600 runs with extra cut-offs, all of 5 to 6 s
 
 At `ef61f69`, `tollgate sim --seed 1000000 --runs 10000`, on seeds not used before, found no violation (digest `26f0c402`). It took
 44 CPU-minutes, for 71 simulated hours, 182,640 games, 37,625 crashes, and 16,757 disks wiped or rolled back.
+
+## The planted bugs, again
+
+Six had not been run since much of the code changed. All 13 were run from seed 0 at `d1f00ac`, and all were caught, with no change to the simulator.
+Without a bug, the first 100 runs break nothing.
+
+| Bug | Caught in run | As a breach of |
+|---|---|---|
+| Acknowledging before fsync | 7 | linearizability |
+| No rejoin gate | 11 | linearizability |
+| Wall-clock deadlines | 9 | log time |
+| Finality over an open game | 1 | finality |
+| A follower reads one entry too early | 8 | linearizability |
+| A deposed leader answers reads | 9 | linearizability |
+| A refusal as busy is dropped | 4 | response |
+| Deadlines leave out the allowance | 56 | fairness |
+| A restarted server does not ask what it owes | 18 | fairness |
+| A restarted watcher skips what it missed | 72 | soundness |
+| The buyer does not check the receipt's tokens | 7 | delivery |
+| The refund goes to the server | 1 | conservation |
+| A restart forgets the credits burned | 1 | agreement |
+
+All were caught at `371416f` too. Two patches had stopped applying in between, when their code moved. So CI runs `catch.sh --check`, which builds
+nothing and fails if one no longer applies exactly. It does not show that a patch still compiles, or is still caught: that takes the whole script, about five minutes.
