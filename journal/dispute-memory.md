@@ -103,7 +103,7 @@ every pick work out its segment. Having a move name its spot by number changes t
 ## Forty thousand whole games
 
 `cargo bench -p tollgate-judge -- moves` took each replica to about 1 GiB. I expected the disputes to be miscounted. A throwaway build
-with jemalloc's heap profile showed them to be a fifth of it. At the highest sample:
+with jemalloc's heap profile showed them to be a fifth of what was allocated. At the highest sample:
 
 | MiB | Before | After |
 |---|--:|--:|
@@ -131,11 +131,15 @@ The rest of a replica's peak, 200 MiB or so, is what the allocator keeps after i
 | **And values shared** | 517 | **688 to 760** |
 
 The first did nothing for the peak alone. That run was half as fast, and more checkpoints waited for the disk. It was not taken out again
-to see what it gives beside the other two.
+to see what it gives beside the other two. Without the profiler, the peaks were 710 to 774.
+
+The storm of four million that makes every pick fell too, from 957 to 1,039 MiB to 767 to 794 in two runs. **Its speed was not settled**: at load
+averages of 50 to 190 it took 64 s before, and 64, 85 and over 88 s after. A dispute of that storm is 88 bytes larger, which brings them all to
+about the 288 MiB at which they are shed. The rules' own storm executes 0.5% more instructions.
 
 ## What is left
 
-Connections at their worst on top of games at theirs have not been run together. By the sums that is a little over 1 GiB. A page that
+Connections at their worst on top of games at theirs have not been run together. By the sums that may still be a little over 1 GiB. A page that
 must come from the disk itself stops the rules while it does. Disputes are counted by their items and not by the room that their lists have
 reserved, which can be half as much again, or more for a dispute of one game.
 

@@ -71,7 +71,7 @@ reads. It then runs again at a tenth of the size under Callgrind, for a sample o
 | Contradiction of such an answer, after a restart | 38,000 | 190 KB | 3 |
 | **Allowed** | 1,000,000 | 256 KiB; a last piece 512 | 8 |
 
-It does not see the real store, the real allocator or the batch's own signature, and its proofs are the toy model's. One term still
+[A later case](dispute-memory.md#eight-rows-whatever-the-arity) adds a scattered dispute that is not in memory. It does not see the real store, the real allocator or the batch's own signature, and its proofs are the toy model's. One term still
 grows: a dispute's list of pages is read or doubled whole, at about 2 bytes a game. A million bonded challengers of one answer would
 make that 2 MB.
 
