@@ -1,11 +1,11 @@
 //! How long checks take.
 //!
 //! A thread's clock goes on while the kernel serves the machine's interrupts, and while the host of
-//! a virtual machine has stopped the processor. Either can take over a millisecond. So a profiled thread
-//! also has a *strobe*, a timer that interrupts it after every [`STROBE`] on that clock. A period is
-//! left out if its strobe finds the kernel serving an interrupt, or if it comes late, which means that
-//! the processor was not there to take it. All else counts: our code, the allocator's, system calls
-//! and page faults.
+//! a virtual machine has stopped the processor. Either can take over a millisecond. So a profiled
+//! thread also has a *strobe*, a timer that interrupts it after every [`STROBE`] on that clock. A
+//! period is left out if its strobe finds the kernel serving an interrupt, or if it comes late, which
+//! means that the processor was not there to take it. All else counts: our code, the allocator's,
+//! system calls and page faults.
 
 use std::time::Duration;
 

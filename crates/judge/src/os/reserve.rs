@@ -112,16 +112,17 @@ mod tests {
     #[test]
     fn a_state_that_grows_out_of_a_reserve_takes_hardly_any_page_faults() {
         const ROUNDS: usize = 256;
-        const SIZES: [usize; 4] = [200, 1000, 9000, 50_000];
+        const ROWS: usize = 1024;
+        const ROW_BYTES: usize = 256;
         rustix::thread::disable_transparent_huge_pages(true).unwrap();
-        let (mut state, mut taken) = (Vec::with_capacity(ROUNDS), 0);
-        for _ in 0..ROUNDS {
+        let (mut state, mut taken) = (vec![vec![]; ROUNDS * ROWS], 0);
+        for rows in state.chunks_mut(ROWS) {
             Reserve::LARGE.fill();
             let before = faults();
-            state.push(black_box([SIZES; 4].map(|sizes| sizes.map(|size| vec![1u8; size]))));
+            rows.fill_with(|| black_box(vec![1u8; ROW_BYTES]));
             taken += faults() - before;
         }
-        let pages = ROUNDS * 4 * SIZES.iter().sum::<usize>() / PAGE_BYTES;
-        assert!(taken < pages / 20, "{taken} faults for {pages} pages");
+        let pages = ROUNDS * ROWS * ROW_BYTES / PAGE_BYTES;
+        assert!(taken < pages / 50, "{taken} faults for {pages} pages");
     }
 }
