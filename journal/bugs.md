@@ -197,6 +197,9 @@ the kernel queued 128 connections. It now asks for 4,096. Test: load `hundreds_o
 **Claims waited 3 s after a partition healed**, most likely on [a connection that had died while idle](stuck-replicas.md#after-a-partition).
 Test: judge `a_connection_to_a_peer_that_goes_dead_while_idle`.
 
+**Checks took 4 to 7 ms on a new machine.** They were the first to touch their pages, and the host had yet to find them. Threads that check now keep
+[a reserve](slow-checks.md#a-reserve-of-touched-pages). Test: judge `a_state_that_grows_out_of_a_reserve`.
+
 **A move in a cold, scattered dispute read a page or two for each round**: 104 rows for a proof at arity 2. See
 [dispute-memory](dispute-memory.md#eight-rows-whatever-the-arity). Tests: rules `no_check_reads_much_of_a_cold_and_scattered_dispute`.
 

@@ -135,4 +135,5 @@ where the machines' memory had been used; no single reading was traced to it. So
 It also shows a flaw in the default measure. In `smoke` and `amnesia` three replicas read 4 ms at the same moment, so it counted. Replicas on one machine do not stall independently.
 
 A rehearsal on separate machines, on a build from just before `8bbf667`, failed too: 2,962 us, profiled, 1.5 s after the replica had started. **The 1 ms has now been met by
-every large workload once, in both measures, and missed about as often.** The test of work remains the better evidence.
+every large workload once, in both measures, and missed about as often.** The test of work remains the better evidence. The readings were
+[later traced to page faults](slow-checks.md#a-reserve-of-touched-pages), and most are gone.

@@ -37,8 +37,8 @@ let 4 KiB reserve a megabyte.
 a fault in them. Then `flood` failed with 4.2 ms, and dozens of readings were all inside the kernel's clearing of a page. The host
 was probably finding memory for each, slowly enough to add up and quickly enough for strobes to stay on time. Nearly all were before
 the log, where a signature's digest first encoded its whole batch, into up to 16 new pages. It now hashes through a buffer of two.
-A few were in the rules, the worst 1.1 ms, and **those can happen again**. No reserve of touched pages was built: jemalloc gives no say
-in which pages it hands out next.
+A few were in the rules, the worst 1.1 ms. No reserve of touched pages was built, in the belief that jemalloc gives no say in which pages
+it hands out next. That was wrong, and [there is one now](#a-reserve-of-touched-pages).
 
 Nor was a read ahead. Over two million answers, one long reading had a sample in a read from a file, and it counted for 500 us. A cold
 disk under a larger backlog was not tried.
@@ -140,7 +140,7 @@ The judge's own benchmark was run once with 80,000 answers of 50 games each, on 
 before the end. By then each replica had applied 19 million acts, with slowest checks of 441 to 1,000 us, and 2.7 to 12.9 ms by the clock.
 A full `market` on separate virtual machines, with the third rule, **failed** with 1,250 us, of a cause that is unknown.
 
-So the work of a check is bounded, and the only causes of ours known to be left are fresh pages and a huge dispute's list of pages.
+So the work of a check is bounded, and the only causes of ours known to be left were fresh pages and a huge dispute's list of pages.
 **A large run on a contended host can still fail.**
 The limit and the strobe's slack were left as they were.
 
@@ -162,3 +162,79 @@ No measure that was found is free, sure of a single stall and deaf to the host. 
 - **With `--profile-checks`:** the strobe as well, so that one stall on one replica counts. That is for audits.
 
 The benchmarks use the first, and give the bare clock beside it.
+
+## A reserve of touched pages
+
+[The fourth check](fourth-check.md#the-1-ms) failed the 1 ms in many runs on new machines, and suspected the first touch of a page. Everything below was
+*measured* on virtual machines of eight cores, with five replicas and the parties on one.
+
+**The cause.** A throwaway build asked `getrusage` for the thread's faults at every reading of the stopwatch, and sampled their addresses. In four short storms
+on new machines, 33 readings were over 1 ms, of up to 7.5 ms. **All 33 had a fault in them**, though at most a quarter of readings did.
+
+**The design.** jemalloc hands out freed pages before it asks for new ones. So a thread that checks allocates some memory, touches it and frees it. That needs no
+`unsafe`. Faults inside checks, on five replicas together, in a short `storm-faults` with a backlog of 100,000, one run each:
+
+| Tried | Faults | What was left |
+|---|--:|---|
+| Nothing | 61,900 | |
+| 4 MiB in pieces of 1 MiB, every 5 ms | 55,400 | jemalloc will not split a freed run for a request of under 1/64 of it |
+| And `lg_extent_max_active_fit:64` | 13,700 | See below |
+| And no decay; or an arena for each thread and 16 MiB; or all three | 14,900; 11,900; 15,200 | Wrong guesses. No decay also cost 50 to 65 MiB |
+| `disable_large_size_classes:false` in their place | 1,860 | The allocator's own record of each run of pages |
+| Or `cache_oblivious:false` | 1,800 | The same. Not taken: it would align all weights alike in the caches |
+| Pieces of 40 KiB, so that records are freed too | 6,800 | They were never joined again: jemalloc shifts a size by that setting, and 64 is too far |
+| And `lg_extent_max_active_fit:32` | 260 | Runs of pages begun before the first refill, and the program's code |
+| The same every 20 ms; or in pieces of 16 KiB | 500; 300 | |
+| **Filled at the start and before any job; the program and stacks touched** | **100** | Records in a burst, and first uses of a size |
+| The same with the 8 arenas that two cores get | 280 | |
+
+The 13,700 were jemalloc's rounding. It took 1.25 MiB for each piece of 1 MiB and a page, and put the rest among the freed pages, untouched.
+
+| Not built | Why |
+|---|---|
+| An arena whose hooks hand out touched memory | Much `unsafe`, and it could never give memory back without taking the faults again |
+| `mlockall` | A new mapping would be filled whole inside the check that caused it, and it needs a privilege |
+| Touching all of the machine's memory first | It is not ours |
+
+The rules' thread fills 5.5 MiB if 4 ms have passed, before a job or a batch. A thread for signatures fills 1.75 MiB if 100 ms have. In full runs, one each:
+
+| Faults inside checks | `smoke` | `storm-faults` | `siege` | `cold-crowd` |
+|---|--:|--:|--:|--:|
+| Before | 732 | 135,603 | 66,765 | 75,621 |
+| After | 18 | 99 | 66 | 298 |
+
+Four more runs of `storm-faults` had 163 to 202, and four with a period of 12 ms had 316 to 682. **So it is few, and not none.**
+
+**What moved, and where.** The faults are still taken, on the same thread, but outside the stopwatch. A refill is the same work whatever the next check is, and no act can
+make it larger or shorten its period. A batch can still wait some milliseconds behind one. That is latency, and is not in the 1 ms. The measure and the checker are unchanged.
+
+**On new machines.** Each run had a machine that had run nothing, and its history was checked. The builds differ by this change.
+
+| Runs that failed the 1 ms | Before | Longest reading, us | After | Longest reading, us |
+|---|--:|--:|--:|--:|
+| `smoke` | 0 of 3 | 184 to 315 | 0 of 3 | 118 to 328 |
+| `cold-crowd` | **3 of 3** | 4,689 to 6,009 | 0 of 3 | 195 to 509 |
+| `siege` | **5 of 5** | 4,426 to 6,028 | 0 of 5 | 263 to 2,269 |
+| `storm-faults` | **5 of 5** | 4,863 to 6,520 | **2 of 5** | 985 to 3,201 |
+
+**The two that still failed** did so on `check-readings`. In one, three replicas read 2,483, 2,486 and 2,488 us, which looks like one stop of the whole machine. Those runs
+counted no faults, so eight more of `storm-faults` did, on new machines and without a history. They had 31 readings over 1 ms, of up to 8 ms, and **none had a fault**. Beside them a C loop
+of fixed arithmetic, at idle priority, was billed 1.4 to 7.2 ms five times. So these machines bill such times to code that does nothing, and that is the likeliest cause. No single
+reading was traced to it. **A long run on a shared host can still fail.**
+
+With `--profile-checks`, two runs of each of the three large workloads, again each on a new machine: **3 of 6 failed before, with 1,404 to 5,073 us, and 0 of 6 after**, with at most 750.
+That later build had other changes too.
+
+**The cost.** A replica's peak is 38 MiB higher in `smoke` and 37 in a storm. Much of that is the program, whose pages replicas on one machine share. In a storm of 8,000 answers with no
+backlog, builds took turns on each machine. These are means:
+
+| | Runs | Verdict p99, s | The busiest replica's CPU, s |
+|---|--:|--:|--:|
+| Before; after | 24 each | 1.52; 1.59 | 5.24; 5.44 |
+| On other machines: before; after | 30 each | 1.51; 1.52 | 5.25; 5.32 |
+| There, with a period of 12 ms; with no refills | 30 each | 1.49; 1.54 | 5.22; 5.25 |
+
+So it costs between nothing and 4%. The settings are the whole binary's, and the parties' processor time did not change.
+
+The first test of this passed with either setting taken away, so it was replaced. The present one takes 2 faults in 16,384 pages, 583 if the fit is 64, and 16,193 with the default fit.
+It does not notice `disable_large_size_classes`, which was measured only with the pieces of 1 MiB. Nor was the peak of `cargo bench -p tollgate-judge -- moves` measured again.
