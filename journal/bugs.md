@@ -212,3 +212,9 @@ tollgate `every_promise_holds_while_tokens_are_pruned`, `replicas_that_were_away
 
 **A new leader's window stayed narrow far from its peers, and went wide behind slow rules.** See [admission](admission.md#the-window-of-a-new-leader).
 Tests: judge `paused::window`.
+
+**Wrong answers could be buried under right ones.** A watcher went in log order and stopped reading when its queue was full, so the end of a flood
+was never checked. See [watching](watching.md). Tests: watcher `a_server_that_has_been_caught_cannot_bury`, `no_place_in_a_flood_is_safe`.
+
+**Windows that closed while a watcher was down or cut off were not counted as missed.** It skipped to the first open answer, and said nothing.
+Test: watcher `windows_that_closed_while_a_watcher_was_down`.

@@ -91,6 +91,8 @@ a watcher can check them**, and a cheater can bury wrong answers under right one
 The workload is kept as it was, and fails. Variants were run to confirm the cause; they replace nothing. With the shortest prompts, none fell through at `8bbf667` and 72 with the
 first two changes, again unchallenged. With a 60 s window, after the fix, all 360 were overturned. All three failed `check-readings`.
 
+The watcher was changed afterwards: see [watching.md](watching.md).
+
 ## `flood` and `answered`
 
 *Since then [the check was found wrong, and replaced](admission.md#a-session-that-is-far-behind).*
