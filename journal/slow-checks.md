@@ -237,4 +237,4 @@ backlog, builds took turns on each machine. These are means:
 So it costs between nothing and 4%. The settings are the whole binary's, and the parties' processor time did not change.
 
 The first test of this passed with either setting taken away, so it was replaced. The present one takes 2 faults in 16,384 pages, 583 if the fit is 64, and 16,193 with the default fit.
-It does not notice `disable_large_size_classes`, which was measured only with the pieces of 1 MiB. Nor was the peak of `cargo bench -p tollgate-judge -- moves` measured again.
+It does not notice `disable_large_size_classes`, which was measured only with the pieces of 1 MiB. Whole games in `cargo bench -p tollgate-judge -- moves` peaked at 687 to 734 MiB, in one run on a busy machine.
