@@ -133,9 +133,13 @@ The rest of a replica's peak, 200 MiB or so, is what the allocator keeps after i
 The first did nothing for the peak alone. That run was half as fast, and more checkpoints waited for the disk. It was not taken out again
 to see what it gives beside the other two. Without the profiler, the peaks were 710 to 774.
 
-The storm of four million that makes every pick fell too, from 957 to 1,039 MiB to 767 to 794 in two runs. **Its speed was not settled**: at load
-averages of 50 to 190 it took 64 s before, and 64, 85 and over 88 s after. A dispute of that storm is 88 bytes larger, which brings them all to
-about the 288 MiB at which they are shed. The rules' own storm executes 0.5% more instructions.
+The storm of four million that makes every pick fell too, from 957 to 1,066 MiB to 767 to 800. **But it is probably slower.** Back to back at a
+load average of 15 it took 49.5 s before and 57.8 after. On a busier machine it took 64 s before, and 64, 85 and over 88 after. The cause was not
+found. Checkpoints that end sooner come more often, and each writes the games again. And a dispute of that storm is 88 bytes larger, which brings
+them all to about the 288 MiB at which they are shed.
+
+The usual storm showed no change. With 8,000 answers, in eight pairs, it took 2.5 to 3.1 s before and 2.5 to 3.4 after. The rules' own storm
+executes 0.5% more instructions.
 
 ## What is left
 
