@@ -1,5 +1,69 @@
 # The fifth check
 
+Done by someone who wrote none of the system, but for the tighter `answered` [below](#two-checks-that-were-replaced). Everything was run once, at `3511bec`, on
+virtual machines (AMD EPYC) that had run nothing before, with its history checked. All figures are *measured*. No limit, workload or seed was changed.
+
+- **With real processes, nothing acknowledged was lost, no verdict was wrong, and no honest party forfeited.**
+- **The simulator [found a bug](#a-read-that-keeps-asking-the-wrong-replicas)** in one of 10,000 runs from seed 752,000,000: a wrong answer became final.
+- **[The 1 ms](#the-1-ms) failed** in 2 of 23 runs on one machine, and in 2 of 6 [on separate machines](../docs/machines.md). Nothing else did.
+
+## The workloads
+
+Each had eight cores to itself. `overload`, `flood` and `surge` had `--judge-cores 1`. The figures are `slowest_check_us`, and then `longest_reading_us`.
+In [the fourth check](fourth-check.md#the-workloads), 7 of 22 passed on new machines.
+
+| Workload | Default | Profiled | Failed |
+|---|---|---|---|
+| `storm-faults` | 490; **6,512** | 542; 1,386 | `check-readings`, by default |
+| `peak-faults` | **1,457**; **2,477** | | `check-time`, `check-readings` |
+| `siege` | 318; 544 | 750; 1,287 | |
+| `flood` | 290; 290 | 318; 318 | |
+| `surge` | 419; 419 | 500; 5,756 | |
+| `surge-faults` | 388; 5,498 | | |
+| `cold-crowd`, profiled at arity 2 | 360; 543 | 483; 645 | |
+| `overload` | 454; 454 | | |
+| `long-storm` | 480; 906 | | |
+| `accomplices` | 270; 4,775 | | |
+| `last-moment` | 279; 279 | | |
+| `long-answers` | 136; 136 | | |
+| `amnesia` | 423; 611 | | |
+| `every-fault` | 216; 216 | | |
+| `every-play` | 175; 175 | | |
+| `two-faced` | 387; 387 | | |
+| `smoke` | 146; 146 | | |
+| `smollm2` | 117; 117 | | |
+
+`surge-faults` overturned all 360 of its wrong answers. Its watchers replayed all 602,000 and never said that they were behind, so it did not try [what they do then](watching.md).
+`surge` ended after 137 s, and 189 s when profiled, and its longest ordinary receipts took 3.2 and 7.5 s.
+No replica passed 534 MiB.
+
+Some faults still strike when no game is open: the pause and the second loss in `storm-faults`, all in `long-answers`, the one in `smollm2`, and 10 of 14 in
+`every-fault`. So **`long-answers` did not restart a besieged server**, which is what it is for. Each of the six in `peak-faults` struck with 111,000 to 223,000 games open.
+
+## A read that keeps asking the wrong replicas
+
+`tollgate sim --seed 752008662 --runs 1` broke soundness. The only watcher lost power for 2 s. Just after it came back, it and two followers could hear the leader but not
+send to it. Those followers still pulse, so they look good to a client. Each holds a read for 2 s, and then turns it away.
+
+`Client::query` then takes the next follower by a turn that all the client's work shares, and forgets who refused. Its log has refusals from those two at 11.6, 13.6,
+15.6 and 17.6 s, while two others could have answered. The watcher saw no answer for 7.4 s, and by then a window of 10 s had all but closed. It was cut off for only 2 s of its allowance of 6.
+
+The bug is older than this round: the build from before it fails the same seed, where the watcher *loses a game* by timeout, presumably for the same reason.
+It takes a one-way partition and windows of seconds, and 20,000 runs of the fourth check did not meet it.
+
+## The 1 ms
+
+| Run | Each replica's longest reading, us |
+|---|---|
+| `storm-faults` | 1,034; 1,302; 6,512; 2,186; 458 |
+| `peak-faults` | 1,457; 2,477; 587; 1,853; 2,070. The first counted for `check-time` too |
+| `storm` on separate machines, leader paused | 7,584; 12,053; 7,172; 1,727; 6,011 |
+| The same with the power cut | 4,350; 3,291; 16,201; 8,423; 12,621 |
+
+None of these readings was traced. The machines still bill a first touch as before: a C loop over 2 GiB had 11 stores of over 1 ms on each of two. So the
+[reserve of touched pages](slow-checks.md#a-reserve-of-touched-pages) does seem to work on one machine, where 13 of 22 had failed. **It has not helped the storm on separate machines**,
+which failed twice, as it did both times before. All eight profiled runs passed, one at exactly 1,000 us. By the bare clock, 7 of the 23 would fail, and all 6 on separate machines.
+
 ## Two checks that were replaced
 
 **`answered`.** The old check was wrong: it called a batch dropped that was only behind its sender's own, and the promise allows delay. But
@@ -12,3 +76,7 @@ Now a batch has its 10 s from when it is overtaken or reaches the front of its s
 | Dropped in the last 4 s | Missed | Caught | Caught |
 | Dropped in a surge | Missed | Caught | Caught |
 | Held from 4 s until the load stops | Caught | **Missed** | Caught |
+
+**The backlog under pruning.** The old check was wrong: it looked for an answer by its tokens, which are meant to go. The new one is the same where nothing is due to be pruned,
+and otherwise wants the very receipt, and a retention that has run out. Two bugs were planted in real replicas, with a backlog of 30,000: tokens pruned before their time, and one pruned answer
+forgotten that was not in the history's sample. It reported 30,000 gone, and 1. With no bug it passed.
