@@ -218,3 +218,8 @@ was never checked. See [watching](watching.md). Tests: watcher `a_server_that_ha
 
 **Windows that closed while a watcher was down or cut off were not counted as missed.** It skipped to the first open answer, and said nothing.
 Test: watcher `windows_that_closed_while_a_watcher_was_down`.
+
+**A follower that could hear the leader and not call it looked well to parties.** It kept up with the log, which is all that a client went by, and held each read
+for 2 s. With two of them a watcher that had just restarted took 7 s over its first read, and a wrong answer became final; an older build lost an honest game. The simulator
+found it once in 10,000 runs (seed 752008662). To have the client remember who refused would still cost 2 s at each, and would leave claims stuck there. So the follower itself
+now keeps asking the leader a small question, and says in its pulse when that is overdue (`judge::uplink`). Test: judge `followers_that_hear_the_leader_and_cannot_call_it`.

@@ -8,9 +8,6 @@
 use tollgate_protocol::{LogTime, Settings};
 use tollgate_wire::{Pulse, ReplicaId};
 
-/// Long windows could afford more, but a claim that is stuck on a paused follower waits this long.
-const MAX_LAG_MS: u64 = 600;
-
 /// In a process with a long queue of tasks, one line's pulses may be read a second before another's.
 /// So a replica is behind only if its line's own task has run this many times since the others got
 /// ahead, and has still not heard it follow.
@@ -25,7 +22,7 @@ pub enum Standing {
     Follower,
     /// The others have gone on without it.
     Behind,
-    /// It knows of no leader, or is rejoining.
+    /// It can reach no leader, or is rejoining.
     Waiting,
     /// There is no connection to it.
     Unreachable,
@@ -50,7 +47,7 @@ struct Heard {
 
 impl Survey {
     pub(crate) fn new(replicas: u64, settings: &Settings) -> Self {
-        let max_lag_ms = MAX_LAG_MS.min(settings.response_window_ms / 5);
+        let max_lag_ms = settings.tolerated_lag_ms();
         let replicas = vec![None; replicas as usize];
         Self { max_lag_ms, term: 0, leader: None, now: LogTime(0), replicas }
     }

@@ -34,6 +34,7 @@ mod rejoin;
 mod replica;
 mod state;
 mod ticker;
+mod uplink;
 
 pub use backup::restore;
 pub use daemon::{Daemon, Listeners, Setup};

@@ -19,6 +19,7 @@ use crate::raft::{self, Leadership, Raft};
 use crate::reads::Reads;
 use crate::rejoin::Rejoin;
 use crate::state::Machine;
+use crate::uplink::Uplink;
 use crate::{Host, Peers, Reading, ReplicaId};
 
 /// How often a party hears from a replica when nothing changes.
@@ -96,6 +97,7 @@ pub struct Parts {
     pub(crate) intake: Intake,
     pub(crate) sequencer: Sequencer,
     pub(crate) reads: Reads,
+    pub(crate) uplink: Uplink,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
 
@@ -130,10 +132,11 @@ impl Replica {
         let replica = Self(Arc::new(Parts {
             id,
             judge: config.judge,
-            rejoin: Rejoin::new(id, host.boot, raft.clone(), peers, machine.clone()),
+            rejoin: Rejoin::new(id, host.boot, raft.clone(), peers.clone(), machine.clone()),
             intake: Intake::new(forwarder),
             sequencer,
             reads,
+            uplink: Uplink::default(),
             leadership,
             host,
             halt,
@@ -141,6 +144,7 @@ impl Replica {
             machine,
         }));
         replica.halt.spawn(replica.clone().give_way_if_slow());
+        replica.halt.spawn(replica.clone().test_uplink(peers));
         replica.tend_raft(leading, transfers, config.log_retention_bytes);
         Ok(replica)
     }
@@ -212,7 +216,7 @@ impl Replica {
     fn pulse(&self) -> Pulse {
         let term = self.leadership.borrow().term;
         let now = self.machine.progress().borrow().now;
-        Pulse { term, leader: self.leader(), now }
+        Pulse { term, leader: self.leader().filter(|_| !self.is_unheard(now)), now }
     }
 
     pub(crate) fn until_stopped<T>(

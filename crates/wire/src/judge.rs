@@ -44,7 +44,7 @@ pub struct Unavailable(pub String);
 pub struct Pulse {
     /// Grows with every election.
     pub term: u64,
-    /// None while it knows of no leader, or is rejoining.
+    /// None while it knows of no leader, cannot reach the one that it knows of, or is rejoining.
     pub leader: Option<ReplicaId>,
     /// The log time that it has reached.
     pub now: LogTime,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -225,7 +226,8 @@ impl Cpu for Processor {
 /// The replicas that are plugged in.
 pub type Switch = watch::Sender<BTreeMap<ReplicaId, Replica>>;
 
-pub struct Cable(pub Switch, pub ReplicaId);
+/// While its flag is set, its replica answers calls and those that it makes go nowhere.
+pub struct Cable(pub Switch, pub ReplicaId, pub Arc<AtomicBool>);
 
 impl Network for Cable {
     fn exchange(
@@ -234,6 +236,9 @@ impl Network for Cable {
         _: Link,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
+        if self.2.load(Ordering::Relaxed) {
+            return stream::pending().boxed();
+        }
         let (mut switch, ends) = (self.0.subscribe(), [self.1, peer]);
         let is_cut =
             move |plugged: &BTreeMap<_, _>| !ends.iter().all(|end| plugged.contains_key(end));

@@ -3,6 +3,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tokio::time::{sleep, timeout};
-use tollgate_client::{Client, Party};
+use tollgate_client::{Client, Party, Standing};
 use tollgate_judge::host::Pool;
 use tollgate_judge::{Boot, Config, Host, Peers, Replica, Role, Stopped};
 use tollgate_protocol::{
@@ -35,6 +36,7 @@ struct Node {
     log: Arc<Log>,
     state: Arc<State>,
     cpu: Arc<Processor>,
+    is_mute: Arc<AtomicBool>,
 }
 
 struct Bench {
@@ -58,10 +60,11 @@ fn genesis() -> Genesis {
 
 async fn boot(switch: &Switch, id: ReplicaId, log: Log, state: Arc<State>) -> Node {
     let (log, cpu) = (Arc::new(log), Arc::new(Processor::default()));
+    let is_mute = Arc::<AtomicBool>::default();
     let host = Host {
         log: log.clone(),
         state: state.clone(),
-        network: Arc::new(Cable(switch.clone(), id)),
+        network: Arc::new(Cable(switch.clone(), id, is_mute.clone())),
         cpu: cpu.clone(),
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
@@ -75,7 +78,7 @@ async fn boot(switch: &Switch, id: ReplicaId, log: Log, state: Arc<State>) -> No
     };
     let replica = Replica::start(config, host).await.unwrap();
     switch.send_modify(|plugged| _ = plugged.insert(id, replica.clone()));
-    Node { replica, log, state, cpu }
+    Node { replica, log, state, cpu, is_mute }
 }
 
 struct Dialer(Switch);
@@ -174,7 +177,7 @@ async fn claims_survive_a_power_cut_between_checkpoints_with_two_disks_lost() {
     assert_eq!(bench.client.overview().await.counts.claimed, 100);
     assert_eq!(bench.sell(42).await, AnswerNo(42));
 
-    let peers = Peers::new(Arc::new(Cable(bench.switch.clone(), 4)));
+    let peers = Peers::new(Arc::new(Cable(bench.switch.clone(), 4, Arc::default())));
     sleep(SECOND).await;
     let index = peers.hash_state(bench.roles()[0].replica.status().leader.unwrap()).await.unwrap();
     for id in 1..5 {
@@ -319,6 +322,24 @@ async fn a_flood_gets_an_answer_to_every_batch_and_takes_nobodys_guarantee() {
         acks.sort_by_key(|ack| ack.id);
         assert!(acks.iter().map(|ack| ack.id).eq(0..FLOOD as u64));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_that_hear_the_leader_and_cannot_call_it_are_passed_over_until_they_can() {
+    let bench = Bench::new().await;
+    let [_, _, mute @ ..] = bench.roles();
+    mute.iter().for_each(|node| node.is_mute.store(true, Ordering::Relaxed));
+    let errands = async {
+        for nonce in 0..8 {
+            bench.sell(nonce).await;
+            bench.client.overview().await;
+        }
+    };
+    timeout(SECOND, errands).await.unwrap();
+
+    mute.iter().for_each(|node| node.is_mute.store(false, Ordering::Relaxed));
+    sleep(2 * SECOND).await;
+    assert!(!bench.client.standings().contains(&Standing::Waiting));
 }
 
 #[tokio::test(start_paused = true)]
