@@ -6,6 +6,7 @@ virtual machines (AMD EPYC) that had run nothing before, with its history checke
 - **With real processes, nothing acknowledged was lost, no verdict was wrong, and no honest party forfeited.**
 - **The simulator [found a bug](#a-read-that-keeps-asking-the-wrong-replicas)** in one of 10,000 runs from seed 752,000,000: a wrong answer became final.
 - **[The 1 ms](#the-1-ms) failed** in 2 of 23 runs on one machine, and in 2 of 6 [on separate machines](../docs/machines.md). Nothing else did.
+- **[The repeat](#the-repeat)**, after that bug was fixed, failed only the 1 ms, in the same 2 of 6.
 
 ## The workloads
 
@@ -80,3 +81,40 @@ Now a batch has its 10 s from when it is overtaken or reaches the front of its s
 **The backlog under pruning.** The old check was wrong: it looked for an answer by its tokens, which are meant to go. The new one is the same where nothing is due to be pruned,
 and otherwise wants the very receipt, and a retention that has run out. Two bugs were planted in real replicas, with a backlog of 30,000: tokens pruned before their time, and one pruned answer
 forgotten that was not in the history's sample. It reported 30,000 gone, and 1. With no bug it passed.
+
+## The repeat
+
+Everything was run once more at `7f46a5f`, which has [the fix](bugs.md), on new machines, by someone else who wrote none of the system.
+**Nothing acknowledged was lost, no verdict was wrong, and no honest party forfeited.**
+
+| Runs | Passed | Failed |
+|---|---|---|
+| On one machine: the 23 above, and two new workloads | 25 | |
+| [On separate machines](../docs/machines.md) | 4 | 2: `check-readings`, in both runs of `storm` |
+| Simulated, from seed 863,000,000 | 10,000 | |
+
+In those two, the replicas' longest readings were 9,459; 6,338; 7,973; 11,617; 9,474 us with the leader paused, and 10,769; 9,384; 9,134; 8,323; 14,749 with the power cut.
+None was traced. The fix has nothing to do with the 1 ms, so that `storm-faults` and `peak-faults` passed this time is presumably chance; the latter read 917 us.
+By the bare clock, 5 of the 25 would fail, and 5 of the 6. The C loop had 12 and 13 slow first touches.
+
+One goal was missed: with 80 ms between sites, a paused leader stopped receipts for 1.66 s, against 1.5 s. The election took two terms.
+The longest ordinary receipt in `surge` took 12.0 s, and 9.2 s when profiled, against 3.2 and 7.5 s before; in `surge-faults`, 11.2 s against 6.2. One run each cannot say whether that is noise.
+
+**Seed 752008662 passes, but that shows nothing.** It also passes if the follower asks its question and never says that it is overdue, presumably because the new
+messages shift the schedule. The evidence for the fix is judge `followers_that_hear_the_leader`, which does fail then.
+
+### Faults with games open
+
+`long-answers` and `every-fault` are as they were. Two new workloads have the same faults, and cheats that move at the last moment. They were tried three times at
+about `3511bec`, and passed each time. After the first, `long-siege` had its faults put 15 s later, because hardly a game had got past its first round.
+
+| `long-siege`: 40 right answers of 708 to 1,953 positions | Games open on them | Of those, past a pick |
+|---|--:|--:|
+| Their server killed | 950 | 214 |
+| Restored | 1,040 | 321 |
+| The leader killed | 1,100 | 357 |
+| The server wiped | 1,135 | 378 |
+
+After the wipe the server made 173 more moves on the 38 answers that were under attack, and all 40 stood. Each of the 14 faults of `every-fault-in-play` struck with
+20 to 472 games open. In both, most of the open games were presumably waiting for a cheat, and not for the party that was hit.
+The second loss and the pause in `storm-faults` still find no game open.
