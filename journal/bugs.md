@@ -223,3 +223,6 @@ Test: watcher `windows_that_closed_while_a_watcher_was_down`.
 for 2 s. With two of them a watcher that had just restarted took 7 s over its first read, and a wrong answer became final; an older build lost an honest game. The simulator
 found it once in 10,000 runs (seed 752008662). To have the client remember who refused would still cost 2 s at each, and would leave claims stuck there. So the follower itself
 now keeps asking the leader a small question, and says in its pulse when that is overdue (`judge::uplink`). Test: judge `followers_that_hear_the_leader_and_cannot_call_it`.
+
+**The cluster file was rewritten in place.** A crash or a full disk during `operator replace` would have left the operator's copy empty, and one during `key new` a
+broken key that could not be overwritten. Found by reading. Both now go by way of a temporary file. Test: wire `the_old_cluster_file_stays_whole`.

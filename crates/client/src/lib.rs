@@ -131,19 +131,19 @@ impl Client {
     }
 
     /// Hands in `bytes` as they are, whether or not they are a signed batch, until a replica
-    /// answers. Being busy is an answer.
+    /// responds, even if only to say that it is busy.
     pub async fn submit(&self, bytes: impl Into<Bytes>) -> Result<Vec<Outcome>, Refusal> {
         let bytes = bytes.into();
         let lane = Batch::decode(&bytes).map_or(Lane::Other, |batch| batch.body.lane());
         loop {
             let route = self.0.router.route(lane.into()).await;
-            if let Some(answer) = self.attempt(&route, bytes.clone()).await {
-                return answer;
+            if let Some(response) = self.attempt(&route, bytes.clone()).await {
+                return response;
             }
         }
     }
 
-    /// Sends a batch once. With no answer, it may or may not have taken effect.
+    /// Sends a batch once. With no response, it may or may not have taken effect.
     async fn attempt(&self, route: &Route, batch: Bytes) -> Option<Result<Vec<Outcome>, Refusal>> {
         // The replica would hang up, on every identity that shares the line.
         if batch.len() > MAX_REQUEST_BYTES / 2 {

@@ -37,13 +37,13 @@ pub(crate) struct Line {
 struct Unanswered {
     next_id: u64,
     by_id: BTreeMap<u64, (LogTime, oneshot::Sender<Response>)>,
-    /// When the last answer came.
+    /// When the last response came.
     heard_at: LogTime,
     /// When the newest batch that has been answered was sent.
     reached: LogTime,
     /// When the newest batch that has been given up on was sent.
     forgotten: LogTime,
-    /// How long the last answer took, at least.
+    /// How long the last response took, at least.
     trip_ms: u64,
 }
 
@@ -84,7 +84,7 @@ impl Line {
 
     /// A replica answers everything, so this is only a backstop: for one that pulses and is stuck, or
     /// has passed a batch over. One that is working through a long queue must be left to it. Each
-    /// batch would be sent again before its turn came, and no answer would ever be heeded. The same
+    /// batch would be sent again before its turn came, and no response would ever be heeded. The same
     /// goes for one that takes longer than `patience_ms` over each batch, once it has been seen to.
     fn forget_neglected(&self, now: LogTime, patience_ms: u64) {
         let mut unanswered = lock(&self.unanswered);

@@ -11,7 +11,7 @@ pub struct Stats {
     pub batches: u64,
     /// Those that were given up on and sent again, because of a failover.
     pub unanswered: u64,
-    busy: [u64; 4],
+    busy: [u64; Lane::ALL.len()],
 }
 
 impl Stats {
@@ -25,7 +25,7 @@ impl Stats {
 pub(crate) struct Counters {
     batches: AtomicU64,
     unanswered: AtomicU64,
-    busy: [AtomicU64; 4],
+    busy: [AtomicU64; Lane::ALL.len()],
 }
 
 impl Counters {

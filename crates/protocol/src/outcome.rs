@@ -1,4 +1,4 @@
-//! What the judge answers, to an act and about an answer.
+//! What becomes of an act, of a game and of an answer.
 
 use std::fmt;
 
@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{AnswerId, ClusterId, Credits, Identity, Receipt, Side, Signed};
 
-/// The judge's answer to one act, as a party gets it.
+/// What became of one act, as a party gets it.
 pub type Outcome = Result<Done<Signed<Receipt>>, Refusal>;
 
 /// An act has taken effect. The rules make bare receipts, and a replica signs them on the way out.

@@ -1,4 +1,4 @@
-//! What anyone can ask the judge. A party can rebuild all that it needs from these answers, so it
+//! What anyone can ask the judge. A party can rebuild all that it needs from the replies, so it
 //! can afford to lose its disk or its place in the feed.
 
 use std::sync::Arc;
@@ -49,7 +49,7 @@ pub enum Query {
     },
 }
 
-/// The answer to the [`Query`] of the same name.
+/// The reply to the [`Query`] of the same name.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each is described by its query")]
 pub enum Reply {

@@ -57,14 +57,14 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The widest dissection that fits in an act.
+    pub const MAX_ARITY: u8 = 120;
+
     /// How much log time may pass a replica by before parties should turn to another. Long windows
     /// could afford more, but a claim that is stuck on a paused follower waits this long.
     pub fn tolerated_lag_ms(&self) -> u64 {
         (self.response_window_ms / 5).min(600)
     }
-
-    /// The widest dissection that fits in an act.
-    pub const MAX_ARITY: u8 = 120;
 
     /// Checks that games can be played under these settings.
     pub fn check(&self) -> Result<(), Refusal> {

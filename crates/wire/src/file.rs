@@ -1,12 +1,13 @@
 //! Small versioned TOML files.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tempfile::{NamedTempFile, PersistError};
 
 const VERSION: i64 = 1;
 
@@ -50,24 +51,32 @@ pub fn check_secret(path: &Path) -> Result<(), FileError> {
 }
 
 pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
-    save(path, value, OpenOptions::new().create(true).truncate(true))
+    save(path, value, 0o666, |draft| draft.persist(path))
 }
 
 /// Never replaces a file: a key that is overwritten is gone, with all that it owned.
 pub(crate) fn write_secret(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
-    save(path, value, OpenOptions::new().create_new(true).mode(0o600))
+    save(path, value, 0o600, |draft| draft.persist_noclobber(path))
 }
 
-fn save(path: &Path, value: &impl Serialize, options: &mut OpenOptions) -> Result<(), FileError> {
+/// The file takes its name only once it is whole, so a crash or a full disk leaves what was there.
+fn save(
+    path: &Path,
+    value: &impl Serialize,
+    mode: u32,
+    name: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
+) -> Result<(), FileError> {
     let body = toml::to_string(value).map_err(|error| FileError::new(path, error))?;
-    let mut save = || -> io::Result<()> {
+    let save = || -> io::Result<()> {
         let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         let directory = directory.unwrap_or(Path::new("."));
         fs::create_dir_all(directory)?;
-        let mut file = options.write(true).open(path)?;
-        file.write_all(format!("version = {VERSION}\n{body}").as_bytes())?;
-        file.sync_all()?;
-        fs::File::open(directory)?.sync_all()
+        let permissions = Permissions::from_mode(mode);
+        let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        draft.write_all(format!("version = {VERSION}\n{body}").as_bytes())?;
+        draft.as_file().sync_all()?;
+        name(draft)?;
+        File::open(directory)?.sync_all()
     };
     save().map_err(|error| FileError::new(path, error))
 }

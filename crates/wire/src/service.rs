@@ -45,10 +45,10 @@ pub fn service(judge: Arc<dyn Judge>) -> JudgeServer<Edge> {
 /// Translates between protobuf and a [`Judge`].
 pub struct Edge(Arc<dyn Judge>);
 
-type Answer<T> = Result<Response<T>, Status>;
+type Returned<T> = Result<Response<T>, Status>;
 type Stream<P> = BoxStream<'static, Result<P, Status>>;
 
-fn respond<T: Convert<P> + 'static, P>(items: BoxStream<'static, T>) -> Answer<Stream<P>> {
+fn respond<T: Convert<P> + 'static, P>(items: BoxStream<'static, T>) -> Returned<Stream<P>> {
     Ok(Response::new(items.map(|item| Ok(item.to_proto())).boxed()))
 }
 
@@ -64,27 +64,27 @@ impl judge_server::Judge for Edge {
     type SubmitStream = Stream<proto::Ack>;
     type FeedStream = Stream<proto::Bulletin>;
 
-    async fn pulses(&self, _: Request<proto::PulsesRequest>) -> Answer<Self::PulsesStream> {
+    async fn pulses(&self, _: Request<proto::PulsesRequest>) -> Returned<Self::PulsesStream> {
         respond(self.0.pulses())
     }
 
     async fn submit(
         &self,
         request: Request<Streaming<proto::Submission>>,
-    ) -> Answer<Self::SubmitStream> {
+    ) -> Returned<Self::SubmitStream> {
         let decode = |message: Result<_, _>| Convert::from_proto(message.ok()?).ok();
         let submissions = request.into_inner().scan((), move |(), message| ready(decode(message)));
         respond(self.0.submit(submissions.boxed()))
     }
 
-    async fn ask(&self, request: Request<proto::Query>) -> Answer<proto::Reply> {
+    async fn ask(&self, request: Request<proto::Query>) -> Returned<proto::Reply> {
         match self.0.query(Convert::from_proto(request.into_inner())?).await {
             Ok(reply) => Ok(Response::new(reply.to_proto())),
             Err(why) => Err(Status::unavailable(why.0)),
         }
     }
 
-    async fn feed(&self, request: Request<proto::FeedRequest>) -> Answer<Self::FeedStream> {
+    async fn feed(&self, request: Request<proto::FeedRequest>) -> Returned<Self::FeedStream> {
         let proto::FeedRequest { after, topics } = request.into_inner();
         respond(self.0.feed(after.map(Cursor), Convert::from_proto(topics)?))
     }

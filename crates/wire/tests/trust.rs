@@ -79,6 +79,17 @@ fn files_read_back_as_written_and_keys_are_never_overwritten() {
 }
 
 #[test]
+fn the_old_cluster_file_stays_whole_until_the_new_one_takes_its_place() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, old_path) = (dir.path().join("cluster.toml"), dir.path().join("old.toml"));
+    let (old, new) = (founding().cluster, founding().cluster);
+    old.write(&path).unwrap();
+    fs::hard_link(&path, &old_path).unwrap();
+    new.write(&path).unwrap();
+    assert_eq!([old_path, path].map(|path| Cluster::read(&path).unwrap()), [old, new]);
+}
+
+#[test]
 fn a_key_that_others_can_read_is_refused() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("party.key");

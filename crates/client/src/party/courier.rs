@@ -30,10 +30,11 @@ impl Party {
         let mut unanswered = vec![];
         if !acts.is_empty() {
             let batch = self.identity().sign(client.cluster(), Batch { acts });
-            let answer = client.attempt(&route, encode(&batch).into()).await;
+            let response = client.attempt(&route, encode(&batch).into()).await;
             let letters = batch.body.acts.into_iter().zip(listeners);
-            let outcomes = answer
-                .map(|answer| answer.unwrap_or_else(|refusal| vec![Err(refusal); letters.len()]));
+            let outcomes = response.map(|response| {
+                response.unwrap_or_else(|refusal| vec![Err(refusal); letters.len()])
+            });
             unanswered = match outcomes {
                 Some(outcomes) if outcomes.len() == letters.len() => {
                     self.settle(lane, letters.zip(outcomes)).await
