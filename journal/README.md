@@ -1,0 +1,68 @@
+# The journal
+
+One file for each decision: what the problem was and how we knew, what was tried and with what numbers, what failed, and which
+guesses were wrong. A figure is of the code of its day; [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+
+Someone with half an hour should read [shared dissections](shared-dissections.md), [deadlines](deadlines.md), [log time](log-time.md)
+and [rejoining](rejoining.md).
+
+| The engine and the machine | |
+|---|---|
+| [peers](peers.md) | What opML and Truebit do, and where this differs |
+| [number-formats](number-formats.md) | Which integers stand for what, and what each choice costs in perplexity |
+| [import](import.md) | From a GGUF file to the same root everywhere |
+| [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |
+| [instruction-set](instruction-set.md) | RV64IM and four block instructions |
+| [memory-layout](memory-layout.md) | The address space, and the leaf that keeps a proof under 4 KiB |
+| [node-size](node-size.md) | A node for each operator, or for each layer |
+| [traces](traces.md) | Any root or proof from one replay |
+
+| The game | |
+|---|---|
+| [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
+| [deadlines](deadlines.md) | Owed work, and whose the allowance is |
+| [floor-speed](floor-speed.md) | How slow an honest party may be |
+| [log-time](log-time.md) | A clock that stalls and floods cannot cheat |
+| [bonds](bonds.md) | What is locked, burned and rewarded |
+| [dispute-memory](dispute-memory.md) | Paging games, so that no challenge is refused for want of room |
+
+| The judge | |
+|---|---|
+| [raft-and-stores](raft-and-stores.md) | The Raft library and the two stores |
+| [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | One mechanism for restarts, snapshots and hashes |
+| [rejoining](rejoining.md) | Coming back with an old or empty disk |
+| [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
+| [admission](admission.md) | Who is served under overload |
+| [connections](connections.md) | Whom to hang up on |
+| [feed](feed.md) | Telling parties what happened |
+| [backlog](backlog.md) | Fourteen million answers in level memory |
+| [slow-checks](slow-checks.md) | What lands inside the 1 ms, and how to measure it |
+
+| The parties | |
+|---|---|
+| [client-batching](client-batching.md) | When acts are sent, and how many together |
+| [client-failover](client-failover.md) | Finding a replica that works, without a clock |
+| [players-and-dockets](players-and-dockets.md) | Playing thousands of games at once |
+| [staggered-moves](staggered-moves.md) | Why most challengers can wait |
+| [selling](selling.md) | How a server batches buyers, and what it keeps |
+| [paying-once](paying-once.md) | Failing over between servers |
+| [watching](watching.md) | What to check when there is too much |
+| [explorer](explorer.md) | Showing a storm without slowing it |
+| [operations](operations.md) | Hand-over, backups, settings and alerts |
+
+| Speed | |
+|---|---|
+| [load](load.md) | The driver that runs a workload |
+| [baseline](baseline.md) | The first system that worked |
+| [storm-bounds](storm-bounds.md) | What bounded the storm then, and the choice of arity |
+| [storm-second-pass](storm-second-pass.md) | From 1.65 s to about one |
+| [receipt-time](receipt-time.md) | Where a receipt's milliseconds go |
+| [etcd](etcd.md) | A goal that was missed, and why |
+
+| Finding what is wrong | |
+|---|---|
+| [bugs](bugs.md) | Each bug, its cause and its test |
+| [simulator](simulator.md) | Whole clusters from a seed, and the planted bugs |
+| [replica-faults](replica-faults.md) | Five real replicas under faults |
+| [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
+| The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md) and [fifth](fifth-check.md) checks | Recorded histories held against each promise, independently |
