@@ -29,17 +29,17 @@ would let a party that stops reading hold a ticket, and so the clock, for ever. 
 
 ## Bytes were the wrong unit
 
-The first window was six entries of 96 KiB. That is 50 ms of picks, or 3 ms of dissections, and a claim
-cannot overtake what is already in the log. A batch now weighs its bytes plus 100 for each act, and the window
-is four entries of about 2 ms, plus the [quickest round trip seen](#the-window-of-a-new-leader). The last
-term is for distant sites, and has not been measured. Only reasoned about: a window that shrinks when latency grows would take a slow fsync for
+The first pipeline was six entries of 96 KiB. That is 50 ms of picks, or 3 ms of dissections, and a claim
+cannot overtake what is already in the log. A batch now weighs its bytes plus 100 for each act, and the pipeline
+is four entries of about 2 ms, plus the [quickest round trip seen](#the-pipeline-of-a-new-leader). The last
+term is for distant sites, and has not been measured. Only reasoned about: a pipeline that shrinks when latency grows would take a slow fsync for
 congestion, and leave the rules idle.
 
 *Measured* receipts during the storm, 230 a second. The runs were not under the same load:
 
 | | Load | p50 | p99 |
 |---|---|---|---|
-| Window in bytes, shared lock, checkpoints in mid-storm | 20 | 44 ms | 169 ms |
+| Pipeline in bytes, shared lock, checkpoints in mid-storm | 20 | 44 ms | 169 ms |
 | | 20-90, five runs with various allocator settings | 37-55 ms | 191-393 ms |
 | After all three changes | 45, two runs | 37-42 ms | 119-124 ms |
 | | 105 | 47 ms | 127 ms |
@@ -80,7 +80,7 @@ coming. Whatever is left then is 10 s old, so a batch dropped in the last 10 s i
 a queue at the end may now take 30 s and not 10. No delay in the middle of a run was ever limited. The checker is unchanged. It gave up more than that, and [was tightened](fifth-check.md#two-checks-that-were-replaced).
 
 **Also tried: a truer weight for claims**, 1,500 an act in place of 100. One pair of `surge.json`, side by side on a very busy machine, took 214 s against 236, and log time
-ran at the same 0.65 of real time. That is within the noise, and it would narrow the window for claims, so it was not kept.
+ran at the same 0.65 of real time. That is within the noise, and it would narrow the pipeline for claims, so it was not kept.
 
 ## What is left
 
@@ -92,13 +92,13 @@ A flood of [connections](connections.md) is bounded in memory, but not in the wo
 asks for. They can slow log time, since every session's eight checks are ahead of the next tick, but by the
 same token they cannot make anyone late.
 
-## The window of a new leader
+## The pipeline of a new leader
 
 [After `surge`](fourth-check.md#surge-stopped-log-time), a leader counted only the trips of entries proposed with little in flight, timed until they were applied.
 Writing its test showed that wrong both ways. A new leader does not tick for half a second, so under load it makes no such trip, and kept four
-entries in flight however far away its peers were. And if it did make one, behind slow rules, that one set the window for as long as the load lasted.
+entries in flight however far away its peers were. And if it did make one, behind slow rules, that one set the pipeline for as long as the load lasted.
 
-*Measured* on the paused clock (`tests/judge/paused/window.rs`), in entries in flight:
+*Measured* on the paused clock (`tests/judge/paused/pipeline.rs`), in entries in flight:
 
 | | Wanted | Light entries, until applied | Now |
 |---|---|---|---|
@@ -111,3 +111,6 @@ trip, beyond the 8 ms of the four spare entries. Rules that have a queue are not
 
 In four more runs of each, log time after 74 s was 61 to 71 s, against 43 to 65 with light entries; receipts were 56,000 to 105,000, against 73,000 to 206,000.
 All these runs were cut short, on a machine with a load of 100 to 280. They show that log time runs, and no more: whether receipts are slower is not settled.
+
+**Seen by reading, and left.** The quickest trip is kept for the whole reign. A leader that began with a quorum nearby, and then loses it, keeps the narrow pipeline
+for the distant peers until the next election. That costs throughput and no deadline, since ticks wait for admitted moves. It has not been measured.

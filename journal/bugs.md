@@ -140,7 +140,7 @@ to carry demands too. It showed as 32 million picks in 1.3 million acts. No test
 
 **A surge of claims all but stopped log time, and starved other sellers for minutes.** Each change of leader had the whole surge sent again, a new leader
 kept 56 entries in flight, and full batches crowded lone claims out of the signature checks. See [the fourth check](fourth-check.md#surge-stopped-log-time). Tests: client
-`a_change_of_leader_repeats_only_a_megabyte`; judge `full_batches_of_claims_get_little_more`; for the leader's window, only `surge.json`.
+`a_change_of_leader_repeats_only_a_megabyte`; judge `full_batches_of_claims_get_little_more`; for the leader's pipeline, only `surge.json`.
 
 ## Found with 14 million answers
 
@@ -210,8 +210,8 @@ Test: judge `a_connection_to_a_peer_that_goes_dead_while_idle`.
 **`load` took pruning for a rollback.** It [looked for the backlog by its tokens](fourth-check.md#pruning-looks-like-a-rollback). Tests: load `census`;
 tollgate `every_promise_holds_while_tokens_are_pruned`, `replicas_that_were_away_while_tokens_were_pruned`.
 
-**A new leader's window stayed narrow far from its peers, and went wide behind slow rules.** See [admission](admission.md#the-window-of-a-new-leader).
-Tests: judge `paused::window`.
+**A new leader's pipeline stayed narrow far from its peers, and went wide behind slow rules.** See [admission](admission.md#the-pipeline-of-a-new-leader).
+Tests: judge `paused::pipeline`.
 
 **Wrong answers could be buried under right ones.** A watcher went in log order and stopped reading when its queue was full, so the end of a flood
 was never checked. See [watching](watching.md). Tests: watcher `a_server_that_has_been_caught_cannot_bury`, `no_place_in_a_flood_is_safe`.

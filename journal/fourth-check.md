@@ -70,7 +70,7 @@ The five replicas share one core, so the leader [looks slow and hands over](stuc
 | And the second | 182; 261 | 161; 199 | 376; 394 |
 | **And the third** | **142; 160** | **10.6; 3.1** | 369; 371 |
 
-These runs do not show that the second helps. It had no test, and [was wrong](admission.md#the-window-of-a-new-leader). It was kept because the log showed 40 to 50 entries between ticks under new leaders.
+These runs do not show that the second helps. It had no test, and [was wrong](admission.md#the-pipeline-of-a-new-leader). It was kept because the log showed 40 to 50 entries between ticks under new leaders.
 With the first two alone, `overload` passed, `storm-faults` failed only `check-readings` (415; 7,134), and 5,000 simulated runs had no violation.
 
 What it costs, on separate machines: one client filed two million claims in 63 and 84 s, against 55 and 79. From 80 ms away it filed 50,000 in 10 s,

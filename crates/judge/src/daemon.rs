@@ -1,9 +1,9 @@
 //! A replica on real files, sockets and threads.
 
 use std::error::Error;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
@@ -138,6 +138,29 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime, Stopped> {
         .map_err(misconfigured)
 }
 
+fn register(runtime: &Runtime, listener: TcpListener) -> Result<tokio::net::TcpListener, Stopped> {
+    runtime.block_on(async { listener.try_into() }).map_err(misconfigured)
+}
+
+/// Tells a directory that is not this replica's to use from a disk that has failed.
+fn unusable(data: &Path, error: &io::Error) -> Stopped {
+    match error.kind() {
+        ErrorKind::ResourceBusy | ErrorKind::PermissionDenied | ErrorKind::Unsupported => {
+            Stopped::Misconfigured(format!("cannot use {}: {error}", data.display()))
+        }
+        _ => Stopped::disk(error),
+    }
+}
+
+fn prepare_memory() {
+    // The first touch of a huge page clears 2 MiB, which would take a check far over its budget.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+    if let Err(why) = touch_program() {
+        tracing::info!("cannot load the whole program ({why}); the first checks may be slow");
+    }
+}
+
 fn run(
     setup: Setup,
     listeners: Listeners,
@@ -147,12 +170,7 @@ fn run(
     if secrets.judge().key() != cluster.genesis.judge {
         return Err(Stopped::Misconfigured("the key file is not one of this cluster's".to_owned()));
     }
-    // The first touch of a huge page clears 2 MiB, which would take a check far over its budget.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
-    if let Err(why) = touch_program() {
-        tracing::info!("cannot load the whole program ({why}); the first checks may be slow");
-    }
+    prepare_memory();
     let threads = Threads::start(is_profiled).map_err(misconfigured)?;
     // They share the cores with the rules and the signatures. More threads would only wake each other.
     let workers = cores().div_ceil(2);
@@ -160,16 +178,9 @@ fn run(
         (runtime("consensus", workers.min(2))?, runtime("parties", workers)?);
     let book = consensus.block_on(async { AddressBook::new(&cluster, &secrets) });
     let book = Arc::new(book.map_err(misconfigured)?);
-    let unusable = |error: io::Error| match error.kind() {
-        io::ErrorKind::ResourceBusy
-        | io::ErrorKind::PermissionDenied
-        | io::ErrorKind::Unsupported => {
-            Stopped::Misconfigured(format!("cannot use {}: {error}", data.display()))
-        }
-        _ => Stopped::disk(&error),
-    };
-    claim_directory(&data).map_err(unusable)?;
     let (state, log) = (data.join("state"), data.join("log"));
+    let unusable = |error| unusable(&data, &error);
+    claim_directory(&data).map_err(unusable)?;
     let host = Host {
         state: Arc::new(FileState::open(&state).map_err(unusable)?),
         log: Arc::new(FileLog::open(&log).map_err(unusable)?),
@@ -182,13 +193,9 @@ fn run(
     let config = Config { id, genesis, judge, log_retention_bytes, lane_room: Config::LANE_ROOM };
     let replica = parties.block_on(Replica::start(config, host))?;
 
-    let Listeners { parties: for_parties, peers: for_peers, http: for_http } = listeners;
-    let register = |runtime: &Runtime, listener: TcpListener| {
-        runtime.block_on(async { listener.try_into() }).map_err(misconfigured)
-    };
-    let for_peers = Door::for_few(register(&consensus, for_peers)?);
-    let for_parties = Door::for_parties(register(&parties, for_parties)?);
-    let for_http = Door::for_few(register(&parties, for_http)?);
+    let for_peers = Door::for_few(register(&consensus, listeners.peers)?);
+    let for_parties = Door::for_parties(register(&parties, listeners.parties)?);
+    let for_http = Door::for_few(register(&parties, listeners.http)?);
     let peers = consensus.spawn(serve_peers(
         replica.clone(),
         book.clone(),
@@ -202,13 +209,15 @@ fn run(
     let probes = http::probes(&replica, book);
     report_footprint(&probes, &state, &log);
     let _ = started.send(replica.clone());
+    let serving_parties = serve_parties(replica.clone(), secrets.party_tls(), for_parties);
+    let serving_http = axum::serve(for_http, http::routes(replica.clone(), &probes));
     let why = parties.block_on(async {
         tokio::select! {
             biased;
             why = replica.stopped() => why,
             Ok(Err(error)) = peers => misconfigured(error),
-            Err(error) = serve_parties(replica.clone(), secrets.party_tls(), for_parties) => misconfigured(error),
-            Err(error) = axum::serve(for_http, http::routes(replica.clone(), &probes)) => misconfigured(error),
+            Err(error) = serving_parties => misconfigured(error),
+            Err(error) = serving_http => misconfigured(error),
         }
     });
     replica.halt.stop(why.clone());

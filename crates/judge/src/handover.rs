@@ -8,13 +8,12 @@ use std::io;
 use std::time::Duration;
 
 use futures::future::select_ok;
-use openraft::async_runtime::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
-use tollgate_wire::REPLICAS;
 
+use crate::peer::others;
 use crate::peer::proto::Succession;
-use crate::raft::Wire;
+use crate::raft::{self, Wire};
 use crate::{Peers, Position, Replica, ReplicaId, Standing};
 
 /// How long an heir has to catch up. Writes go on meanwhile.
@@ -52,12 +51,11 @@ impl Replica {
 
     /// Hands over whenever this replica leads, applies entries slowly, and has a peer that does not.
     pub(crate) async fn give_way_if_slow(self) {
-        let (peers, mut lapses) = (Peers::new(self.host.network.clone()), 0u32);
+        let mut lapses = 0u32;
         loop {
-            let committed =
-                self.raft.metrics().borrow_watched().local_committed.map_or(0, |id| id.index);
+            let committed = raft::committed(&self.raft);
             sleep(SLOW).await;
-            let is_slow = || self.machine.progress().borrow().applied.index < committed;
+            let is_slow = || self.machine.applied().index < committed;
             lapses = if is_slow() && self.raft.is_leader() {
                 lapses + 1
             } else {
@@ -67,8 +65,9 @@ impl Replica {
                 continue;
             }
             lapses = 0;
-            for peer in (0..REPLICAS as ReplicaId).filter(|&peer| peer != self.id) {
-                if peers.applied(peer).await.is_ok_and(|it| it.index >= committed) && is_slow() {
+            for peer in others(self.id) {
+                if self.peers.applied(peer).await.is_ok_and(|it| it.index >= committed) && is_slow()
+                {
                     tracing::warn!("slower than replica {peer} to apply entries; check the disk");
                     if self.hand_over(Some(peer)).await.is_ok() {
                         break;
@@ -79,10 +78,8 @@ impl Replica {
     }
 
     async fn choose(&self, wanted: Option<ReplicaId>, last: Position) -> Option<ReplicaId> {
-        let peers = Peers::new(self.host.network.clone());
-        let others = (0..REPLICAS as ReplicaId).filter(|&peer| peer != self.id);
-        let heirs = wanted.map_or_else(|| others.collect(), |heir| vec![heir]);
-        let racing = heirs.into_iter().map(|heir| Box::pin(catch_up(&peers, heir, last)));
+        let heirs = wanted.map_or_else(|| others(self.id).collect(), |heir| vec![heir]);
+        let racing = heirs.into_iter().map(|heir| Box::pin(catch_up(&self.peers, heir, last)));
         Some(timeout(CATCHING_UP, select_ok(racing)).await.ok()?.ok()?.0)
     }
 
@@ -110,6 +107,8 @@ async fn catch_up(peers: &Peers, heir: ReplicaId, last: Position) -> io::Result<
 
 #[cfg(test)]
 mod tests {
+    use tollgate_wire::REPLICAS;
+
     use super::*;
     use crate::LocalJudge;
 

@@ -9,6 +9,8 @@
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; checkpoints and snapshots |
 //! | `reads`, `feed` | telling parties of the state |
+//! | `uplink` | whether a follower is of any use to them |
+//! | `halt`, `meters` | how a replica stops, and what it counts |
 //! | [`host`] | all that the above need from a machine |
 //! | `os`, `daemon`, `door`, `http` | the real machine, the listeners, and who may stay connected |
 //!

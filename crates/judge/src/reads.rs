@@ -52,8 +52,11 @@ impl Reads {
                     index = asking => index,
                     _ = leadership.changed() => None,
                 };
-                for (reader, index) in readers.drain(..).zip(index.into_iter().cycle()) {
-                    let _ = reader.send(index);
+                for reader in readers.drain(..) {
+                    // One that is dropped learns that there is no leader to be had.
+                    if let Some(index) = index {
+                        let _ = reader.send(index);
+                    }
                 }
             }
         };

@@ -85,6 +85,8 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Replica(Arc<Parts>);
 
+/// What the handles share. The modules that join several parts (`intake`, `reads`, `handover` and
+/// `peer`) each add their own methods to [`Replica`]. It is public only because `Deref` names it.
 #[doc(hidden)]
 pub struct Parts {
     pub(crate) id: ReplicaId,
@@ -92,6 +94,7 @@ pub struct Parts {
     pub(crate) host: Host,
     pub(crate) halt: Halt,
     pub(crate) raft: Raft,
+    pub(crate) peers: Peers,
     pub(crate) machine: Arc<Machine>,
     pub(crate) rejoin: Rejoin,
     pub(crate) intake: Intake,
@@ -113,9 +116,10 @@ impl Replica {
     /// Opens the state and starts to rejoin. Parties are served on the calling runtime.
     pub async fn start(config: Config, host: Host) -> Result<Self, Stopped> {
         let (id, halt, peers) = (config.id, Halt::default(), Peers::new(host.network.clone()));
-        let opening = (config.clone(), host.clone(), halt.clone());
-        let machine =
-            host.cpu.run(Pool::Rules, move || Machine::open(&opening.0, opening.1, opening.2));
+        let machine = host.cpu.run(Pool::Rules, {
+            let (config, host, halt) = (config.clone(), host.clone(), halt.clone());
+            move || Machine::open(&config, host, halt)
+        });
         let machine = Arc::new(machine.await.map_err(|error| Stopped::Broken(error.to_string()))??);
         let transfers = raft::Transfers::default();
         let raft = raft::start(id, &host, machine.clone(), transfers.clone(), &halt).await?;
@@ -136,7 +140,8 @@ impl Replica {
             intake: Intake::new(forwarder),
             sequencer,
             reads,
-            uplink: Uplink::default(),
+            uplink: Uplink::new(machine.clone()),
+            peers: peers.clone(),
             leadership,
             host,
             halt,
@@ -144,7 +149,7 @@ impl Replica {
             machine,
         }));
         replica.halt.spawn(replica.clone().give_way_if_slow());
-        replica.halt.spawn(replica.clone().test_uplink(peers));
+        replica.halt.spawn(replica.uplink.clone().run(id, peers, replica.leadership.clone()));
         replica.tend_raft(leading, transfers, config.log_retention_bytes);
         Ok(replica)
     }
@@ -215,8 +220,8 @@ impl Replica {
 
     fn pulse(&self) -> Pulse {
         let term = self.leadership.borrow().term;
-        let now = self.machine.progress().borrow().now;
-        Pulse { term, leader: self.leader().filter(|_| !self.is_unheard(now)), now }
+        let now = self.machine.now();
+        Pulse { term, leader: self.leader().filter(|_| !self.uplink.is_overdue(now)), now }
     }
 
     pub(crate) fn until_stopped<T>(

@@ -4,36 +4,51 @@
 //! pass on no batch and answer no read, and their windows run while they wait for it. So it keeps
 //! asking the leader a small question, and names no leader in its pulse while that is overdue.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::sleep;
 use tollgate_protocol::LogTime;
 
-use crate::{Peers, Replica};
+use crate::raft::Leadership;
+use crate::state::Machine;
+use crate::{Peers, ReplicaId};
 
 const PAUSE: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
+#[derive(Clone)]
 pub(crate) struct Uplink {
+    machine: Arc<Machine>,
     /// In log time, which stands still if it is the leader that has stopped, or this replica.
-    asking_since: Mutex<Option<LogTime>>,
+    asking_since: Arc<Mutex<Option<LogTime>>>,
 }
 
-impl Replica {
-    pub(crate) fn is_unheard(&self, now: LogTime) -> bool {
-        let most_ms = self.machine.genesis.settings.tolerated_lag_ms();
-        self.uplink.asking_since.lock().is_some_and(|since| now.since(since) > most_ms)
+impl Uplink {
+    pub fn new(machine: Arc<Machine>) -> Self {
+        Self { machine, asking_since: Arc::default() }
     }
 
-    pub(crate) async fn test_uplink(self, peers: Peers) {
-        let mut leadership = self.leadership.clone();
+    pub fn is_overdue(&self, now: LogTime) -> bool {
+        let most_ms = self.machine.genesis.settings.tolerated_lag_ms();
+        self.asking_since.lock().is_some_and(|since| now.since(since) > most_ms)
+    }
+
+    /// Keeps asking whenever replica `id` follows a leader.
+    pub async fn run(
+        self,
+        id: ReplicaId,
+        peers: Peers,
+        mut leadership: watch::Receiver<Leadership>,
+    ) {
         loop {
-            let leader = leadership.borrow_and_update().leader.filter(|&leader| leader != self.id);
+            let leader = leadership.borrow_and_update().leader.filter(|&leader| leader != id);
             if let Some(leader) = leader {
-                *self.uplink.asking_since.lock() = Some(self.machine.progress().borrow().now);
+                *self.asking_since.lock() = Some(self.machine.now());
                 let answered = async {
                     while peers.applied(leader).await.is_err() {
-                        tokio::time::sleep(PAUSE).await;
+                        sleep(PAUSE).await;
                     }
                 };
                 tokio::select! {
@@ -41,9 +56,9 @@ impl Replica {
                     () = answered => {}
                     _ = leadership.changed() => {}
                 }
-                *self.uplink.asking_since.lock() = None;
+                *self.asking_since.lock() = None;
             }
-            tokio::time::sleep(PAUSE).await;
+            sleep(PAUSE).await;
         }
     }
 }

@@ -16,13 +16,13 @@
 //! It reads `/proc` and needs a dozen cores, so it is for Linux.
 
 mod backlog;
+#[path = "../../tests/judge/booth.rs"]
+mod booth;
 mod etcd;
 mod goods;
 mod moves;
 mod refusals;
 mod replicas;
-#[path = "../../tests/judge/stall.rs"]
-mod stall;
 mod storm;
 
 use std::path::Path;
@@ -36,8 +36,8 @@ use rustix::process::Signal;
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 
+use crate::booth::{Booth, OUTPUT, PROMPT};
 use crate::replicas::Replicas;
-use crate::stall::{OUTPUT, PROMPT, Stall};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -71,7 +71,7 @@ fn main() {
 }
 
 struct Market {
-    stall: Stall,
+    booth: Booth,
     servers: Vec<Party>,
     nonces: AtomicU64,
 }
@@ -79,18 +79,18 @@ struct Market {
 impl Market {
     async fn open(replicas: &Replicas) -> Arc<Self> {
         let clients = [(); 8].map(|()| Client::connect(&replicas.founding.cluster));
-        let stall = Stall::open(&clients[0], &replicas.founding.operator).await;
+        let booth = Booth::open(&clients[0], &replicas.founding.operator).await;
         let servers =
-            (0..SERVERS).zip(clients.iter().cycle()).map(|(n, client)| stall.party(client, n));
+            (0..SERVERS).zip(clients.iter().cycle()).map(|(n, client)| booth.party(client, n));
         let servers = futures::future::join_all(servers).await;
-        Arc::new(Self { stall, servers, nonces: AtomicU64::new(0) })
+        Arc::new(Self { booth, servers, nonces: AtomicU64::new(0) })
     }
 
     /// Files one claim, as the next server in turn, and gives the time to its receipt.
     async fn sell(self: Arc<Self>) -> Duration {
         let nonce = self.nonces.fetch_add(1, Ordering::Relaxed);
         let server = &self.servers[nonce as usize % self.servers.len()];
-        let claim = self.stall.claim(server.key(), nonce);
+        let claim = self.booth.claim(server.key(), nonce);
         let ready = Instant::now();
         server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
         ready.elapsed()

@@ -12,8 +12,8 @@ use tokio::sync::mpsc;
 use tollgate_client::{Client, Listener, Party};
 use tollgate_protocol::{Act, AnswerNo, AnswerRef, By, Refusal, Status, encode};
 
+use crate::booth::{Booth, OUTPUT, PROMPT};
 use crate::replicas::Replicas;
-use crate::stall::{OUTPUT, PROMPT, Stall};
 use crate::storm::Ear;
 use crate::{Market, SERVERS, etcd};
 
@@ -32,14 +32,14 @@ struct Table {
 pub async fn run(replicas: Replicas, market: &Arc<Market>, answers: u64) {
     let clients = [(); 8].map(|()| Client::connect(&replicas.founding.cluster));
     let watchers = (SERVERS..).zip(clients.iter().cycle()).take(WATCHERS);
-    let watchers = join_all(watchers.map(|(n, client)| market.stall.party(client, n))).await;
+    let watchers = join_all(watchers.map(|(n, client)| market.booth.party(client, n))).await;
     let tables = seat(market, &watchers, 0..answers).await;
     let picks = picks(&replicas, market, &tables).await;
     let tables = seat(market, &watchers, answers..(1 + GAMES_PER_ANSWER) * answers).await;
     let games = games(&replicas, market, &tables).await;
     drop(replicas);
 
-    let game: Vec<_> = game(&market.stall, AnswerNo(0)).map(|act| encode(&act).len()).collect();
+    let game: Vec<_> = game(&market.booth, AnswerNo(0)).map(|act| encode(&act).len()).collect();
     let pick = encode(&pick(AnswerNo(0), 0)).len();
     for (what, sizes, moves) in [("picks", &[pick][..], picks), ("whole games", &game, games)] {
         let bytes = sizes.iter().sum::<usize>() / sizes.len();
@@ -58,7 +58,7 @@ pub async fn run(replicas: Replicas, market: &Arc<Market>, answers: u64) {
 async fn seat(market: &Market, watchers: &[Party], nonces: std::ops::Range<u64>) -> Vec<Table> {
     let table = async |(index, (server, watcher)): (u64, (&Party, &Party))| {
         let sell = async |nonce| {
-            let claim = market.stall.claim(server.key(), nonce);
+            let claim = market.booth.claim(server.key(), nonce);
             server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body.answer
         };
         let share = stream::iter((nonces.start + index..nonces.end).step_by(WATCHERS));
@@ -73,17 +73,17 @@ fn pick(answer: AnswerNo, round: u8) -> Act {
 }
 
 /// Every act of one game, in order.
-fn game(stall: &Stall, answer: AnswerNo) -> impl Iterator<Item = Act> {
-    let rounds = (0..).zip(&stall.path).filter(|(_, interval)| interval.lone_step().is_none());
+fn game(booth: &Booth, answer: AnswerNo) -> impl Iterator<Item = Act> {
+    let rounds = (0..).zip(&booth.path).filter(|(_, interval)| interval.lone_step().is_none());
     let rounds =
-        rounds.flat_map(move |(round, &at)| [stall.dissection(answer, at), pick(answer, round)]);
-    [Act::Challenge { answer }].into_iter().chain(rounds).chain([stall.proof(answer)])
+        rounds.flat_map(move |(round, &at)| [booth.dissection(answer, at), pick(answer, round)]);
+    [Act::Challenge { answer }].into_iter().chain(rounds).chain([booth.proof(answer)])
 }
 
 /// The cheapest moves: picks that follow another game to intervals that are dissected already.
 async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
-    let rounds = market.stall.path.len() as u8 - 1;
-    let up_to_the_proof = |table| script(&market.stall, table, 2 * usize::from(rounds) + 1);
+    let rounds = market.booth.path.len() as u8 - 1;
+    let up_to_the_proof = |table| script(&market.booth, table, 2 * usize::from(rounds) + 1);
     perform(tables.iter().map(up_to_the_proof).collect()).await;
     let follow = |acts: &dyn Fn(AnswerNo, u8) -> Act, rounds: u8| -> Vec<Script> {
         let script = |own: &Table| {
@@ -106,11 +106,11 @@ async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
 
 /// The dearest mix: each game is alone on its answer, so it has every dissection and a proof to itself.
 async fn games(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
-    let scripts = tables.iter().map(|table| script(&market.stall, table, usize::MAX)).collect();
+    let scripts = tables.iter().map(|table| script(&market.booth, table, usize::MAX)).collect();
     let before = replicas.cpu();
     let rate = perform(scripts).await;
     replicas.print(&before).await;
-    read_back(tables, Status::Overturned(By::Step), 1, market.stall.path.len() as u8 - 1).await;
+    read_back(tables, Status::Overturned(By::Step), 1, market.booth.path.len() as u8 - 1).await;
     rate
 }
 
@@ -118,8 +118,8 @@ async fn games(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
 type Script = Vec<(Party, Vec<Act>)>;
 
 /// The first `turns` of all the games at a table.
-fn script(stall: &Stall, table: &Table, turns: usize) -> Script {
-    let mut games: Vec<_> = table.answers.iter().map(|&answer| game(stall, answer)).collect();
+fn script(booth: &Booth, table: &Table, turns: usize) -> Script {
+    let mut games: Vec<_> = table.answers.iter().map(|&answer| game(booth, answer)).collect();
     let turn = || {
         let acts: Vec<_> = games.iter_mut().filter_map(Iterator::next).collect();
         let is_servers = matches!(acts.first()?, Act::Dissect { .. });

@@ -11,8 +11,8 @@ use tokio::sync::mpsc;
 use tollgate_client::{Client, Feed, Listener, News, Party};
 use tollgate_protocol::{Act, AnswerNo, Event, Outcome, Refusal, Topics};
 
+use crate::booth::{OUTPUT, PROMPT};
 use crate::replicas::Replicas;
-use crate::stall::{OUTPUT, PROMPT};
 use crate::{Market, SERVERS, Times};
 
 const WATCHERS: u32 = 50;
@@ -28,7 +28,7 @@ impl Listener for Ear {
 pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
     let join = async |number: u32, topics: &dyn Fn(&Party) -> Topics| {
         let client = Client::connect(&replicas.founding.cluster);
-        let party = market.stall.party(&client, SERVERS + number).await;
+        let party = market.booth.party(&client, SERVERS + number).await;
         let mut feed = client.feed(topics(&party));
         feed.next().await;
         (party, feed)
@@ -36,7 +36,7 @@ pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
     let (server, demands) =
         join(WATCHERS, &|me| Topics { servers: [me.key()].into(), ..Topics::default() }).await;
     let sell = async |nonce| {
-        let claim = market.stall.claim(server.key(), u64::MAX - nonce);
+        let claim = market.booth.claim(server.key(), u64::MAX - nonce);
         server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
     };
     stream::iter(0..answers).for_each_concurrent(256, sell).await;
@@ -50,7 +50,7 @@ pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
         tokio::spawn(prosecute(market.clone(), party, feed, finished.clone()))
     });
     let (verdicts, receipts) = market.beside(230, join_all(games)).await;
-    let rounds = market.stall.path.len() as u64 - 1;
+    let rounds = market.booth.path.len() as u64 - 1;
     let verdicts = Times::new(verdicts.into_iter().flat_map(Result::unwrap).collect());
     println!(
         "{} dissections and {} picks",
@@ -71,7 +71,7 @@ async fn defend(market: Arc<Market>, server: Party, mut feed: Feed) {
     loop {
         let dissections = events(feed.next().await).into_iter().filter_map(|event| match event {
             Event::Demanded { answer, interval, .. } => {
-                Some(market.stall.dissection(answer, interval))
+                Some(market.booth.dissection(answer, interval))
             }
             _ => None,
         });
@@ -128,9 +128,9 @@ async fn prosecute(
                 let answer = act.answer().unwrap();
                 let game = &mut games[answer.0 as usize];
                 game.arrived += 1;
-                let is_last = usize::from(game.arrived) == market.stall.path.len()
+                let is_last = usize::from(game.arrived) == market.booth.path.len()
                     && finished[answer.0 as usize].fetch_add(1, Ordering::Relaxed) == WATCHERS - 1;
-                moves.extend(game.next_pick(answer).or(is_last.then(|| market.stall.proof(answer))));
+                moves.extend(game.next_pick(answer).or(is_last.then(|| market.booth.proof(answer))));
             },
         }
         party.send(moves, &ear);

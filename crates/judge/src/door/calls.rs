@@ -51,8 +51,8 @@ pub async fn serve_parties(
                 if is_streamed { drain(frames, guest.clone()).boxed() } else { frames.boxed() };
             axum::body::Body::from_stream(charge_messages(frames, decoder.clone()))
         });
-        let visit = Visit { replica: replica.clone(), guest: guest.clone() };
-        let response = tollgate_wire::service(Arc::new(visit)).oneshot(request);
+        let reception = Reception { replica: replica.clone(), guest: guest.clone() };
+        let response = tollgate_wire::service(Arc::new(reception)).oneshot(request);
         response.map_ok(move |response| charge_response(response, guest, decoder))
     });
     tollgate_wire::server().tls_config(tls)?.serve_with_incoming(service, door.incoming()).await
@@ -155,12 +155,12 @@ impl<C> AsRef<[u8]> for Unsent<C> {
 }
 
 /// The replica, as one connection sees it.
-struct Visit {
+struct Reception {
     replica: Replica,
     guest: Guest,
 }
 
-impl Judge for Visit {
+impl Judge for Reception {
     fn pulses(&self) -> BoxStream<'static, Pulse> {
         self.replica.pulses()
     }

@@ -10,11 +10,11 @@
 
 mod admission;
 mod forward;
+mod pipeline;
 mod screen;
 mod sequencer;
 mod session;
 mod twins;
-mod window;
 
 use std::sync::Arc;
 

@@ -57,10 +57,10 @@ impl Replica {
         lane: Lane,
         mut turn: OwnedSemaphorePermit,
     ) -> io::Result<Result<Screened, Refusal>> {
-        let (digest, acts, mut proving) = (&self.machine.digest, &batch.body.acts, None);
+        let (hints, acts, mut proving) = (&self.machine.hints, &batch.body.acts, None);
         for _ in 0..TWIN_WAITS {
             let proofs = acts.iter().filter(|act| matches!(act, Act::Prove { .. }));
-            match self.intake.twins.enter(lane, proofs.filter(|act| digest.moot(act).is_none())) {
+            match self.intake.twins.enter(lane, proofs.filter(|act| hints.moot(act).is_none())) {
                 Ok(entered) => {
                     proving = entered;
                     break;
@@ -75,7 +75,7 @@ impl Replica {
             }
         }
         // A verdict is no secret, so if it answers every act there is no call to see the signature.
-        let moot = acts.iter().enumerate().map(|(place, act)| Some((place, digest.moot(act)?)));
+        let moot = acts.iter().enumerate().map(|(place, act)| Some((place, hints.moot(act)?)));
         if let Some(moot) = moot.collect() {
             self.machine.meters.moot_acts.add(acts.len() as u64);
             return Ok(Ok(Screened { refusals: Refusals(moot), rest: None, proving }));
@@ -90,7 +90,7 @@ impl Replica {
             let has_share =
                 signer == self.machine.genesis.operator || self.machine.is_bonded(signer).await?;
             rest.sharer = has_share.then_some(signer);
-            let now = self.machine.progress().borrow().now;
+            let now = self.machine.now();
             rest.holds_clock =
                 lane.is_timed() && has_share && !self.machine.waste.is_wasteful(signer, lane, now);
             // No proof may be kept waiting for one that the clock does not wait for.
@@ -130,14 +130,14 @@ impl Replica {
         batch: &Signed<Batch>,
         stopwatch: &mut Stopwatch,
     ) -> Result<Vec<(usize, Refusal)>, Refusal> {
-        let Machine { digest, genesis, .. } = &*self.machine;
+        let Machine { hints, genesis, .. } = &*self.machine;
         let verified = batch.verify(genesis.cluster);
         stopwatch.lap();
         verified?;
         let mut refusals = vec![];
         for (place, act) in batch.body.acts.iter().enumerate() {
             let refusal =
-                digest.moot(act).or_else(|| act.check(genesis.cluster, batch.signer).err());
+                hints.moot(act).or_else(|| act.check(genesis.cluster, batch.signer).err());
             refusals.extend(refusal.map(|refusal| (place, refusal)));
             // Moves have nothing to check here, and reading the clock would be all their cost.
             if !matches!(act, Act::Challenge { .. }) && act.lane() != Lane::Moves {

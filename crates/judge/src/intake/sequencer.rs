@@ -14,7 +14,7 @@ use tollgate_protocol::encode;
 use tollgate_rules::Entry;
 
 use super::admission::Admission;
-use super::window::{ENTRY_WEIGHT, Window};
+use super::pipeline::{ENTRY_WEIGHT, Pipeline};
 use super::{Checked, Fate};
 use crate::ReplicaId;
 use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
@@ -132,7 +132,7 @@ impl Sequencer {
             ticker,
             flights: VecDeque::new(),
             proposed_at: Instant::now(),
-            window: Window::default(),
+            pipeline: Pipeline::default(),
         };
         let _closing = Closing(proposer.shared.clone());
         loop {
@@ -169,12 +169,14 @@ struct Proposer {
     ticker: Ticker,
     flights: VecDeque<Flight>,
     proposed_at: Instant,
-    window: Window,
+    pipeline: Pipeline,
 }
+
+type Landed = Landing<ClientWriteResult<Types>>;
 
 /// An entry that has been proposed and not yet applied.
 struct Flight {
-    landing: oneshot::Receiver<Landing<ClientWriteResult<Types>>>,
+    landing: oneshot::Receiver<Landed>,
     /// One for each of its first commands.
     fates: Vec<oneshot::Sender<Fate>>,
     weight: usize,
@@ -182,7 +184,7 @@ struct Flight {
     has_chores: bool,
 }
 
-async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landing<ClientWriteResult<Types>>> {
+async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landed> {
     match flights.front_mut() {
         Some(flight) => (&mut flight.landing).await.ok(),
         None => pending().await,
@@ -192,7 +194,7 @@ async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landing<ClientWriteRe
 impl Proposer {
     /// Proposes all that may be proposed now, and says when to try again.
     async fn propose(&mut self, term: u64) -> Instant {
-        while self.weight_in_flight() < self.window.weight() {
+        while self.weight_in_flight() < self.pipeline.room() {
             let is_light = self.weight_in_flight() < LIGHT_WEIGHT;
             let spaced_at = self.proposed_at + if is_light { SPACING / 2 } else { SPACING };
             if Instant::now() < spaced_at && self.shared.admission.lock().weight() < ENTRY_WEIGHT {
@@ -242,14 +244,14 @@ impl Proposer {
         write.with_leader(CommittedLeaderIdOf::<Types>::new(term)).await.is_ok()
     }
 
-    fn land(&mut self, landed: Option<Landing<ClientWriteResult<Types>>>) {
+    fn land(&mut self, landed: Option<Landed>) {
         let flight = self.flights.pop_front().expect("only a flight can land");
         if flight.has_tick {
             self.ticker.handle_settled();
         }
-        if let Some(Landing { result: Ok(applied), timing }) = landed {
-            if let Some(timing) = timing {
-                self.window.handle_applied(timing);
+        if let Some(Landing { result: Ok(applied), delays }) = landed {
+            if let Some(delays) = delays {
+                self.pipeline.handle_applied(delays);
             }
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
                 let _ = fate.send(Fate::Applied(effects));
@@ -262,7 +264,7 @@ impl Proposer {
         let now = Instant::now();
         self.ticker.poll(now.into_std(), None, None);
         self.shared.admission.lock().take(usize::MAX);
-        self.window = Window::default();
+        self.pipeline = Pipeline::default();
         self.flights.iter_mut().for_each(|flight| flight.fates.clear());
         now
     }

@@ -106,6 +106,7 @@ impl Session {
             place = replica.intake.shared_room.clone().acquire_many_owned(bytes) => place,
         };
         replica.machine.meters.batches.add(1);
+        // The braces drop the bytes here, before the wait for a turn.
         let batch = Batch::decode(&{ batch });
         let lane = batch.as_ref().map_or(Lane::Other, |batch| batch.body.lane());
         let turn = self.turns.clone().acquire_many_owned(turn_for(lane, length)).await;

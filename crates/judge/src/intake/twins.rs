@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tollgate_protocol::{Act, AnswerNo, Lane};
+use tollgate_protocol::{Act, AnswerNo, Lane, NodeIndex, StepIndex};
 
-type Step = (AnswerNo, u32, u32);
+type Step = (AnswerNo, NodeIndex, StepIndex);
 
 #[derive(Clone, Default)]
 pub struct Twins(Arc<Mutex<BTreeMap<Step, Twin>>>);
@@ -53,7 +53,7 @@ impl Twins {
 
 fn step(act: &Act) -> Option<Step> {
     match act {
-        Act::Prove { answer, node, step, .. } => Some((*answer, node.0, step.0)),
+        Act::Prove { answer, node, step, .. } => Some((*answer, *node, *step)),
         _ => None,
     }
 }
@@ -75,8 +75,6 @@ impl Drop for Proving {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{NodeIndex, StepIndex};
-
     use super::*;
 
     #[test]

@@ -64,7 +64,7 @@ impl LogDisk for FileLog {
         let log = self.log.read();
         let (mut entries, mut bytes) = (vec![], 0);
         for entry in log.read(indexes.start, indexes.end.max(indexes.start)) {
-            let (Borsh(position), Commands(commands)) = entry?;
+            let (Borsh(position), Payload(commands)) = entry?;
             bytes += commands.len();
             entries.push(LogEntry { position, commands });
             if bytes >= max_bytes {
@@ -100,7 +100,7 @@ impl LogDisk for FileLog {
     }
 
     fn append(&self, entry: LogEntry) -> io::Result<()> {
-        self.log.write().append([(Borsh(entry.position), Commands(entry.commands))]).map(drop)
+        self.log.write().append([(Borsh(entry.position), Payload(entry.commands))]).map(drop)
     }
 
     fn truncate(&self, index: u64) -> io::Result<()> {
@@ -121,7 +121,7 @@ struct Types;
 
 impl raft_log::Types for Types {
     type LogId = Borsh<Position>;
-    type LogPayload = Commands;
+    type LogPayload = Payload;
     type Vote = Borsh<Vote>;
     type Callback = Callback;
     type UserData = Borsh<()>;
@@ -130,7 +130,7 @@ impl raft_log::Types for Types {
         position.0.index
     }
 
-    fn payload_size(commands: &Commands) -> u64 {
+    fn payload_size(commands: &Payload) -> u64 {
         commands.0.len() as u64
     }
 }
@@ -170,21 +170,21 @@ macro_rules! decode_fixed {
 decode_fixed!(Position => 16, Vote => 17, () => 0);
 
 #[derive(Clone, Debug)]
-struct Commands(Bytes);
+struct Payload(Bytes);
 
-impl Commands {
+impl Payload {
     /// Far above any entry, and low enough that a damaged length cannot exhaust memory.
     const MAX_BYTES: u32 = 4 << 20;
 }
 
-impl codeq::Encode for Commands {
+impl codeq::Encode for Payload {
     fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {
         writer.write_all(&(self.0.len() as u32).to_le_bytes())?;
         writer.write_all(&self.0).map(|()| size_of::<u32>() + self.0.len())
     }
 }
 
-impl codeq::Decode for Commands {
+impl codeq::Decode for Payload {
     fn decode<R: Read>(mut reader: R) -> io::Result<Self> {
         let mut length = [0; size_of::<u32>()];
         reader.read_exact(&mut length)?;

@@ -3,6 +3,7 @@
 mod addresses;
 mod directory;
 mod footprint;
+mod generation;
 mod interrupts;
 mod log;
 mod network;

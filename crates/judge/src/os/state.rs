@@ -4,31 +4,20 @@
 //! Creating the file `chosen` there is the one step that installs it. The highest chosen generation
 //! is the state, and every other is deleted when it is no longer read, or at the next start.
 
-use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
-use std::{io, thread};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{fs, io};
 
 use bytes::Bytes;
-use fjall::{AbstractTree, Database, Keyspace, PersistMode, SeqNo};
-use lsm_tree::Guard;
-use parking_lot::{Mutex, RwLock};
-use tollgate_rules::{FIRST_TOKENS, Table};
+use parking_lot::RwLock;
 
-use super::tuning::{open_database, options};
+use super::generation::{CHOSEN, Generation, explain};
 use crate::Position;
 use crate::host::{Changes, Export, Row, Staged, StateDisk, TableNo, Visit};
 
-const CHOSEN: &str = "chosen";
-const POSITION: &str = "position";
-
-/// Looking for files of pruned tokens takes several flushes, so it waits for this many answers.
-const FORGOTTEN_AT_ONCE: u64 = 1 << 14;
 /// How much of a snapshot is gathered in memory to make one file.
 const RUN_BYTES: usize = 32 << 20;
-const FLUSH_POLL: Duration = Duration::from_millis(5);
 
 pub struct FileState {
     directory: PathBuf,
@@ -89,153 +78,14 @@ impl StateDisk for FileState {
         generation.forget_tokens().map_err(explain)
     }
 
-    /// Reads the trees directly. One of `fjall`'s own snapshots would keep every later memtable in
-    /// memory for as long as the export lasted; these iterators pin only what exists now.
     fn export(&self) -> io::Result<Export> {
-        let generation = self.current();
-        let writing = generation.writing.lock();
-        let position = generation.position()?;
-        // Which pruned tokens are still in a file differs between replicas, and their hashes must not.
-        let first_tokens = generation.first_tokens().map_err(explain)?.to_be_bytes();
-        let trees = Table::ALL.map(|table| {
-            let from = if table == Table::Tokens { &first_tokens[..] } else { &[] };
-            generation.tables[table as usize].tree.range(from.., generation.now(), None)
-        });
-        drop(writing);
-        let rows = (0..).zip(trees).flat_map(|(table, rows)| rows.map(move |row| (table, row)));
-        let rows = rows.map(move |(table, row)| {
-            let _files_stay = &generation;
-            let (key, value) = row.into_inner().map_err(|error| explain(error.into()))?;
-            Ok(Row { table, key: key.into(), value: value.into() })
-        });
-        Ok(Export { position, rows: Box::new(rows) })
+        self.current().export()
     }
 
     fn stage(&self) -> io::Result<Box<dyn Staged>> {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         let generation = Generation::open(self.directory.join(number.to_string()), false)?;
         Ok(Box::new(Incoming { generation, current: self.current.clone(), run: vec![], bytes: 0 }))
-    }
-}
-
-struct Generation {
-    tables: Vec<Keyspace>,
-    position: Keyspace,
-    database: Database,
-    /// Keeps an export from starting in the middle of a checkpoint.
-    writing: Mutex<()>,
-    /// What `first_tokens` was when files were last deleted.
-    forgotten: AtomicU64,
-    /// Last, so that the database has closed before its files go.
-    directory: Directory,
-}
-
-impl Generation {
-    fn open(path: PathBuf, chosen: bool) -> io::Result<Self> {
-        let directory = Directory { path, chosen: AtomicBool::new(chosen) };
-        let database = open_database(&directory.path).map_err(explain)?;
-        let keyspace =
-            |name: &str, table| database.keyspace(name, || options(table)).map_err(explain);
-        let tables =
-            Table::ALL.map(|table| keyspace(&format!("table-{}", table as TableNo), table));
-        let tables = tables.into_iter().collect::<io::Result<_>>()?;
-        let position = keyspace(POSITION, Table::Singles)?;
-        let (writing, forgotten) = Default::default();
-        Ok(Self { tables, position, database, writing, forgotten, directory })
-    }
-
-    fn now(&self) -> SeqNo {
-        self.database.visible_seqno()
-    }
-
-    fn position(&self) -> io::Result<Position> {
-        let bytes = self.position.get(POSITION).map_err(explain)?;
-        bytes.map_or(Ok(Position::default()), |bytes| borsh::from_slice(&bytes))
-    }
-
-    /// Sees the last checkpoint out of memory. `fjall` would let four wait for their turn to be
-    /// sorted into files, and even then keep each for readers of the past until another had filled.
-    fn make_room(&self) -> fjall::Result<()> {
-        while self.tables.iter().any(|table| table.tree.sealed_memtable_count() > 0) {
-            // This fails if they never will be sorted.
-            self.database.persist(PersistMode::Buffer)?;
-            thread::sleep(FLUSH_POLL);
-        }
-        // Only an export reads the past, and once it has started it holds what it needs.
-        let _writing = self.writing.lock();
-        for table in &self.tables {
-            table.tree.get_version_history_lock().maintenance(table.path(), self.now())?;
-        }
-        Ok(())
-    }
-
-    fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
-        self.make_room().map_err(explain)?;
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
-        for (table, rows) in self.tables.iter().zip(changes) {
-            for (key, value) in rows {
-                match value {
-                    Some(value) => batch.insert(table, &key[..], value.clone()),
-                    None => batch.remove(table, &key[..]),
-                }
-            }
-        }
-        batch.insert(&self.position, POSITION, borsh::to_vec(&position)?);
-        let _writing = self.writing.lock();
-        batch.commit().map_err(explain)
-    }
-
-    fn first_tokens(&self) -> fjall::Result<u64> {
-        let key = self.tables[Table::Singles as usize].get(FIRST_TOKENS)?;
-        Ok(key.and_then(|key| key[..].try_into().ok()).map_or(0, u64::from_be_bytes))
-    }
-
-    /// Deletes the files that hold only pruned tokens. The newest stays even so, since `fjall` tells
-    /// by it how much of its journal has been flushed.
-    fn forget_tokens(&self) -> fjall::Result<()> {
-        let (first, tokens) = (self.first_tokens()?, &self.tables[Table::Tokens as usize]);
-        if first >= self.forgotten.load(Ordering::Relaxed) + FORGOTTEN_AT_ONCE
-            && let Some(last) = tokens.last_key_value()
-        {
-            self.forgotten.store(first, Ordering::Relaxed);
-            tokens.tree.drop_range(..last.key()?.min(first.to_be_bytes().into()))?;
-        }
-        Ok(())
-    }
-
-    fn choose(&self) -> io::Result<()> {
-        let path = &self.directory.path;
-        // If what follows fails, the marker may be durable even so, and then the files must stay.
-        self.directory.chosen.store(true, Ordering::Relaxed);
-        File::create(path.join(CHOSEN))?.sync_all()?;
-        path.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
-    }
-}
-
-fn explain(error: fjall::Error) -> io::Error {
-    match error {
-        fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error,
-        fjall::Error::Locked => {
-            io::Error::new(io::ErrorKind::ResourceBusy, "another replica is using it")
-        }
-        fjall::Error::Poisoned => {
-            io::Error::other("an earlier write to the state failed, perhaps for lack of room")
-        }
-        other => io::Error::new(io::ErrorKind::InvalidData, format!("damaged state: {other}")),
-    }
-}
-
-struct Directory {
-    path: PathBuf,
-    chosen: AtomicBool,
-}
-
-impl Drop for Directory {
-    fn drop(&mut self) {
-        if !self.chosen.load(Ordering::Relaxed) {
-            // Whatever this leaves behind goes at the next start.
-            let _ = fs::remove_dir_all(&self.path);
-        }
     }
 }
 
@@ -273,29 +123,7 @@ impl Staged for Incoming {
         self.generation.checkpoint(&Changes::new(), position)?;
         self.generation.choose()?;
         let old = std::mem::replace(&mut *self.current.write(), Arc::new(self.generation));
-        old.directory.chosen.store(false, Ordering::Relaxed);
+        old.retire();
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn rows_that_are_in_a_file_leave_memory_by_the_next_checkpoint() {
-        let directory = tempfile::tempdir().unwrap();
-        let generation = Generation::open(directory.path().join("0"), false).unwrap();
-        let table = &generation.tables[0];
-        table.insert("key", "value").unwrap();
-        let rows = Arc::downgrade(&table.tree.active_memtable());
-        table.rotate_memtable().unwrap();
-        // The thread that wrote the file may take a moment more to let go.
-        let has_left = |_| {
-            generation.checkpoint(&Changes::new(), Position::default()).unwrap();
-            thread::sleep(FLUSH_POLL);
-            rows.strong_count() == 0
-        };
-        assert!((0..1000).any(has_left));
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use tollgate_protocol::{ClusterId, Root, Signed, encode};
-use tollgate_wire::{Cluster, ReplicaSecrets};
+use tollgate_wire::{Cluster, REPLICAS, ReplicaSecrets};
 
 use self::proto::{HandOver, Nothing, request, response};
 pub use self::proto::{Request, Response};
@@ -56,7 +56,7 @@ impl Peers {
 
     /// Has every replica hash its state at one index, and returns that index.
     pub async fn hash_state(&self, leader: ReplicaId) -> io::Result<u64> {
-        Ok(committed(self.wait(leader, request::Kind::HashState(Nothing {})).await?)?.index)
+        Ok(position(self.wait(leader, request::Kind::HashState(Nothing {})).await?)?.index)
     }
 
     /// Waits for the hash that `replica` makes at `index`, which takes as long as reading its state.
@@ -96,11 +96,11 @@ impl Peers {
     }
 
     pub(crate) async fn barrier(&self, leader: ReplicaId) -> io::Result<Position> {
-        committed(self.ask(leader, request::Kind::Barrier(Nothing {})).await?)
+        position(self.ask(leader, request::Kind::Barrier(Nothing {})).await?)
     }
 
     pub(crate) async fn applied(&self, replica: ReplicaId) -> io::Result<Position> {
-        committed(self.ask(replica, request::Kind::Progress(Nothing {})).await?)
+        position(self.ask(replica, request::Kind::Progress(Nothing {})).await?)
     }
 
     pub(crate) async fn read_index(&self, leader: ReplicaId) -> io::Result<u64> {
@@ -152,6 +152,11 @@ impl Peers {
     }
 }
 
+/// Every replica but `id`, always in the same order.
+pub(crate) fn others(id: ReplicaId) -> impl Iterator<Item = ReplicaId> {
+    (0..REPLICAS as ReplicaId).filter(move |&peer| peer != id)
+}
+
 fn report(response: response::Kind) -> io::Result<Report> {
     match response {
         response::Kind::Report(report) => borsh::from_slice(&report),
@@ -159,7 +164,7 @@ fn report(response: response::Kind) -> io::Result<Report> {
     }
 }
 
-fn committed(response: response::Kind) -> io::Result<Position> {
+fn position(response: response::Kind) -> io::Result<Position> {
     match response {
         response::Kind::Committed(proto::Position { term, index }) => Ok(Position { term, index }),
         _ => Err(unexpected()),

@@ -5,7 +5,6 @@ use std::io;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
-use openraft::async_runtime::WatchReceiver;
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::storage::{Snapshot, SnapshotMeta};
 use tollgate_protocol::encode;
@@ -64,12 +63,11 @@ impl Replica {
             Asked::Campaign(campaign) => self.vote(campaign).await?,
             Asked::ReadIndex(_) => Answer::ReadIndex(crate::reads::lead_read(&self.raft).await?),
             Asked::RollCall(_) => Answer::Report(encode(&self.rejoin.report().await?).into()),
-            Asked::Vouch(vouch) => Answer::Report(
-                encode(&self.rejoin.vouch(&borsh::from_slice(&vouch)?).await?).into(),
-            ),
-            Asked::Progress(_) => Answer::Committed(
-                crate::raft::log_id(self.machine.progress().borrow().applied).encode(),
-            ),
+            Asked::Vouch(vouch) => {
+                let report = self.rejoin.vouch(&borsh::from_slice(&vouch)?).await?;
+                Answer::Report(encode(&report).into())
+            }
+            Asked::Progress(_) => Answer::Committed(raft::log_id(self.machine.applied()).encode()),
             Asked::Timings(indexes) => {
                 let indexes: Vec<u64> = borsh::from_slice(&indexes)?;
                 let timings = indexes.into_iter().map(|index| self.machine.timing(index));
@@ -106,8 +104,7 @@ impl Replica {
     /// would keep a catching-up replica's whole backlog in memory.
     async fn pace(self, append: AppendEntriesRequest<Types>) -> AppendEntriesRequest<Types> {
         if !append.entries.is_empty() {
-            let committed =
-                self.raft.metrics().borrow_watched().local_committed.map_or(0, |id| id.index);
+            let committed = raft::committed(&self.raft);
             let mut progress = self.machine.progress();
             let _ = progress.wait_for(|it| it.applied.index + UNAPPLIED_ENTRIES >= committed).await;
         }
@@ -116,10 +113,8 @@ impl Replica {
 
     async fn vote(&self, campaign: Campaign) -> io::Result<Answer> {
         let request = VoteRequest::<Types>::decode(campaign)?;
-        let (term, last) = (
-            request.vote.leader_id.term,
-            request.last_log_id.map(raft::position).unwrap_or_default(),
-        );
+        let term = request.vote.leader_id.term;
+        let last = request.last_log_id.map(raft::position).unwrap_or_default();
         let gate = self.rejoin.gate();
         let ballot = match campaign.binding {
             true if gate.admits_vote(term, last) => self.raft.vote(request).await,

@@ -76,7 +76,7 @@ impl RaftStateMachine<Types> for Applier {
     async fn applied_state(
         &mut self,
     ) -> io::Result<(Option<LogIdOf<Types>>, StoredMembershipOf<Types>)> {
-        Ok((Some(log_id(self.machine.progress().borrow().applied)), members()))
+        Ok((Some(log_id(self.machine.applied())), members()))
     }
 
     async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>

@@ -11,10 +11,10 @@ use super::convert::log_id;
 use crate::Position;
 use crate::halt::Halt;
 use crate::host::LogDisk;
-use crate::state::ENTRY_WEIGHT_BYTES;
+use crate::state::ENTRY_OVERHEAD_BYTES;
 
 /// Time for Raft to go from a snapshot to the entries after it, which it then keeps by itself.
-const HAND_OVER: Duration = Duration::from_secs(2);
+const KEPT_AFTER: Duration = Duration::from_secs(2);
 
 /// The indexes of the snapshots that are being sent.
 ///
@@ -35,7 +35,7 @@ impl Transfers {
         self.0.lock().push(Arc::downgrade(&kept));
         let outcome = transfer.await;
         halt.spawn(async move {
-            tokio::time::sleep(HAND_OVER).await;
+            tokio::time::sleep(KEPT_AFTER).await;
             drop(kept);
         });
         outcome
@@ -76,7 +76,7 @@ pub async fn compact(
 fn last_to_purge(disk: &dyn LogDisk, retention_bytes: u64) -> Option<u64> {
     let state = disk.state();
     let (last, entries) = (state.last.index, state.last.index - state.purged.index);
-    let mean_weight = disk.size_bytes().checked_div(entries)? + ENTRY_WEIGHT_BYTES;
+    let mean_weight = disk.size_bytes().checked_div(entries)? + ENTRY_OVERHEAD_BYTES;
     let kept = retention_bytes / mean_weight;
     (kept < entries).then(|| last - kept)
 }

@@ -1,7 +1,7 @@
 //! `openraft`, fitted to this replica's disks, network and state.
 //!
-//! The members are fixed, so only the founding entry names them. A lost replica is replaced by an empty one
-//! under the same number, and the rejoin rule makes that safe.
+//! The members are fixed, so only the founding entry names them. A lost replica is replaced by an
+//! empty one under the same number, and the rejoin rule makes that safe.
 
 mod applier;
 mod compaction;
@@ -30,7 +30,7 @@ pub(crate) use self::compaction::{Transfers, compact};
 pub(crate) use self::convert::{Wire, log_id, position, vote};
 pub(crate) use self::log::LogStore;
 use self::patience::Patience;
-pub(crate) use self::responder::{Landing, Responder, Timing};
+pub(crate) use self::responder::{Delays, Landing, Responder};
 use self::runtime::Seeded;
 use crate::halt::{Halt, Stopped};
 use crate::peer::Peers;
@@ -90,6 +90,11 @@ pub(crate) async fn start(
     let _consensus = host.consensus.enter();
     halt.spawn(stall::watch_state(raft.clone(), machine.progress(), stuck));
     Ok(raft)
+}
+
+/// The index of the last entry that this replica knows to be committed.
+pub(crate) fn committed(raft: &Raft) -> u64 {
+    raft.metrics().borrow_watched().local_committed.map_or(0, |id| id.index)
 }
 
 /// What the founding entry says.

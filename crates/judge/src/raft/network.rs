@@ -147,13 +147,16 @@ impl NetSnapshot<Types> for Connection {
         let parts = snapshot::parts(export, end, cpu, halt.clone()).map(request::Kind::Snapshot);
         let responses = peers.exchange(self.peer, Link::Bulk, parts);
         let mut responses = responses.chain(stream::iter([Err(unexpected())]));
+        let installed = |response: io::Result<_>| match response? {
+            response::Kind::Installed(vote) => Wire::decode(vote).map(SnapshotResponse::new),
+            _ => Err(unexpected()),
+        };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            Some(response) = transfers.keep_during(index, &halt, responses.next()) => match response.map_err(unreachable::<StreamingError<Types>>)? {
-                response::Kind::Installed(vote) => Wire::decode(vote).map(SnapshotResponse::new).map_err(unreachable),
-                _ => Err(unreachable(unexpected())),
-            },
+            Some(response) = transfers.keep_during(index, &halt, responses.next()) => {
+                installed(response).map_err(unreachable)
+            }
         }
     }
 }

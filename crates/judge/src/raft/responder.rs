@@ -11,10 +11,10 @@ use super::Types;
 pub(crate) struct Landing<T> {
     pub result: T,
     /// None if it was not seen to commit.
-    pub timing: Option<Timing>,
+    pub delays: Option<Delays>,
 }
 
-pub(crate) struct Timing {
+pub(crate) struct Delays {
     /// From being proposed until it was committed.
     pub trip: Duration,
     /// From then until it had been applied.
@@ -41,7 +41,7 @@ impl<T: Send + 'static> openraft::raft::responder::Responder<Types, T> for Respo
     }
 
     fn on_complete(self, result: T) {
-        let timing = |at: Instant| Timing { trip: at - self.proposed_at, wait: at.elapsed() };
-        let _ = self.landing.send(Landing { result, timing: self.committed_at.map(timing) });
+        let delays = |at: Instant| Delays { trip: at - self.proposed_at, wait: at.elapsed() };
+        let _ = self.landing.send(Landing { result, delays: self.committed_at.map(delays) });
     }
 }

@@ -11,10 +11,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use openraft::async_runtime::WatchReceiver;
 use tokio::sync::watch;
 
-use super::Raft;
+use super::{Raft, committed};
 use crate::ReplicaId;
 use crate::host::{Link, Network};
 use crate::peer::{Request, Response};
@@ -56,7 +55,7 @@ pub async fn watch_state(
     let (mut last_applied, mut beats) = (0, 0u32);
     loop {
         tokio::time::sleep(BEAT).await;
-        let committed = raft.metrics().borrow_watched().local_committed.map_or(0, |id| id.index);
+        let committed = committed(&raft);
         let applied = progress.borrow().applied.index;
         let is_waiting = applied == last_applied && applied < committed;
         (last_applied, beats) = (applied, if is_waiting { beats.saturating_add(1) } else { 0 });

@@ -13,17 +13,16 @@ use futures::future::join_all;
 use openraft::raft::VoteRequest;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::Signed;
 
 pub use self::gate::{Boot, Position, Report, Standing};
 use self::gate::{Gate, barrier_leader};
 pub use self::vouch::Vouch;
 use crate::ReplicaId;
 use crate::host::Vote;
-use crate::peer::Peers;
+use crate::peer::{Peers, others};
 use crate::raft::{self, Raft};
 use crate::state::Machine;
-use tollgate_protocol::Signed;
-use tollgate_wire::REPLICAS;
 
 /// How long a roll call waits for a peer.
 const ROLL_CALL: Duration = Duration::from_millis(500);
@@ -132,7 +131,7 @@ impl Rejoin {
     /// Moves the gate as far as the peers' answers allow, and says what stands in its way.
     async fn call_roll(&self, vouched: bool) -> io::Result<String> {
         let _calling = self.calling.lock().await;
-        let others: Vec<_> = (0..REPLICAS as ReplicaId).filter(|&peer| peer != self.id).collect();
+        let others = Vec::from_iter(others(self.id));
         let ask =
             async |&peer: &ReplicaId| timeout(ROLL_CALL, self.peers.report(peer)).await.ok()?.ok();
         let reports = join_all(others.iter().map(ask)).await;

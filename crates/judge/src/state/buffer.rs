@@ -112,8 +112,8 @@ impl Store for Buffer {
         };
         let mut flow = ControlFlow::Continue(());
         let scanned = self.disk.scan(table as TableNo, from, &mut |key, value| {
-            let earlier = std::iter::from_fn(|| writes.next_if(|(written, _)| *written < key));
-            flow = { earlier }.try_for_each(&mut show);
+            let mut earlier = std::iter::from_fn(|| writes.next_if(|(written, _)| *written < key));
+            flow = earlier.try_for_each(&mut show);
             if flow.is_continue() {
                 let written = writes.next_if(|(written, _)| *written == key);
                 flow = show(written.unwrap_or((key, Some(value))));

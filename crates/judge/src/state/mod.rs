@@ -6,7 +6,7 @@
 
 mod buffer;
 mod checkpoint;
-mod digest;
+mod hints;
 mod schedule;
 mod timings;
 mod waste;
@@ -24,8 +24,8 @@ use tollgate_rules::{Entry, Rules, Table};
 
 pub(crate) use self::buffer::Buffer;
 use self::checkpoint::{Checkpoint, Hashes};
-use self::digest::Digest;
-pub(crate) use self::schedule::ENTRY_WEIGHT_BYTES;
+use self::hints::Hints;
+pub(crate) use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
 pub(crate) use self::timings::Timing;
 use self::timings::Timings;
@@ -67,7 +67,7 @@ pub(crate) struct Machine {
     schedule: Mutex<Schedule>,
     hashes: watch::Sender<Hashes>,
     timings: Timings,
-    pub digest: Digest,
+    pub hints: Hints,
     pub waste: Waste,
     pub feed: Feed,
     pub genesis: Genesis,
@@ -96,7 +96,7 @@ impl Machine {
             durable: watch::Sender::new(position),
             schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
             timings: Timings::default(),
-            digest: Digest::default(),
+            hints: Hints::default(),
             waste: Waste::default(),
             hashes: watch::Sender::default(),
             feed: Feed::new(position.index, progress.now),
@@ -109,6 +109,14 @@ impl Machine {
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
         self.progress.subscribe()
+    }
+
+    pub fn applied(&self) -> Position {
+        self.progress.borrow().applied
+    }
+
+    pub fn now(&self) -> LogTime {
+        self.progress.borrow().now
     }
 
     pub fn checkpoints(&self) -> watch::Receiver<Position> {
@@ -125,7 +133,7 @@ impl Machine {
 
     /// Whether `party` is owed a share of the judge. A no is always checked with the rules.
     pub async fn is_bonded(self: &Arc<Self>, party: PartyKey) -> io::Result<bool> {
-        if self.digest.was_bonded(party) {
+        if self.hints.was_bonded(party) {
             return Ok(true);
         }
         let machine = self.clone();
@@ -178,7 +186,7 @@ impl Machine {
         let (progress, events) = (Progress::of(&rules, entry.position), rules.events());
         drop(rules);
         self.halt.check()?;
-        events.iter().for_each(|event| self.digest.note_event(event));
+        events.iter().for_each(|event| self.hints.note_event(event));
         self.feed.publish(entry.position.index, progress.now, events);
         self.progress.send_replace(progress);
         Ok(effects)
@@ -208,7 +216,7 @@ impl Machine {
                 }
                 stopwatch.lap();
                 let is_bonded = rules.is_bonded(*signer);
-                self.digest.note_bond(*signer, is_bonded);
+                self.hints.note_bond(*signer, is_bonded);
                 let lane = Lane::of(acts);
                 if is_bonded && lane.is_timed() {
                     self.waste.note(*signer, lane, &effects, rules.now());

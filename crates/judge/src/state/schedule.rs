@@ -8,7 +8,7 @@ use crate::ReplicaId;
 
 /// What an entry counts for beyond its bytes. An idle judge's log is all ticks, which take little
 /// room, but each must be indexed in memory and applied again after a restart.
-pub const ENTRY_WEIGHT_BYTES: u64 = 2048;
+pub const ENTRY_OVERHEAD_BYTES: u64 = 2048;
 
 /// A checkpoint follows this much log, or this much buffered state. It is small enough that the
 /// log's flushes do not wait long behind it.
@@ -70,7 +70,7 @@ impl Schedule {
 
     /// Takes an entry that has been applied, and the games that it has left open.
     pub fn handle_entry(&mut self, bytes: usize, open_games: u64, now: LogTime) {
-        self.log_bytes += bytes as u64 + ENTRY_WEIGHT_BYTES;
+        self.log_bytes += bytes as u64 + ENTRY_OVERHEAD_BYTES;
         self.portion_bytes = SAVED_AT_ONCE_BYTES.max(SAVED_PER_ENTRY_BYTE * bytes);
         if now.since(self.peak_at) > AFTERMATH_MS {
             self.peak_games = 0;

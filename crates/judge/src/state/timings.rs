@@ -21,7 +21,8 @@ use tokio::sync::Notify;
 use tollgate_wire::REPLICAS;
 
 use super::Machine;
-use crate::{Peers, ReplicaId};
+use crate::ReplicaId;
+use crate::peer::{Peers, others};
 
 /// Half of what a check may take. A reading up to this counts as it is.
 const DOUBTED_US: u64 = 500;
@@ -98,7 +99,7 @@ impl Machine {
     }
 
     pub fn timing(&self, index: u64) -> Timing {
-        let applied = self.progress.borrow().applied.index;
+        let applied = self.applied().index;
         let slot = self.timings.recent[index as usize % KEPT_ENTRIES].load(Ordering::Acquire);
         match slot >> READING_BITS == index {
             true => Timing::Took { us: slot & ((1 << READING_BITS) - 1) },
@@ -116,8 +117,7 @@ impl Machine {
             }
             tokio::time::sleep(PAUSE).await;
             let (indexes, readings): (Vec<_>, Vec<_>) = doubts.lock().clone().into_iter().unzip();
-            let others = (0..REPLICAS as ReplicaId).filter(|&peer| peer != id);
-            let answers = join_all(others.map(|peer| peers.timings(peer, &indexes))).await;
+            let answers = join_all(others(id).map(|peer| peers.timings(peer, &indexes))).await;
             for (place, (index, own_us)) in indexes.iter().zip(readings).enumerate() {
                 let heard = answers.iter().flatten().filter_map(|it| it.get(place).copied());
                 if let Some(us) = resolve(own_us, heard) {

@@ -17,12 +17,12 @@ use tollgate_protocol::{
 };
 use tollgate_wire::{Dial, Judge, ReplicaId};
 
-use crate::stall::{OUTPUT, PROMPT, Stall};
+use crate::booth::{Booth, OUTPUT, PROMPT};
 
 struct Bench {
     judge: LocalJudge,
     client: Client,
-    stall: Stall,
+    booth: Booth,
     server: Party,
     _directory: TempDir,
 }
@@ -35,13 +35,13 @@ impl Bench {
             LocalJudge::start_with_retention(directory.path(), settings, terms, 1 << 20).unwrap();
         judge.ready().await;
         let client = Client::connect(judge.cluster());
-        let stall = Stall::open(&client, judge.operator()).await;
-        let server = stall.party(&client, 1).await;
-        Self { judge, client, stall, server, _directory: directory }
+        let booth = Booth::open(&client, judge.operator()).await;
+        let server = booth.party(&client, 1).await;
+        Self { judge, client, booth, server, _directory: directory }
     }
 
     async fn sell(&self, nonce: u64) -> Receipt {
-        let claim = self.stall.claim(self.server.key(), nonce);
+        let claim = self.booth.claim(self.server.key(), nonce);
         self.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body
     }
 
@@ -94,7 +94,7 @@ async fn no_replica_denies_a_claim_that_another_has_acknowledged() {
 async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     let bench = Bench::new().await;
     let (server, cluster) = (bench.server.identity(), bench.client.cluster());
-    let acts = bench.stall.claim(server.key(), 0).pieces(&PROMPT, &OUTPUT);
+    let acts = bench.booth.claim(server.key(), 0).pieces(&PROMPT, &OUTPUT);
     let signed =
         |cluster, acts: &[Act]| encode(&server.sign(cluster, Batch { acts: acts.to_vec() }));
     let refusal = async |bytes: Vec<u8>| bench.client.submit(bytes).await.unwrap_err();
@@ -104,7 +104,7 @@ async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     assert_eq!(refusal(vec![0; Batch::MAX_SIGNED_BYTES + 1]).await, Refusal::Oversized);
     assert_eq!(refusal(signed(ClusterId([0; 32]), &acts)).await, Refusal::BadSignature);
 
-    let forged = bench.stall.claim(server.key(), 1).pieces(&OUTPUT, &PROMPT);
+    let forged = bench.booth.claim(server.key(), 1).pieces(&OUTPUT, &PROMPT);
     let unknown = Act::Challenge { answer: AnswerNo(u64::MAX) };
     let outcomes =
         bench.client.submit(signed(cluster, &[forged, acts, vec![unknown]].concat())).await;
@@ -207,7 +207,7 @@ async fn nothing_of_another_cluster_is_accepted() {
 #[tokio::test]
 async fn http_tells_of_answers_and_refuses_to_guess_without_a_quorum() {
     let mut bench = Bench::new().await;
-    let (receipt, watcher) = (bench.sell(0).await, bench.stall.party(&bench.client, 2).await);
+    let (receipt, watcher) = (bench.sell(0).await, bench.booth.party(&bench.client, 2).await);
     watcher.act(Act::Challenge { answer: receipt.answer }).await.unwrap();
     let path = format!("/v1/answers/{}", receipt.id);
     let answer: Value = serde_json::from_str(&bench.get(0, &path).await.1).unwrap();

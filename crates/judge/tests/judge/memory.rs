@@ -226,8 +226,12 @@ impl Cpu for Processor {
 /// The replicas that are plugged in.
 pub type Switch = watch::Sender<BTreeMap<ReplicaId, Replica>>;
 
-/// While its flag is set, its replica answers calls and those that it makes go nowhere.
-pub struct Cable(pub Switch, pub ReplicaId, pub Arc<AtomicBool>);
+pub struct Cable {
+    pub switch: Switch,
+    pub id: ReplicaId,
+    /// While it is set, the replica answers calls and those that it makes go nowhere.
+    pub is_mute: Arc<AtomicBool>,
+}
 
 impl Network for Cable {
     fn exchange(
@@ -236,10 +240,10 @@ impl Network for Cable {
         _: Link,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
-        if self.2.load(Ordering::Relaxed) {
+        if self.is_mute.load(Ordering::Relaxed) {
             return stream::pending().boxed();
         }
-        let (mut switch, ends) = (self.0.subscribe(), [self.1, peer]);
+        let (mut switch, ends) = (self.switch.subscribe(), [self.id, peer]);
         let is_cut =
             move |plugged: &BTreeMap<_, _>| !ends.iter().all(|end| plugged.contains_key(end));
         if is_cut(&switch.borrow()) {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use crate::raft::Timing;
+use crate::raft::Delays;
 
 /// An entry is closed once it has this much [weight](super::Checked::weight): 2 ms of the rules' time.
 pub const ENTRY_WEIGHT: usize = 384 << 10;
@@ -14,21 +14,21 @@ const LONGEST_TRIP: Duration = Duration::from_millis(100);
 
 /// Of one reign. It starts narrow.
 #[derive(Default)]
-pub struct Window {
+pub struct Pipeline {
     quickest_trip: Option<Duration>,
     last_wait: Duration,
 }
 
-impl Window {
+impl Pipeline {
     /// A starved machine makes for long trips too, but there the rules are not idle meanwhile. So
     /// what entries wait for them, beyond the spare ones' time, is taken off the trip.
-    pub fn weight(&self) -> usize {
+    pub fn room(&self) -> usize {
         let trip = weight_of(self.quickest_trip.unwrap_or_default());
         let queued = weight_of(self.last_wait).saturating_sub(SPARE_WEIGHT);
         SPARE_WEIGHT + trip.min(weight_of(LONGEST_TRIP)).saturating_sub(queued)
     }
 
-    pub fn handle_applied(&mut self, Timing { trip, wait }: Timing) {
+    pub fn handle_applied(&mut self, Delays { trip, wait }: Delays) {
         self.quickest_trip = Some(self.quickest_trip.map_or(trip, |quickest| quickest.min(trip)));
         self.last_wait = wait;
     }

@@ -26,13 +26,13 @@ impl Bench {
         }
     }
 
-    /// Gives `leader` more than any window holds.
+    /// Gives `leader` more than any pipeline holds.
     fn flood(&self, leader: &Node) {
         tokio::spawn(leader.submit(self.server.identity(), picks(), 2000).count());
     }
 
     /// The entries that `leader` has in flight once nothing more commits.
-    async fn window(&self, leader: &Node) -> u64 {
+    async fn pipeline(&self, leader: &Node) -> u64 {
         self.nodes.iter().for_each(|node| node.log.stall());
         self.flood(leader);
         sleep(MOMENT / 3).await;
@@ -47,14 +47,14 @@ impl Node {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_leader_starts_with_a_narrow_window() {
+async fn a_new_leader_starts_with_a_narrow_pipeline() {
     let bench = Bench::new().await;
-    let entries = bench.window(bench.elect().await).await;
+    let entries = bench.pipeline(bench.elect().await).await;
     assert!((4..=NARROW).contains(&entries), "{entries} entries are in flight");
 }
 
 #[tokio::test(start_paused = true)]
-async fn waiting_for_its_own_rules_does_not_widen_a_leaders_window() {
+async fn waiting_for_its_own_rules_does_not_widen_a_leaders_pipeline() {
     let bench = Bench::new().await;
     let leader = bench.elect().await;
     leader.cpu.stall(Pool::Rules);
@@ -62,24 +62,24 @@ async fn waiting_for_its_own_rules_does_not_widen_a_leaders_window() {
     assert!(timeout(LONG_TRIP, acks.next()).await.is_err() && leader.unapplied() == 1);
     leader.cpu.resume();
     acks.next().await;
-    let entries = bench.window(leader).await;
+    let entries = bench.pipeline(leader).await;
     assert!((4..=NARROW).contains(&entries), "{entries} entries are in flight");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_round_trip_widens_the_window_of_a_leader_that_has_never_been_idle() {
+async fn a_long_round_trip_widens_the_pipeline_of_a_leader_that_has_never_been_idle() {
     let bench = Bench::new().await;
     let leader = bench.elect().await;
     bench.nodes.iter().for_each(|node| *node.log.flush_time.lock() = LONG_TRIP);
     bench.flood(leader);
     sleep(3 * LONG_TRIP / 2).await;
-    let entries = bench.window(leader).await;
+    let entries = bench.pipeline(leader).await;
     // The rules take 2 ms over an entry.
     assert!((35..=50).contains(&entries), "{entries} entries are in flight");
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_round_trip_does_not_widen_the_window_of_a_leader_whose_rules_are_as_slow() {
+async fn a_long_round_trip_does_not_widen_the_pipeline_of_a_leader_whose_rules_are_as_slow() {
     let bench = Bench::new().await;
     let leader = bench.elect().await;
     bench.nodes.iter().for_each(|node| *node.log.flush_time.lock() = LONG_TRIP);
@@ -88,6 +88,6 @@ async fn a_long_round_trip_does_not_widen_the_window_of_a_leader_whose_rules_are
     assert!(timeout(5 * LONG_TRIP / 2, acks.next()).await.is_err());
     leader.cpu.resume();
     acks.next().await;
-    let entries = bench.window(leader).await;
+    let entries = bench.pipeline(leader).await;
     assert!((4..=NARROW).contains(&entries), "{entries} entries are in flight");
 }

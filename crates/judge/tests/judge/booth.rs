@@ -1,4 +1,4 @@
-//! A market stall with nothing behind it. The judge cannot tell a made-up claim from a real one
+//! A market booth with nothing behind it. The judge cannot tell a made-up claim from a real one
 //! until a game reaches a step, and the very first step of a run is easy to prove.
 
 use std::sync::Arc;
@@ -23,7 +23,7 @@ pub fn identity(number: u32) -> Identity {
     Identity::from_secret(*blake3::hash(&number.to_le_bytes()).as_bytes())
 }
 
-pub struct Stall {
+pub struct Booth {
     cluster: ClusterId,
     operator: Party,
     user: Identity,
@@ -34,7 +34,7 @@ pub struct Stall {
     first_step: Arc<[u8]>,
 }
 
-impl Stall {
+impl Booth {
     /// Registers the model and funds the user.
     pub async fn open(client: &Client, operator: &Identity) -> Self {
         let count = Routine::new(|code| {

@@ -13,21 +13,21 @@ use tollgate_protocol::{Act, AnswerNo, By, Event, PartyKey, Refusal, Status};
 const SLOTS: usize = 1 << 18;
 const WAYS: [By; 3] = [By::Step, By::Timeout, By::Contradiction];
 
-pub struct Digest {
+pub struct Hints {
     /// An overturned answer's number, above two bits for its place in [`WAYS`]. All ones if empty.
     overturned: Box<[AtomicU64]>,
     /// Parties that were bonded when last looked at.
     bonded: RwLock<BTreeSet<PartyKey>>,
 }
 
-impl Default for Digest {
+impl Default for Hints {
     fn default() -> Self {
         let overturned = (0..SLOTS).map(|_| AtomicU64::new(u64::MAX)).collect();
         Self { overturned, bonded: RwLock::default() }
     }
 }
 
-impl Digest {
+impl Hints {
     /// The refusal that `act` would get now and ever after, if one is known. Most of a storm's last
     /// moves arrive after the verdict.
     pub fn moot(&self, act: &Act) -> Option<Refusal> {
@@ -70,10 +70,10 @@ mod tests {
 
     #[test]
     fn only_the_very_answer_that_was_overturned_is_moot() {
-        let (digest, status) = (Digest::default(), Status::Overturned(By::Timeout));
+        let (hints, status) = (Hints::default(), Status::Overturned(By::Timeout));
         let (id, server) = (AnswerId([0; 32]), PartyKey([0; 32]));
-        digest.note_event(&Event::Settled { answer: AnswerNo(7), id, server, status });
-        let moot = |no| digest.moot(&Act::Challenge { answer: AnswerNo(no) });
+        hints.note_event(&Event::Settled { answer: AnswerNo(7), id, server, status });
+        let moot = |no| hints.moot(&Act::Challenge { answer: AnswerNo(no) });
         assert_eq!(moot(7), Some(Refusal::Settled(status)));
         for other in [0, 7 + SLOTS as u64, 7 + (1 << 62), u64::MAX >> 2, u64::MAX] {
             assert_eq!(moot(other), None);

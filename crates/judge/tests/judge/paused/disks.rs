@@ -1,0 +1,89 @@
+//! What reaches the disks, and what happens when they fail.
+
+use std::io::ErrorKind;
+
+use tollgate_judge::host::LogDisk;
+use tollgate_judge::{Peers, Stopped};
+use tollgate_protocol::{AnswerRef, Query};
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_acknowledged_until_three_disks_have_flushed_it() {
+    let bench = Bench::new().await;
+    let [leader, second, third, ..] = bench.roles();
+    [leader, second, third].iter().for_each(|node| node.log.stall());
+    let mut acks = leader.submit(bench.server.identity(), bench.claim(0), 1);
+    assert!(timeout(MOMENT, acks.next()).await.is_err());
+    third.log.resume();
+    assert!(matches!(acks.next().await.unwrap().response, Response::Outcomes(it) if it[0].is_ok()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn claims_survive_a_power_cut_between_checkpoints_with_two_disks_lost() {
+    let mut bench = Bench::new().await;
+    for nonce in 0..100 {
+        bench.sell(nonce).await;
+    }
+    let logs = Vec::from_iter(bench.nodes.iter().map(|node| node.log.after_power_cut()));
+    bench.nodes.iter().for_each(|node| node.replica.stop());
+    (0..5).for_each(|id| bench.unplug(id));
+    for (id, log) in (0..).zip(logs) {
+        let kept = (log, bench.nodes[id as usize].state.clone());
+        let (log, state) = if id < 2 { Default::default() } else { kept };
+        bench.nodes[id as usize] = boot(&bench.switch, id, log, state).await;
+    }
+    assert_eq!(bench.client.overview().await.counts.claimed, 100);
+    assert_eq!(bench.sell(42).await, AnswerNo(42));
+
+    let peers = Peers::new(Arc::new(Cable {
+        switch: bench.switch.clone(),
+        id: 4,
+        is_mute: Arc::default(),
+    }));
+    sleep(SECOND).await;
+    let index = peers.hash_state(bench.roles()[0].replica.status().leader.unwrap()).await.unwrap();
+    for id in 1..5 {
+        assert_eq!(
+            peers.state_hash(id, index).await.unwrap(),
+            peers.state_hash(0, index).await.unwrap()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_stops_its_replica_and_counts_toward_no_commit() {
+    let bench = Bench::new().await;
+    let [leader, full @ .., _] = bench.roles();
+    full.iter().for_each(|node| *node.log.failure.lock() = Some(ErrorKind::StorageFull));
+    let ack = leader.submit(bench.server.identity(), bench.claim(0), 1).next().await.unwrap();
+    assert_eq!(ack.response, Response::Elsewhere { leader: None });
+    for node in full {
+        assert!(matches!(node.replica.stopped().await, Stopped::DiskFull(_)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_cannot_be_read_is_never_reported_missing() {
+    let bench = Bench::new().await;
+    let id = bench.booth.claim(bench.server.key(), 0).order.id(genesis().cluster);
+    bench.sell(0).await;
+    sleep(5 * SECOND).await;
+    let [_, follower, ..] = bench.roles();
+    *follower.state.failure.lock() = Some(ErrorKind::InvalidData);
+    let query = Query::Answer { answer: AnswerRef::Id(id), games_from: 0 };
+    assert!(follower.replica.query(query).await.is_err());
+    assert!(matches!(follower.replica.stopped().await, Stopped::DiskFailed(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_stays_within_its_retention() {
+    let bench = Bench::new().await;
+    sleep(60 * SECOND).await;
+    for state in bench.nodes.iter().map(|node| node.log.state()) {
+        assert!(
+            state.last.index > 2000 && state.last.index - state.purged.index < 256,
+            "{state:?}"
+        );
+    }
+}

@@ -1,0 +1,154 @@
+//! What depends on timing or on a failing machine. The clock is tokio's paused one, so "a second
+//! later" is exact and costs nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use tokio::time::{sleep, timeout};
+use tollgate_client::{Client, Party};
+use tollgate_judge::host::Pool;
+use tollgate_judge::{Boot, Config, Host, Replica, Role};
+use tollgate_protocol::{
+    Act, AnswerNo, Batch, Genesis, Identity, LogTime, Settings, Terms, encode,
+};
+use tollgate_wire::{Ack, Dial, Judge, ReplicaId, Response, Submission, Unavailable};
+
+use crate::booth::{Booth, OUTPUT, PROMPT, identity};
+use crate::memory::{Cable, Log, Processor, State, Switch};
+
+mod clock;
+mod disks;
+mod intake;
+mod partitions;
+mod pipeline;
+mod readings;
+mod slowness;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Long enough for many commits, and too short for an election.
+const MOMENT: Duration = Duration::from_millis(300);
+const RETENTION_BYTES: u64 = 256 << 10;
+
+struct Node {
+    id: ReplicaId,
+    replica: Replica,
+    log: Arc<Log>,
+    state: Arc<State>,
+    cpu: Arc<Processor>,
+    is_mute: Arc<AtomicBool>,
+}
+
+struct Bench {
+    nodes: Vec<Node>,
+    switch: Switch,
+    client: Client,
+    booth: Booth,
+    server: Party,
+}
+
+fn genesis() -> Genesis {
+    let (cluster, key) = (tollgate_protocol::ClusterId([1; 32]), identity(0).key());
+    Genesis {
+        cluster,
+        operator: key,
+        judge: key,
+        settings: Settings::default(),
+        terms: Terms::default(),
+    }
+}
+
+async fn boot(switch: &Switch, id: ReplicaId, log: Log, state: Arc<State>) -> Node {
+    let (log, cpu) = (Arc::new(log), Arc::new(Processor::default()));
+    let is_mute = Arc::<AtomicBool>::default();
+    let host = Host {
+        log: log.clone(),
+        state: state.clone(),
+        network: Arc::new(Cable { switch: switch.clone(), id, is_mute: is_mute.clone() }),
+        cpu: cpu.clone(),
+        consensus: tokio::runtime::Handle::current(),
+        boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
+    };
+    let config = Config {
+        id,
+        genesis: genesis(),
+        judge: identity(0),
+        log_retention_bytes: RETENTION_BYTES,
+        lane_room: Config::LANE_ROOM,
+    };
+    let replica = Replica::start(config, host).await.unwrap();
+    switch.send_modify(|plugged| _ = plugged.insert(id, replica.clone()));
+    Node { id, replica, log, state, cpu, is_mute }
+}
+
+struct Dialer(Switch);
+
+impl Dial for Dialer {
+    fn replicas(&self) -> u64 {
+        5
+    }
+
+    fn dial(&self, id: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        let replica = self.0.borrow().get(&id).map(|replica| Arc::new(replica.clone()) as _);
+        ready(replica.ok_or_else(|| Unavailable("unplugged".into()))).boxed()
+    }
+}
+
+impl Bench {
+    async fn new() -> Self {
+        let (switch, mut nodes) = (Switch::default(), vec![]);
+        for id in 0..5 {
+            nodes.push(boot(&switch, id, Log::default(), Arc::default()).await);
+        }
+        let client = Client::new(genesis(), Dialer(switch.clone()), 0);
+        let booth = Booth::open(&client, &identity(0)).await;
+        let server = booth.party(&client, 1).await;
+        client.clock().wait_for(|&now| now > LogTime(0)).await.unwrap();
+        Self { nodes, switch, client, booth, server }
+    }
+
+    /// The leader, and then the others.
+    fn roles(&self) -> [&Node; 5] {
+        let mut nodes = std::array::from_fn(|id| &self.nodes[id]);
+        nodes.sort_by_key(|node| node.replica.status().role != Role::Leader);
+        nodes
+    }
+
+    fn unplug(&self, id: ReplicaId) {
+        self.switch.send_modify(|plugged| _ = plugged.remove(&id));
+    }
+
+    async fn sell(&self, nonce: u64) -> AnswerNo {
+        let claim = self.booth.claim(self.server.key(), nonce);
+        self.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body.answer
+    }
+
+    fn claim(&self, nonce: u64) -> Vec<Act> {
+        self.booth.claim(self.server.key(), nonce).pieces(&PROMPT, &OUTPUT)
+    }
+}
+
+impl Node {
+    /// Sends `copies` of a batch on a session of their own.
+    fn submit(&self, signer: &Identity, acts: Vec<Act>, copies: usize) -> BoxStream<'static, Ack> {
+        let batch = Bytes::from(encode(&signer.sign(genesis().cluster, Batch { acts })));
+        let submissions = (0..copies as u64).map(move |id| Submission { id, batch: batch.clone() });
+        self.replica.submit(stream::iter(submissions).boxed())
+    }
+
+    fn reading(&self, name: &str) -> u64 {
+        self.replica.status().readings.iter().find(|it| it.name == name).unwrap().value
+    }
+
+    fn now(&self) -> LogTime {
+        self.replica.status().now
+    }
+}
+
+fn picks() -> Vec<Act> {
+    vec![Act::Pick { answer: AnswerNo(0), round: 0, segment: 0 }; 370]
+}

@@ -1,0 +1,43 @@
+//! Replicas that are cut off, both ways or one.
+
+use std::sync::atomic::Ordering;
+
+use tollgate_client::Standing;
+use tollgate_protocol::{Query, Topics};
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn followers_that_hear_the_leader_and_cannot_call_it_are_passed_over_until_they_can() {
+    let bench = Bench::new().await;
+    let [_, _, mute @ ..] = bench.roles();
+    mute.iter().for_each(|node| node.is_mute.store(true, Ordering::Relaxed));
+    let errands = async {
+        for nonce in 0..8 {
+            bench.sell(nonce).await;
+            bench.client.overview().await;
+        }
+    };
+    timeout(SECOND, errands).await.unwrap();
+
+    mute.iter().for_each(|node| node.is_mute.store(false, Ordering::Relaxed));
+    sleep(2 * SECOND).await;
+    assert!(!bench.client.standings().contains(&Standing::Waiting));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_answers_no_read_and_its_feed_falls_silent() {
+    let bench = Bench::new().await;
+    let [deposed, ..] = bench.roles();
+    let mut feed = deposed.replica.feed(None, Topics::default());
+    assert!(feed.next().await.unwrap().gap && !feed.next().await.unwrap().gap);
+    bench.unplug(deposed.replica.status().leader.unwrap());
+    assert!(deposed.replica.query(Query::Overview).await.is_err());
+
+    let ack = deposed.submit(bench.server.identity(), bench.claim(0), 1).next().await.unwrap();
+    assert!(matches!(ack.response, Response::Elsewhere { .. }));
+    assert_eq!(bench.sell(1).await, AnswerNo(0));
+    assert!(deposed.replica.query(Query::Overview).await.is_err());
+    let _ = timeout(MOMENT, feed.next()).await;
+    assert!(timeout(10 * SECOND, feed.next()).await.is_err());
+}
