@@ -73,6 +73,7 @@ pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
         }
         Status { waiting_because: Some(why), .. } => Err(format!("rejoining: {why}")),
         Status { leader: None, .. } => Err("there is no leader".to_owned()),
+        Status { is_unheard: true, .. } => Err("it cannot call the leader".to_owned()),
         _ => Ok(()),
     });
     for (place, Reading { name, help, is_total, .. }) in readings(replica).enumerate() {

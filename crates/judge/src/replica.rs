@@ -73,6 +73,8 @@ pub struct Status {
     pub term: u64,
     /// Who leads in it.
     pub leader: Option<ReplicaId>,
+    /// Whether its calls to that leader go unanswered, so that it is of no use to parties.
+    pub is_unheard: bool,
     /// The index of the last entry applied.
     pub applied: u64,
     /// Log time as of that entry.
@@ -206,6 +208,7 @@ impl Replica {
             waiting_because,
             term,
             leader,
+            is_unheard: self.uplink.is_overdue(now),
             applied,
             now,
             readings: self.machine.meters.read(),

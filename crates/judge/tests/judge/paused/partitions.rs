@@ -19,6 +19,7 @@ async fn followers_that_hear_the_leader_and_cannot_call_it_are_passed_over_until
         }
     };
     timeout(SECOND, errands).await.unwrap();
+    assert!(mute.iter().all(|node| node.replica.status().is_unheard));
 
     mute.iter().for_each(|node| node.is_mute.store(false, Ordering::Relaxed));
     sleep(2 * SECOND).await;
