@@ -54,7 +54,7 @@ the gateway has sent it looks delivered.
 - After a hang-up, a bad receipt or a decline that follows tokens, the buyer asks the judge. A claim
   that was withheld or cut short is read from there, and one that differs is contradicted.
 - If there is no claim yet and the server has signed anything, the buyer keeps looking until the order
-  expires. This vigil is in memory, and ends if the gateway does.
+  expires. This watch is in memory, and ends if the gateway does.
 - "The purchase is spent" and "the user has no credits" would end the purchase, so the judge must bear
   them out. I first passed both on as they came.
 

@@ -12,7 +12,7 @@ millions of picks, so a challenger has to work out where it stands.
 - `player` is pure. A `Docket` takes in events, acknowledgements and re-read duties, and gives out
   requests and acts. Its tests drive it against the real rules with messages late, lost, replayed and
   silently dropped, and with no allowance to fall back on.
-- `advocate` is a few desks, each a task around a docket, and workers that take jobs straight from a shared agenda.
+- `advocate` is a few shards, each a task around a docket, and workers that take jobs straight from a shared scheduler.
 - `adversary` changes a `Strategy` and a `Courier`, and nothing else. A move at the last moment is a
   courier that tells the docket "busy, try again just before the deadline", so the honest code has no
   notion of dawdling, silence or garbage.
@@ -24,10 +24,10 @@ millions of picks, so a challenger has to work out where it stands.
 | Poll `Duties` | Reasoned only. Simplest, but every poll of a storm reads 400,000 duties on the judge's one rules thread. |
 | A task for each game | Reasoned only. 400,000 tasks, each woken for every dissection. |
 | A state for each game, holding its own roots and pick | Reasoned only. Fifty copies of each. |
-| **A chain of places for each answer; a game is a seat on the chain** | Chosen. A dissection is decided once. A seat is a few words, and no pick allocates. |
+| **A chain of places for each answer; a game is a mark on the chain** | Chosen. A dissection is decided once. A game is a few words, and no pick allocates. |
 
 Polling stayed as the fallback, which makes the rest an optimisation. A game that stands still for a
-quarter of the response window is looked up, one seat for each interval. The test in which a challenger
+quarter of the response window is looked up, one game for each interval. The test in which a challenger
 hears *no event at all* wins on that alone. In fair weather the test counts one query a party, at start.
 
 A dissection can come before our challenge is acknowledged, before our pick is worked out, or before we
@@ -35,8 +35,8 @@ have even checked the answer. Those are kept in a bounded table; one that has be
 
 Two holes were found by thinking about restarts, and each has a test. A challenge sent just before a
 crash can land after the restarted party has read its duties, so it looks a second time. And a duty that
-was read before an acknowledgement can arrive after it, so a reply moves a seat only forwards, or when
-the seat has said that it is astray.
+was read before an acknowledgement can arrive after it, so a reply moves a game only forwards, or when
+the game has said that it is astray.
 
 ## The order of work
 
@@ -97,7 +97,7 @@ one path and the server's work single.
 `tollgate duel` took 7 rounds on smollm2 (8 games; at most 1,333 bytes and 235 µs a check) and 8 on
 7b-shape (5 games; 2,805 bytes and 197 µs), against a bound of 9.
 
-## Desks
+## Shards
 
 The parties' own computation in the storm was 6 s of processor time, and they spent 18. Profiles of both sides, on a busy
 32-core Xeon VM, found three things.
@@ -108,16 +108,16 @@ grew by 230 to 300 MB in the storm, at about 12 ms a megabyte on that VM, and a 
 stop the growth. The change of allocator did: in a storm of 3,000 answers the two sides' system time went from 1.9 s to 0.5 s.
 
 **The one task.** The challengers' docket took 0.78 and 0.95 s in two runs, and the server's 0.40 and 0.46 s. That was after
-hash maps had replaced B-trees, and a seat was found without a search. What is left is cache misses, three or so for each of
-400,000 acknowledgements. So the answers are now shared out by number among desks, the square root of the workers in all. With
-four, a desk took 0.21 and 0.26 s, and 0.09 and 0.15 s, on the same busy machine. One task reads the feed for them all, and the
-first desk asks the judge for everyone's duties. Its reply must not overtake the gap that caused it, or an old `Cleared` could
-close a new game; so news and replies share each desk's one inbox, and the first desk hears last.
+hash maps had replaced B-trees, and a game was found without a search. What is left is cache misses, three or so for each of
+400,000 acknowledgements. So the answers are now shared out by number among shards, the square root of the workers in all. With
+four, a shard took 0.21 and 0.26 s, and 0.09 and 0.15 s, on the same busy machine. One task reads the feed for them all, and the
+first shard asks the judge for everyone's duties. Its reply must not overtake the gap that caused it, or an old `Cleared` could
+close a new game; so news and replies share each shard's one inbox, and the first shard hears last.
 
-The workshop is still one. Sharing it out too would have split the cache, and a 7B trace would fit no part of it.
+The solver is still one. Sharing it out too would have split the cache, and a 7B trace would fit no part of it.
 
-**Waking threads.** Each burst of events woke every idle worker, from the desk, for jobs of 10 µs. Now one is called at a time, and
-it calls the next. The share of wake-ups in the profile hardly moved (10% to 9%); they have only left the desk.
+**Waking threads.** Each burst of events woke every idle worker, from the shard, for jobs of 10 µs. Now one is called at a time, and
+it calls the next. The share of wake-ups in the profile hardly moved (10% to 9%); they have only left the shard.
 
 **Tried and dropped: the first challenge a round trip ahead** of those of the same process's other watchers, so that the server started on
 every answer at once and one identity led all games. Separate watchers could not do that, and a workload's challenges are to fall due whatever

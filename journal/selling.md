@@ -67,7 +67,7 @@ Until the claim is in, the server bears the risk, so it makes every check that t
 signature, manifest, expiry, the user's balance at the length limit, and its own free stake against the
 collateral. Asking the judge twice for each order would triple its traffic, so both amounts are kept as
 *purses*: the last reading, less the claims since, less what runs under way may take. The judge is asked
-only when a purse seems short, or a user's is 5 s old.
+only when an estimate seems short, or a user's is 5 s old.
 
 The first version stored each reading as it came. A test that throws 64 orders at a thinly staked
 server passed, and then failed on a busy machine. The cause, from reading the code: a reading made

@@ -23,7 +23,7 @@ Only fewer bytes, or work moved off the leader, can bring the time near its floo
 ## What was tried
 
 **One timer for each answer.** A follower used to go through a timer and a heap each time that it was put off. Now the
-answer has the alarm, and a seat enters the outbox only to move. **No gain in time:** 1.87 s before, 1.84 and 1.87 s
+answer has the alarm, and a game enters the outbox only to move. **No gain in time:** 1.87 s before, 1.84 and 1.87 s
 after. The watchers' processor time was 8.6 s before, and 7.8 and 8.7 s after, the last under a profiler.
 
 **Followers hear demands.** They could not tell a slow server from a dead leader, so a round of over a second drew 49

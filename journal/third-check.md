@@ -79,7 +79,7 @@ a cold store could take over the millisecond. It was [fixed later](dispute-memor
 
 The simulator's markets are too small to fill a page, shed a dispute or reach the limit on games in play, and seldom flood a follower.
 So a throwaway build had pages of two, saved 600 bytes at a time, and shed nearly everything after each entry on half of its replicas. It
-had three desks and one answer in play, and sent every move by way of a follower. **3,000 runs had no violation**, with all five states hashed alike.
+had three shards and one answer in play, and sent every move by way of a follower. **3,000 runs had no violation**, with all five states hashed alike.
 
 All thirteen planted bugs still apply. The seven nearest to the changes were planted again, and each was caught within 56 runs: `no-allowance`,
 `finality-over-an-open-game`, `checkpoint-misses-burns`, `restarted-server-forgets`, `watcher-skips-a-gap`, `acknowledging-before-fsync` and

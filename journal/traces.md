@@ -64,7 +64,7 @@ earlier rows for the VM. Neither was needed. A node never looks at a later row, 
 its own row zeroed and put back afterwards. And only attention reads earlier rows, so only it gets them.
 
 The copies were few microseconds. What they cost was fresh memory in many sizes, on every worker thread
-([players and dockets](players-and-dockets.md#desks)).
+([players and dockets](players-and-dockets.md#shards)).
 
 One core of a busy Xeon, `tollgate load --floor` on 1,000 answers, three runs each; the games' time as a share of the
 replays', which the same noise slows:
@@ -88,7 +88,7 @@ position, and the rest only the rows *before* the disputed one. So a trace that 
 roots, some 6 KB, and later reads its own tokens as a prompt, up to that position. Nothing is decoded or sampled, and on
 average half is left out. A liar keeps its one edited row too, since no tokens imply that.
 
-The shelf sheds its oldest traces before it drops any. Shed ones may take three quarters of it, or a server that had run
+The cache sheds its oldest traces before it drops any. Shed ones may take three quarters of it, or a server that had run
 for a day would have no whole trace of its latest answers.
 
 ## Lies

@@ -40,9 +40,9 @@ Not built: remembering runs, so that a repeated question is checked for nothing.
 
 ## Within bounded memory
 
-An order is no use over a queue that holds only the oldest 50,000. So every claim is now read from the feed, and put in a *hat* that keeps the first lots and drops the last.
-Each suspect has a hat too. What is dropped is still at the judge. The *sweep* reads it again in order, as before, and it alone moves the bookmark; a bit for each answer
-says which were checked ahead of it. A *search* reads ahead of the sweep when there is a new suspect, after a gap in the feed, or when a hat runs low. There is one query at a time, and the feed
+An order is no use over a queue that holds only the oldest 50,000. So every claim is now read from the feed, and put in a *shortlist* that keeps the first lots and drops the last.
+Each suspect has a shortlist too. What is dropped is still at the judge. The *sweep* reads it again in order, as before, and it alone moves the bookmark; a bit for each answer
+says which were checked ahead of it. A *search* reads ahead of the sweep when there is a new suspect, after a gap in the feed, or when a shortlist runs low. There is one query at a time, and the feed
 does not wait for it.
 
 A watcher also follows settlements now, to drop what others have overturned and to suspect whom they have caught.
@@ -77,7 +77,7 @@ The rows with answers unchecked are the ones that show the order at work. In the
 [the 1 ms](fourth-check.md#the-1-ms).
 
 `load` runs the product's watcher, one for each process, and tells it nothing of which answers are wrong. But **this workload is the easy column**: its cheater lies from the
-first second, before the surge, and so is a suspect throughout. The other columns are held only by the model and by the tests in `crates/watcher/src/intake/tests.rs`.
+first second, before the surge, and so is a suspect throughout. The other columns are held only by the model and by the tests in `crates/watcher/src/worklist/tests.rs`.
 
 The storm was run ten times in turns with the build before, cut down as `bench/run.py` does. Verdict p99 was 0.98 to 8.65 s, median 1.35, against 0.98 to 6.34 s,
 median 1.10: the machine was too busy for that to settle anything. In the two pairs during which it was nearly quiet, they were 0.98 and 1.03 s against 0.98 and 1.07.

@@ -2,8 +2,8 @@
 
 #![no_main]
 
-#[path = "../../crates/gateway/src/buyer/hearing.rs"]
-mod hearing;
+#[path = "../../crates/gateway/src/buyer/received.rs"]
+mod received;
 
 use std::sync::LazyLock;
 
@@ -26,20 +26,20 @@ fuzz_target!(init: tollgate_fuzz::sow("deliveries", [seed()]), |stream: &[u8]| h
 
 fn hear(mut stream: &[u8]) {
     let (genesis, order, receipt) = &*SALE;
-    let mut hearing = hearing::Hearing::new(genesis, &TOY.manifest, order, receipt.id);
+    let mut received = received::Received::new(genesis, &TOY.manifest, order, receipt.id);
     while let Ok(bytes) = Vec::<u8>::deserialize(&mut stream) {
         match Message::decode(&bytes) {
             Some(Message::Delivery(Delivery::Excerpt(excerpt))) => {
                 let excerpt = SERVER.identity().sign(CLUSTER, excerpt.body);
                 let evidence = Contradiction::find(receipt.answer, &excerpt, &OUTPUT);
                 let is_evidence = evidence.is_some_and(|it| it.holds(receipt.output_root, 3));
-                let was_true = OUTPUT.starts_with(&hearing.output);
-                if hearing.accept(&excerpt) && was_true {
-                    assert_eq!(is_evidence, !OUTPUT.starts_with(&hearing.output));
+                let was_true = OUTPUT.starts_with(&received.output);
+                if received.accept(&excerpt) && was_true {
+                    assert_eq!(is_evidence, !OUTPUT.starts_with(&received.output));
                 }
             }
             Some(Message::Delivery(Delivery::Receipt(signed))) => {
-                assert!(!hearing.is_confirmed_by(&signed) || hearing.output == OUTPUT);
+                assert!(!received.is_confirmed_by(&signed) || received.output == OUTPUT);
             }
             Some(Message::Delivery(Delivery::Declined(decline))) => {
                 _ = (decline.to_string(), decline.retry_after());

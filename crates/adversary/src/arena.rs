@@ -9,7 +9,6 @@ use tollgate_protocol::{
     Terms, Token, Transcript, encode, encoded_len,
 };
 use tollgate_rules::{MemoryStore, Rules};
-use tollgate_vm::tokens_root;
 
 use crate::Forgery;
 
@@ -98,10 +97,7 @@ impl Arena {
         answer: &Forgery,
     ) -> Result<Transcript, Refusal> {
         let Forgery { ref output, cache_root, .. } = *answer;
-        let (output_len, output_root) = (output.len() as u32, tokens_root(output));
-        let (image, task) = (self.manifest.image, &order.body.task);
-        let root = image.final_root(task, output_len, output_root, cache_root);
-        let claim = Claim { order, output_len, output_root, cache_root, root };
+        let claim = Claim::new(order, &self.manifest.image, output, cache_root);
         for piece in claim.pieces(prompt, output) {
             if let Done::Claimed(receipt) = self.act(server, piece)?
                 && let Reply::Transcripts(mut page) =

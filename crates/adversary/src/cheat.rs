@@ -11,8 +11,8 @@ use tollgate_protocol::{
 };
 
 use crate::lie::coarsened;
-use crate::post::Post;
-use crate::{Dice, Forgery, Lie, Play, Purchase};
+use crate::tamperer::Tamperer;
+use crate::{Assignment, Dice, Forgery, Lie, Play};
 
 /// How many answers a cheat remembers things about. It can work all of them out again.
 const MEMORY: usize = 1 << 20;
@@ -62,7 +62,7 @@ impl Cheat {
         let (lie, model) = (self.plot(id, task)?.lie, &self.honest.0);
         let altered = || self.altered.get_or_init(|| Arc::new(coarsened(model))).clone();
         let dice = &mut Dice::new(self.seed, &[b"lie", &id.0]);
-        let forgery = Purchase { model, task, prompt }.forge(lie, altered, dice);
+        let forgery = Assignment { model, task, prompt }.forge(lie, altered, dice);
         forgery.edit.inspect(|&edit| remember(&self.edits, id, edit));
         Some(forgery)
     }
@@ -75,7 +75,7 @@ impl Cheat {
         let (model, edit) = (&self.honest.0, lock(&self.edits).get(&id).copied());
         let honest = || Replay::new(model.clone(), task, prompt, output).expect("it is admitted");
         match edit {
-            Some(edit) => Purchase { model, task, prompt }.edited(output, edit),
+            Some(edit) => Assignment { model, task, prompt }.edited(output, edit),
             None => self.forge(id, task, prompt).map_or_else(honest, |forgery| forgery.trace),
         }
     }
@@ -86,7 +86,7 @@ impl Cheat {
         let play = move |_, answer| lock(&cheat.plays).get(&answer).copied().unwrap_or_default();
         Setup {
             strategy: self.clone(),
-            courier: Post::before(honest.courier.clone(), play),
+            courier: Tamperer::before(honest.courier.clone(), play),
             ..honest
         }
     }

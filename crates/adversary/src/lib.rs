@@ -14,13 +14,13 @@ mod garbage;
 mod lie;
 mod mob;
 mod play;
-mod post;
+mod tamperer;
 
 pub use arena::{Arena, Checks};
 pub use cheat::{Cheat, Plot};
 pub use dice::Dice;
 pub use duel::{Chronicle, Duellist, Round};
 pub use forger::Forger;
-pub use lie::{Forgery, Lie, Purchase};
+pub use lie::{Assignment, Forgery, Lie};
 pub use mob::Mob;
 pub use play::Play;

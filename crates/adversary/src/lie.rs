@@ -35,7 +35,7 @@ pub enum Lie {
 
 /// What a server is asked to run. The model's manifest must admit it.
 #[derive(Clone, Copy)]
-pub struct Purchase<'a> {
+pub struct Assignment<'a> {
     /// The model.
     pub model: &'a Arc<Model>,
     /// The order's task.
@@ -79,12 +79,12 @@ impl Forgery {
     }
 }
 
-impl Purchase<'_> {
+impl Assignment<'_> {
     /// The right answer.
     pub fn truth(self) -> Forgery {
         let room = vec![0; self.task.max_tokens as usize];
         let trace = Replay::new(self.model.clone(), self.task, self.prompt, &room);
-        Forgery::of(trace.expect("the manifest admits the purchase"), None)
+        Forgery::of(trace.expect("the manifest admits the task"), None)
     }
 
     /// The run in which `edit` happens. A `guess` at its output makes it faster.
@@ -98,7 +98,7 @@ impl Purchase<'_> {
         self.model.shape().first_node(self.prompt.len() + answer.output.len() - 1).0
     }
 
-    /// An answer that goes wrong in `node`, at `step` if that can be made to count, or else as it halts.
+    /// An answer that goes wrong in `node`, at `step` if that can be made to count, else as it halts.
     ///
     /// A change to the node's own result may be overwritten or rounded away, and in the prompt's last
     /// layer nothing reads it. A change to what the position has put in the cache always counts.
@@ -130,7 +130,7 @@ impl Purchase<'_> {
     /// Tells `lie`. Only [`Lie::Weights`] asks for the `altered` model.
     pub fn forge(self, lie: Lie, altered: impl FnOnce() -> Arc<Model>, dice: &mut Dice) -> Forgery {
         match lie {
-            Lie::Weights => Purchase { model: &altered(), ..self }.truth(),
+            Lie::Weights => Assignment { model: &altered(), ..self }.truth(),
             Lie::Input => self.on_another_prompt(dice),
             Lie::Output => self.with_other_tokens(dice),
             Lie::Stop => self.stopping_elsewhere(dice),
@@ -152,7 +152,7 @@ impl Purchase<'_> {
         let place = dice.below(self.task.prompt_len) as usize;
         prompt[place] = dice.other_than(prompt[place], self.vocabulary());
         let task = Task { prompt_root: tokens_root(&prompt), ..self.task.clone() };
-        Purchase { task: &task, prompt: &prompt, ..self }.truth()
+        Assignment { task: &task, prompt: &prompt, ..self }.truth()
     }
 
     fn with_other_tokens(self, dice: &mut Dice) -> Forgery {

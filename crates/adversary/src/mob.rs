@@ -8,7 +8,7 @@ use tollgate_player::{Line, Strategy, Trace, respond};
 use tollgate_protocol::{Act, AnswerNo, Course, Duty, PartyKey, Transcript, Turn};
 
 use crate::cheat::{lock, remember};
-use crate::post::Post;
+use crate::tamperer::Tamperer;
 use crate::{Cheat, Dice, Play};
 
 /// The [`Strategy`] of challengers who do not mean to win.
@@ -59,7 +59,7 @@ impl Mob {
     /// Turns the setup of an honest challenger's advocate into this mob's.
     pub fn setup(self: &Arc<Self>, honest: Setup) -> Setup {
         let mob = self.clone();
-        let courier = Post::before(honest.courier.clone(), move |key, no| mob.play(key, no));
+        let courier = Tamperer::before(honest.courier.clone(), move |key, no| mob.play(key, no));
         Setup { strategy: self.clone(), courier, ..honest }
     }
 

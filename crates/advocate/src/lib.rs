@@ -1,33 +1,36 @@
 //! Plays the games of a set of servers, or of a set of challengers, against the judge.
 //!
-//! A few desks each keep a [`Docket`] for a share of the answers, and talk to the client; a workshop of
-//! threads re-executes runs and works out moves, each once for all the parties. An advocate has no
-//! disk. Whenever its feed starts or skips, it asks the judge what its parties owe, so a restart is
-//! nothing special.
+//! A move goes this way. The feed's news reaches a `shard`, which keeps the [`Docket`] for a share of
+//! the answers. The docket asks for a move; the `scheduler` gives it its turn; and the `solver` works
+//! it out, once for all the parties, from a trace that is in the `cache` or is made again. The shard
+//! then has the client send it, and tells the docket the outcome.
+//!
+//! An advocate has no disk. Whenever its feed starts or skips, it asks the judge what its parties
+//! owe, so a restart is nothing special.
 
-mod agenda;
-mod desk;
+mod cache;
 mod fitness;
-mod post;
+mod inboxes;
+mod scheduler;
 mod setup;
-mod shelf;
-mod workshop;
+mod shard;
+mod solver;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 pub use tollgate_player::{Defence, PartyNo, Prosecution};
 use tollgate_player::{Docket, Trace};
 use tollgate_protocol::Transcript;
 
-use crate::desk::{Desk, Office};
 pub use crate::fitness::{check_fitness, thread_time};
-use crate::post::{Message, Post};
+use crate::inboxes::{Inboxes, Message};
 pub use crate::setup::{Courier, Notice, Setup, Threads, Workers};
-use crate::workshop::Workshop;
+use crate::shard::{Shard, Shared};
+use crate::solver::Solver;
 
 /// After a gap, thousands of parties may all want to ask the judge at once.
 const MAX_QUERIES: usize = 32;
@@ -36,7 +39,7 @@ const MAX_QUERIES: usize = 32;
 pub struct Advocate<D>(Arc<Handle<D>>);
 
 struct Handle<D> {
-    office: Arc<Office<D>>,
+    shared: Arc<Shared<D>>,
     _tasks: JoinSet<()>,
 }
 
@@ -75,62 +78,61 @@ impl Advocate<Prosecution> {
 
     /// Has each of `challengers` challenge an answer, and keep trying while its window is open.
     pub fn challenge(&self, transcript: Arc<Transcript>, challengers: Vec<PartyNo>) {
-        let (answer, workshop) = (transcript.answer, self.0.office.workshop.clone());
-        let order = move |docket: &mut Prosecution| {
+        let (answer, solver) = (transcript.answer, self.0.shared.solver.clone());
+        let call = move |docket: &mut Prosecution| {
             docket.challenge(answer, transcript.lengths(), &challengers);
-            workshop.brief(transcript);
+            solver.expect_duties(transcript);
         };
-        self.0.office.post.send(answer, Message::Order(Box::new(order)));
+        self.0.shared.inboxes.send(answer, Message::Call(Box::new(call)));
     }
 }
 
 impl<D: Docket + 'static> Advocate<D> {
     fn start(client: &Client, parties: Vec<Party>, setup: Setup, docket: impl Fn() -> D) -> Self {
-        // Keeping track of a move is a small part of working it out, so desks need be only few.
-        let desks = 0..setup.workers.count().get().isqrt();
-        let (inboxes, messages): (_, Vec<_>) = desks.map(|_| mpsc::unbounded_channel()).unzip();
-        let (post, mut tasks) = (Arc::new(Post(inboxes)), JoinSet::new());
-        tasks.spawn(post.clone().deal_news(client.feed(docket().topics())));
-        let outbox = post.clone();
+        // Keeping track of a move is a small part of working it out, so shards need be only few.
+        let (inboxes, messages) = Inboxes::new(setup.workers.count().get().isqrt());
+        let (inboxes, mut tasks) = (Arc::new(inboxes), JoinSet::new());
+        tasks.spawn(inboxes.clone().forward_feed(client.feed(docket().topics())));
+        let to_shards = inboxes.clone();
         let deliver = move |answer, line, interval, act| {
-            outbox.send(answer, Message::Move(line, interval, act));
+            to_shards.send(answer, Message::Move(line, interval, act));
         };
-        let office = Arc::new(Office {
+        let shared = Arc::new(Shared {
             client: client.clone(),
             keys: parties.iter().map(Party::key).collect(),
             parties,
-            workshop: Workshop::new(&setup, &client.genesis().settings, Box::new(deliver)),
+            solver: Solver::new(&setup, &client.genesis().settings, Box::new(deliver)),
             setup,
-            post,
+            inboxes,
             query_permits: Semaphore::new(MAX_QUERIES),
             open_answers: AtomicUsize::new(0),
         });
         for (number, messages) in messages.into_iter().enumerate() {
-            tasks.spawn(Desk::new(office.clone(), number, docket()).run(messages));
+            tasks.spawn(Shard::new(shared.clone(), number, docket()).run(messages));
         }
-        Self(Arc::new(Handle { office, _tasks: tasks }))
+        Self(Arc::new(Handle { shared, _tasks: tasks }))
     }
 
     /// Offers a trace that is at hand anyway. It saves a replay if a game needs it before the memory
     /// is needed for something else.
     pub fn keep(&self, transcript: Arc<Transcript>, trace: Box<dyn Trace>) {
-        self.0.office.workshop.keep(transcript, trace);
+        self.0.shared.solver.keep(transcript, trace);
     }
 
     /// Whether moves are being worked out. Other work on the same processors should yield.
     pub fn is_busy(&self) -> bool {
-        *self.0.office.workshop.busy().borrow()
+        self.0.shared.solver.is_busy()
     }
 
     /// Waits until it is not [busy](Self::is_busy).
     pub async fn idle(&self) {
-        _ = self.0.office.workshop.busy().subscribe().wait_for(|busy| !busy).await;
+        self.0.shared.solver.idle().await;
     }
 
     /// What it has done and holds.
     pub fn stats(&self) -> Stats {
-        let open_answers = self.0.office.open_answers.load(Ordering::Relaxed);
-        Stats { open_answers, ..self.0.office.workshop.stats() }
+        let open_answers = self.0.shared.open_answers.load(Ordering::Relaxed);
+        Stats { open_answers, ..self.0.shared.solver.stats() }
     }
 }
 
@@ -142,6 +144,6 @@ impl<D> Clone for Advocate<D> {
 
 impl<D> Drop for Handle<D> {
     fn drop(&mut self) {
-        self.office.workshop.close();
+        self.shared.solver.close();
     }
 }

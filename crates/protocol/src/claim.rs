@@ -1,6 +1,7 @@
 //! What a server says of a run, to the judge and to the user, and the judge's receipt for it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_vm::{Image, tokens_root};
 
 use crate::{
     Act, AnswerId, AnswerNo, CHUNK_TOKENS, Chunk, ClusterId, Credits, Lengths, LogTime,
@@ -23,6 +24,13 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// The claim that `order` made `output` on the model of `image`, and left that cache.
+    pub fn new(order: Signed<Order>, image: &Image, output: &[Token], cache_root: Root) -> Self {
+        let (output_len, output_root) = (output.len() as u32, tokens_root(output));
+        let root = image.final_root(&order.body.task, output_len, output_root, cache_root);
+        Self { order, output_len, output_root, cache_root, root }
+    }
+
     /// The lengths that it states.
     pub fn lengths(&self) -> Lengths {
         Lengths { prompt: self.order.body.task.prompt_len, output: self.output_len }

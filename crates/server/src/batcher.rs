@@ -80,7 +80,7 @@ impl Runner for Batcher {
 }
 
 /// A run in a lane.
-struct Seat<'a> {
+struct Slot<'a> {
     run: Run,
     job: Job,
     load: &'a Load,
@@ -91,13 +91,13 @@ struct Seat<'a> {
 }
 
 fn work(engine: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, load: &Load) {
-    let mut seats: Vec<Seat> = vec![];
+    let mut slots: Vec<Slot> = vec![];
     loop {
-        let first = if seats.is_empty() { inbox.recv().ok() } else { None };
+        let first = if slots.is_empty() { inbox.recv().ok() } else { None };
         for (job, reading_us) in first.into_iter().chain(inbox.try_iter()) {
             let run = Run::new(engine.model(), job.order.task.clone(), job.prompt.to_vec());
             let run = run.expect("the manifest admits only what the model can run");
-            seats.push(Seat {
+            slots.push(Slot {
                 run,
                 job,
                 load,
@@ -106,24 +106,24 @@ fn work(engine: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, load: &Load) {
                 reported_at: Instant::now(),
             });
         }
-        if seats.is_empty() {
+        if slots.is_empty() {
             return;
         }
         // Prompts get a batch's worth of room on top of the decoding, so neither starves the other.
-        let positions = seats.len() + engine.batch_positions() - 1;
+        let positions = slots.len() + engine.batch_positions() - 1;
         engine.advance(
-            &mut seats.iter_mut().map(|seat| &mut seat.run).collect::<Vec<_>>(),
+            &mut slots.iter_mut().map(|slot| &mut slot.run).collect::<Vec<_>>(),
             positions,
         );
 
         let now = Instant::now();
-        seats.iter_mut().for_each(|seat| seat.report(now));
-        let is_over = |seat: &mut Seat| seat.run.is_finished() || seat.job.progress.is_closed();
-        seats.extract_if(.., is_over).for_each(|seat| seat.leave(engine));
+        slots.iter_mut().for_each(|slot| slot.report(now));
+        let is_over = |slot: &mut Slot| slot.run.is_finished() || slot.job.progress.is_closed();
+        slots.extract_if(.., is_over).for_each(|slot| slot.leave(engine));
     }
 }
 
-impl Seat<'_> {
+impl Slot<'_> {
     fn report(&mut self, now: Instant) {
         let news = &self.run.output()[self.reported..];
         if news.is_empty() {

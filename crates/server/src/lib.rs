@@ -1,21 +1,23 @@
 //! The selling side: take an order, run it, stream it, claim it.
 //!
-//! A [`Server`] sells one model for any number of [`Stall`]s, which share its threads and its
+//! A [`Server`] sells one model for any number of [`Provider`]s, which share its threads and its
 //! connections. It bears all the risk until the judge holds the claim, so it starts no run that it
 //! might not be paid for. From the receipt on it keeps nothing that it needs: the judge has the
 //! transcript, from which an advocate can re-execute any state.
 
 mod batcher;
+mod estimate;
+mod exposure;
+mod filing;
 mod outbox;
-mod purse;
+mod provider;
 mod runner;
 mod sale;
 mod server;
-mod stall;
-mod tabs;
 
 pub use batcher::Batcher;
-pub use outbox::{Directory, Outbox};
+pub use filing::Filing;
+pub use outbox::{FileOutbox, Outbox};
+pub use provider::Provider;
 pub use runner::{Finished, Job, Progress, Runner};
-pub use server::{Config, Filing, Limits, OpenError, Server};
-pub use stall::Stall;
+pub use server::{Config, Limits, OpenError, Server};

@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 use std::{fs, io};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tollgate_protocol::{AnswerId, Claim, Token};
+use tollgate_protocol::AnswerId;
 
 /// The seam between a server and its disk. Losing a record loses the price of one answer and
 /// nothing else, so failures are logged and never stop a sale.
@@ -21,21 +20,15 @@ pub trait Outbox: Send + Sync {
     fn remove(&self, id: AnswerId) -> BoxFuture<'static, ()>;
 }
 
-/// A finished run that is still to be claimed. A variant is a version of the format.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Record {
-    First { claim: Claim, prompt: Vec<Token>, output: Vec<Token> },
-}
-
 /// An outbox with a file for each record.
 ///
 /// Files are not synced: that would compete for the disk just when the judge is struggling, to save
 /// a few answers' prices in a power cut. A torn file is harmless, since the judge checks every byte
 /// of a claim against a root or a signature.
 #[derive(Clone, Debug)]
-pub struct Directory(PathBuf);
+pub struct FileOutbox(PathBuf);
 
-impl Directory {
+impl FileOutbox {
     /// The outbox at `path`, which is made if need be.
     pub fn open(path: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&path).map(|()| Self(path))
@@ -56,7 +49,7 @@ impl Directory {
     }
 }
 
-impl Outbox for Directory {
+impl Outbox for FileOutbox {
     fn records(&self) -> BoxFuture<'static, Vec<(AnswerId, Vec<u8>)>> {
         let read = |entry: fs::DirEntry| {
             Some((entry.file_name().to_str()?.parse().ok()?, fs::read(entry.path()).ok()?))

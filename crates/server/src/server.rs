@@ -1,29 +1,30 @@
 //! Opening for business, and finding the sale that an order belongs to.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 use tollgate_advocate::{Advocate, Defence};
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, Receipt, Refusal, Signed, Terms,
-    Token,
+    AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, Refusal, Signed, Terms, Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::MAX_QUERIES;
 use tollgate_wire::market::Seller;
 
-use crate::sale::{self, BUSY, Sale};
-use crate::stall::OpenStall;
-use crate::tabs::Tabs;
-use crate::{Outbox, Runner, Stall};
+use crate::exposure::Exposures;
+use crate::filing::refile;
+use crate::provider::OpenProvider;
+use crate::sale::{BUSY, Sale};
+use crate::{Filing, Outbox, Provider, Runner};
 
-const STALLS_OPENED_AT_ONCE: usize = 256;
+const PROVIDERS_OPENED_AT_ONCE: usize = 256;
 /// An order takes up to two queries, and a defence must never wait behind them for its own.
 const READINGS_AT_ONCE: usize = MAX_QUERIES * 3 / 8;
 const HOUSEKEEPING: Duration = Duration::from_secs(10);
@@ -38,7 +39,7 @@ pub struct Config {
     pub endpoint: String,
     /// Runs orders.
     pub runner: Arc<dyn Runner>,
-    /// Must be defending every stall already: deadlines do not wait for a server to open.
+    /// Must be defending every provider already: deadlines do not wait for a server to open.
     pub advocate: Advocate<Defence>,
     /// Keeps unacknowledged claims across a restart.
     pub outbox: Arc<dyn Outbox>,
@@ -57,17 +58,6 @@ pub struct Limits {
     pub unclaimed_tokens: u64,
 }
 
-/// The end of one claim's way to the judge.
-#[derive(Clone, Copy, Debug)]
-pub struct Filing<'a> {
-    /// The answer.
-    pub id: AnswerId,
-    /// When its claim was ready to send.
-    pub ready_at: Instant,
-    /// What the judge said.
-    pub result: &'a Result<Signed<Receipt>, Refusal>,
-}
-
 /// Why a server cannot open.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -81,16 +71,17 @@ pub enum OpenError {
 
 /// Sells one model. Clones are the same server.
 #[derive(Clone)]
-pub struct Server(Arc<Shop>);
+pub struct Server(Arc<Shared>);
 
 /// Everything sent so far for one order.
 type Sent = watch::Receiver<Vec<Delivery>>;
 
-pub(crate) struct Shop {
+/// What a server's sales have in common.
+pub(crate) struct Shared {
     pub config: Config,
-    pub stalls: BTreeMap<PartyKey, OpenStall>,
+    pub providers: BTreeMap<PartyKey, OpenProvider>,
     pub terms: Mutex<Terms>,
-    pub tabs: Mutex<Tabs>,
+    pub exposures: Mutex<Exposures>,
     /// Places for the orders that are waiting to hear from the judge what can be paid.
     pub readings: Semaphore,
     /// The orders under way, so that a repeat can join in.
@@ -105,28 +96,29 @@ impl Limits {
 }
 
 impl Server {
-    /// Stakes and offers for each stall, and files the claims that the last run left behind.
-    pub async fn open(config: Config, stalls: Vec<Stall>) -> Result<Self, OpenError> {
-        let open = async |stall: Stall| {
-            let (name, endpoint) = (stall.name.clone(), config.endpoint.clone());
+    /// Stakes and offers for each provider, and files the claims that the last run left behind.
+    pub async fn open(config: Config, providers: Vec<Provider>) -> Result<Self, OpenError> {
+        let open = async |provider: Provider| {
+            let (name, endpoint) = (provider.name.clone(), config.endpoint.clone());
             let offer =
-                Offer { name, endpoint, model: config.manifest.root(), tariff: stall.tariff };
-            Ok((stall.identity.key(), stall.open(&config.client, offer).await?))
+                Offer { name, endpoint, model: config.manifest.root(), tariff: provider.tariff };
+            Ok((provider.identity.key(), provider.open(&config.client, offer).await?))
         };
-        let stalls = stream::iter(stalls).map(open).buffered(STALLS_OPENED_AT_ONCE).try_collect();
-        let shop = Arc::new(Shop {
-            stalls: stalls.await?,
+        let providers =
+            stream::iter(providers).map(open).buffered(PROVIDERS_OPENED_AT_ONCE).try_collect();
+        let shared = Arc::new(Shared {
+            providers: providers.await?,
             terms: config.client.overview().await.terms.into(),
-            tabs: Tabs::new(config.limits.unclaimed_tokens).into(),
+            exposures: Exposures::new(config.limits.unclaimed_tokens).into(),
             readings: Semaphore::new(READINGS_AT_ONCE),
             sales: watch::Sender::default(),
             config,
         });
-        for (id, record) in shop.config.outbox.records().await {
-            tokio::spawn(sale::refile(shop.clone(), id, record));
+        for (id, record) in shared.config.outbox.records().await {
+            tokio::spawn(refile(shared.clone(), id, record));
         }
-        tokio::spawn(keep_house(Arc::downgrade(&shop)));
-        Ok(Self(shop))
+        tokio::spawn(keep_house(Arc::downgrade(&shared)));
+        Ok(Self(shared))
     }
 
     /// How many orders are between arrival and receipt.
@@ -140,18 +132,23 @@ impl Server {
     }
 
     fn join_or_start(&self, order: Signed<Order>, prompt: Vec<Token>) -> Result<Sent, Decline> {
-        let shop = &self.0;
-        shop.check(&order, &prompt)?;
-        let key = (order.id(shop.config.client.cluster()), order.body.server);
+        let shared = &self.0;
+        shared.check(&order, &prompt)?;
+        let key = (order.id(shared.config.client.cluster()), order.body.server);
         let mut found = Err(BUSY);
-        shop.sales.send_if_modified(|sales| {
+        shared.sales.send_if_modified(|sales| {
             if let Some(deliveries) = sales.get(&key) {
                 found = Ok(deliveries.clone());
-            } else if sales.len() < shop.config.limits.sales {
+            } else if sales.len() < shared.config.limits.sales {
                 let (sender, deliveries) = watch::channel(vec![]);
                 sales.insert(key, deliveries.clone());
-                let sale =
-                    Sale { shop: shop.clone(), id: key.0, order, prompt: prompt.into(), sender };
+                let sale = Sale {
+                    shared: shared.clone(),
+                    id: key.0,
+                    order,
+                    prompt: prompt.into(),
+                    sender,
+                };
                 tokio::spawn(sale.make());
                 found = Ok(deliveries);
             }
@@ -175,12 +172,12 @@ impl Seller for Server {
     }
 }
 
-impl Shop {
+impl Shared {
     /// The checks that need no state: those that the judge will make, and the price.
     fn check(&self, signed: &Signed<Order>, prompt: &[Token]) -> Result<(), Decline> {
         let (order, manifest) = (&signed.body, &self.config.manifest);
-        let stall = self.stalls.get(&order.server).filter(|_| order.model == manifest.root());
-        let tariff = stall.ok_or(Decline::NotOffered)?.tariff;
+        let provider = self.providers.get(&order.server).filter(|_| order.model == manifest.root());
+        let tariff = provider.ok_or(Decline::NotOffered)?.tariff;
         if !order.tariff.covers(tariff) {
             return Err(Decline::Underpriced { tariff });
         }
@@ -194,25 +191,21 @@ impl Shop {
         Ok(signed.verify(self.config.client.cluster())?)
     }
 
-    pub(crate) fn forget(&self, id: AnswerId, stall: PartyKey) {
+    pub(crate) fn forget(&self, id: AnswerId, provider: PartyKey) {
         self.sales
-            .send_if_modified(|sales| sales.remove(&(id, stall)).is_some() && sales.is_empty());
+            .send_if_modified(|sales| sales.remove(&(id, provider)).is_some() && sales.is_empty());
     }
 }
 
-async fn keep_house(shop: Weak<Shop>) {
+async fn keep_house(shared: Weak<Shared>) {
     loop {
         tokio::time::sleep(HOUSEKEEPING).await;
-        let Some(shop) = shop.upgrade() else { return };
-        lock(&shop.tabs).sweep(Instant::now());
+        let Some(shared) = shared.upgrade() else { return };
+        shared.exposures.lock().sweep(Instant::now());
         if let Ok(overview) =
-            tokio::time::timeout(HOUSEKEEPING, shop.config.client.overview()).await
+            tokio::time::timeout(HOUSEKEEPING, shared.config.client.overview()).await
         {
-            *lock(&shop.terms) = overview.terms;
+            *shared.terms.lock() = overview.terms;
         }
     }
-}
-
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
 }

@@ -18,7 +18,7 @@ use tollgate_model::Model;
 use tollgate_node::{Probes, Stop};
 use tollgate_player::Honest;
 use tollgate_protocol::{Credits, Manifest, Status, Tariff};
-use tollgate_server::{Batcher, Config, Directory, Filing, Limits, Runner, Server, Stall};
+use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
 use tollgate_wire::{Cluster, read_key};
 use tonic::transport::server::TcpIncoming;
 
@@ -85,13 +85,13 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
 
 /// Runs a server whose conduct is whatever `adapt` makes of the honest one.
 pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> anyhow::Result<()> {
-    let (cluster, stall, endpoint) =
-        (Cluster::read(&args.cluster)?, args.stall()?, args.endpoint()?);
-    let outbox = Directory::open(args.data.join("outbox"))
+    let (cluster, provider, endpoint) =
+        (Cluster::read(&args.cluster)?, args.provider()?, args.endpoint()?);
+    let outbox = FileOutbox::open(args.data.join("outbox"))
         .with_context(|| format!("cannot write in {}", args.data.display()))?;
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::connect(&cluster);
-        let (party, key) = (client.party(stall.identity.clone()), stall.identity.key());
+        let (party, key) = (client.party(provider.identity.clone()), provider.identity.key());
         let account = Account::publish(probes, &client, key);
         let orders =
             TcpIncoming::from(tollgate_node::listen(args.listen).await?).with_nodelay(Some(true));
@@ -123,7 +123,7 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
             runner,
             advocate,
         };
-        let server = Server::open(config, vec![stall]).await?;
+        let server = Server::open(config, vec![provider]).await?;
         let sales = server.clone();
         probes.gauge("sales", "Orders between arrival and receipt", move || {
             sales.sales_under_way() as f64
@@ -148,9 +148,9 @@ pub async fn load(name: ModelName) -> anyhow::Result<Arc<Model>> {
 }
 
 impl Args {
-    fn stall(&self) -> anyhow::Result<Stall> {
+    fn provider(&self) -> anyhow::Result<Provider> {
         let (prompt_token, output_token) = (Credits(self.prompt_price), Credits(self.output_price));
-        Ok(Stall {
+        Ok(Provider {
             identity: read_key(&self.key)?,
             name: self.name.clone(),
             tariff: Tariff { prompt_token, output_token },

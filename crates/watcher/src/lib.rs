@@ -3,12 +3,15 @@
 //! A watcher needs nothing from any server: prompts and outputs are in the judge's log. It checks them
 //! in log order, which is also the order in which their windows close. If it falls behind it also
 //! checks by secret lot, and favours the answers of servers that have been caught.
+//!
+//! The `checker` does all the I/O, and replays what the `worklist` gives it. That keeps the answers in
+//! log order in a `sweep`, and leaves the choice to the `triage` when there is not time for all.
 
-mod hat;
-mod intake;
-mod patrol;
+mod checker;
+mod shortlist;
 mod sweep;
 mod triage;
+mod worklist;
 
 use std::sync::Arc;
 
@@ -19,7 +22,7 @@ use tollgate_client::Client;
 use tollgate_model::Model;
 use tollgate_protocol::{AnswerId, AnswerNo, Identity, Transcript};
 
-use crate::patrol::Patrol;
+use crate::checker::Checker;
 
 /// What a watcher checks, and what it does with what it finds.
 #[derive(Clone)]
@@ -68,8 +71,8 @@ impl Watcher {
     /// Starts on the current runtime. The traces of wrong answers are left with `advocate`.
     pub fn start(client: &Client, advocate: Advocate<Prosecution>, config: Config) -> Self {
         let (reporter, progress) = watch::channel(Progress::default());
-        let patrol = Patrol::new(client.clone(), advocate, config);
-        Self { progress, task: tokio::spawn(patrol.run(reporter)).abort_handle() }
+        let checker = Checker::new(client.clone(), advocate, config);
+        Self { progress, task: tokio::spawn(checker.run(reporter)).abort_handle() }
     }
 
     /// How far it has got, now and from now on.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tollgate_protocol::{AnswerNo, Transcript};
 
-use crate::hat::weight;
+use crate::shortlist::weight;
 
 pub(crate) struct Sweep {
     /// Every answer before `next` that has not been dealt with.
@@ -34,6 +34,10 @@ impl Sweep {
         self.queue.values()
     }
 
+    pub fn oldest(&self) -> Option<&Arc<Transcript>> {
+        self.queue.values().next()
+    }
+
     /// How many of the answers before `claimed` have not been dealt with.
     pub fn backlog(&self, claimed: AnswerNo) -> u64 {
         self.queue.len() as u64 + claimed.0.saturating_sub(self.next.0 + self.ahead_count)
@@ -49,14 +53,15 @@ impl Sweep {
 
     /// Whether `answer` is beyond its reach, and has not been dealt with.
     pub fn awaits(&self, answer: AnswerNo) -> bool {
-        let (word, bit) = place(answer);
+        let (word, bit) = bit_of(answer);
         answer >= self.next && self.ahead.get(&word).is_none_or(|bits| bits & bit == 0)
     }
 
     /// Takes in the next answer.
     pub fn push(&mut self, transcript: Arc<Transcript>) {
         assert_eq!(transcript.answer, self.next, "the sweep leaves no answer out");
-        if self.skip_to(self.next.next()) > 0 {
+        let still_waits = self.skip_to(self.next.next()) > 0;
+        if still_waits {
             self.tokens += weight(&transcript);
             self.queue.insert(transcript.answer, transcript);
         }
@@ -65,17 +70,19 @@ impl Sweep {
     /// Notes that `answer` has been dealt with, and says whether that is news.
     pub fn strike(&mut self, answer: AnswerNo) -> bool {
         if self.awaits(answer) {
-            let (word, bit) = place(answer);
+            let (word, bit) = bit_of(answer);
             *self.ahead.entry(word).or_default() |= bit;
             self.ahead_count += 1;
             return true;
         }
-        self.queue.remove(&answer).inspect(|it| self.tokens -= weight(it)).is_some()
+        let Some(transcript) = self.queue.remove(&answer) else { return false };
+        self.tokens -= weight(&transcript);
+        true
     }
 
-    /// Goes on from `next`, if that is further. Returns how many that it passed had not been dealt with.
+    /// Goes on from `next`, if that is further. Counts those passed that had not been dealt with.
     pub fn skip_to(&mut self, next: AnswerNo) -> u64 {
-        let ((word, bit), mut struck) = (place(next), 0);
+        let ((word, bit), mut struck) = (bit_of(next), 0);
         while let Some(first) = self.ahead.first_entry().filter(|it| *it.key() < word) {
             struck += u64::from(first.remove().count_ones());
         }
@@ -89,6 +96,7 @@ impl Sweep {
     }
 }
 
-fn place(answer: AnswerNo) -> (u64, u64) {
+/// Its word in `ahead`, and its bit in that word.
+fn bit_of(answer: AnswerNo) -> (u64, u64) {
     (answer.0 / 64, 1 << (answer.0 % 64))
 }

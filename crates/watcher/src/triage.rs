@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use tollgate_protocol::{AnswerNo, Identity, PartyKey, Transcript};
 
-use crate::hat::{Hat, Lottery};
+use crate::shortlist::{Lottery, Shortlist};
 
 /// Those caught longest ago give way. Pushing one out costs the collateral of this many answers.
 const MAX_SUSPECTS: usize = 64;
@@ -22,7 +22,8 @@ const MAX_SUSPECTS: usize = 64;
 pub(crate) struct Triage {
     lottery: Lottery,
     oldest_turn: Turn,
-    anyone: (Hat, Turn),
+    anyone: Shortlist,
+    anyone_turn: Turn,
     suspects: VecDeque<Suspect>,
     suspect_room_tokens: usize,
     /// The turn that was taken last.
@@ -31,7 +32,7 @@ pub(crate) struct Triage {
 
 struct Suspect {
     server: PartyKey,
-    hat: Hat,
+    shortlist: Shortlist,
     turn: Turn,
 }
 
@@ -46,7 +47,8 @@ impl Triage {
         Self {
             lottery: Lottery::new(watcher),
             oldest_turn: Turn::default(),
-            anyone: (Hat::new(room_tokens), Turn::default()),
+            anyone: Shortlist::new(room_tokens),
+            anyone_turn: Turn::default(),
             suspects: VecDeque::new(),
             suspect_room_tokens: 4 * room_tokens / MAX_SUSPECTS,
             now: Turn::default(),
@@ -56,33 +58,42 @@ impl Triage {
     pub fn suspect(&mut self, server: PartyKey) {
         let place = self.suspects.iter().position(|it| it.server == server);
         let known = place.and_then(|place| self.suspects.remove(place));
-        let new = || Suspect { server, hat: Hat::new(self.suspect_room_tokens), turn: self.now };
+        let new = || Suspect {
+            server,
+            shortlist: Shortlist::new(self.suspect_room_tokens),
+            turn: self.now,
+        };
         self.suspects.push_front(known.unwrap_or_else(new));
         self.suspects.truncate(MAX_SUSPECTS);
     }
 
     pub fn put(&mut self, transcript: &Arc<Transcript>) {
         let lot = self.lottery.lot(transcript.answer);
-        self.hats(transcript.server).for_each(|hat| hat.put(lot, transcript));
+        self.shortlists(transcript.server).for_each(|shortlist| shortlist.put(lot, transcript));
     }
 
     pub fn remove(&mut self, answer: AnswerNo, server: PartyKey) {
         let lot = self.lottery.lot(answer);
-        self.hats(server).for_each(|hat| hat.remove(lot));
+        self.shortlists(server).for_each(|shortlist| shortlist.remove(lot));
     }
 
     /// Whether every answer that waits should be put in again.
     pub fn poll_refill(&mut self) -> bool {
-        let suspects = self.suspects.iter_mut().map(|it| &mut it.hat);
-        suspects.fold(self.anyone.0.poll_refill(), |is_due, hat| hat.poll_refill() | is_due)
+        // Every one is polled, since one refill serves them all.
+        let suspects = self.suspects.iter_mut().map(|it| &mut it.shortlist);
+        suspects
+            .fold(self.anyone.poll_refill(), |is_due, shortlist| shortlist.poll_refill() | is_due)
     }
 
     /// The answer whose turn it is. It stays until it is removed.
     pub fn choose(&mut self, oldest: Option<&Arc<Transcript>>) -> Option<Arc<Transcript>> {
-        let sharers = self.suspects.iter().filter(|it| it.hat.first().is_some()).count() as u64;
-        let suspects = self.suspects.iter_mut().map(|it| (it.hat.first(), &mut it.turn, sharers));
+        // The suspects share one part, so each waits as many times longer as there are of them.
+        let sharers =
+            self.suspects.iter().filter(|it| it.shortlist.first().is_some()).count() as u64;
+        let suspects =
+            self.suspects.iter_mut().map(|it| (it.shortlist.first(), &mut it.turn, sharers));
         let others =
-            [(self.anyone.0.first(), &mut self.anyone.1, 1), (oldest, &mut self.oldest_turn, 1)];
+            [(self.anyone.first(), &mut self.anyone_turn, 1), (oldest, &mut self.oldest_turn, 1)];
         let (transcript, turn, sharers) = (suspects.chain(others))
             .filter_map(|(first, turn, sharers)| Some((first?, turn, sharers)))
             .min_by_key(|(_, turn, _)| **turn)?;
@@ -92,8 +103,8 @@ impl Triage {
         Some(transcript.clone())
     }
 
-    fn hats(&mut self, server: PartyKey) -> impl Iterator<Item = &mut Hat> {
+    fn shortlists(&mut self, server: PartyKey) -> impl Iterator<Item = &mut Shortlist> {
         let suspect = self.suspects.iter_mut().find(|it| it.server == server);
-        suspect.map(|it| &mut it.hat).into_iter().chain([&mut self.anyone.0])
+        suspect.map(|it| &mut it.shortlist).into_iter().chain([&mut self.anyone])
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use tollgate_adversary::{Arena, Cheat, Dice, Lie, Play, Plot, Purchase};
+use tollgate_adversary::{Arena, Assignment, Cheat, Dice, Lie, Play, Plot};
 use tollgate_model::Model;
 use tollgate_player::{Defence, Docket, PartyNo, Prosecution, Request, Strategy, Trace, manifest};
 use tollgate_protocol::{
@@ -79,7 +79,7 @@ impl World {
             let task = &Task { prompt_len: 3, prompt_root, sampling, stop: vec![], max_tokens: 2 };
             let order = arena.order(server.key(), task);
             let answer = (cheat.forge(order.id(arena.genesis.cluster), task, prompt))
-                .unwrap_or_else(|| Purchase { model: &TINY, task, prompt }.truth());
+                .unwrap_or_else(|| Assignment { model: &TINY, task, prompt }.truth());
             arena.claim(&server, order, prompt, &answer).unwrap()
         };
         let transcripts = (0..wrong + right).map(sell).collect();

@@ -27,7 +27,7 @@ fn a_lie_cannot_hide_in_the_padding_after_a_halt() {
     let mut table = Table::new(32);
     let (mut sale, _) = table.cheat(0, Plot { lie: Lie::Last, ..ANYWHERE }).unwrap();
     // The server tells the truth for as long as it can: up to the very last step.
-    sale.server.trace = Box::new(table.purchase().truth().trace);
+    sale.server.trace = Box::new(table.assignment().truth().trace);
     let game = table.watch(&mut sale);
     let (node, step) = game.end.lone_step().unwrap();
     assert_eq!((step, game.verdict), (last_step(node), OVERTURNED));
@@ -36,13 +36,13 @@ fn a_lie_cannot_hide_in_the_padding_after_a_halt() {
 #[test]
 fn a_lie_that_sends_the_run_wild_can_still_be_challenged() {
     let mut table = Table::new(32);
-    let truth = table.purchase().truth();
+    let truth = table.assignment().truth();
     let shift = Word::Scratch(TINY.scratch_layout().input_shift.start / 4);
     let mut games = 0;
     for node in (0..TINY.graph().nodes_per_position() - 1).map(NodeIndex) {
         for word in [shift, TINY.results(node, table.prompt.len())[0]] {
             let edit = Edit { node, step: Edit::END, word, xor: 0xC000_003F };
-            let lie = Forgery::of(table.purchase().edited(&truth.output, edit), Some(edit));
+            let lie = Forgery::of(table.assignment().edited(&truth.output, edit), Some(edit));
             if lie.cache_root != truth.cache_root {
                 let mut sale = table.sell(lie).unwrap();
                 assert_eq!(table.watch(&mut sale).verdict, OVERTURNED, "{edit:?}");

@@ -9,7 +9,7 @@ use crate::table::{ARITIES, Fork, OVERTURNED, TINY, Table, UPHELD, last_step};
 /// The first, the last and a random step of each node of the table's run.
 fn places(table: &Table) -> Vec<(NodeIndex, StepIndex)> {
     let mut dice = Dice::new(1, &[]);
-    let nodes = (0..table.purchase().nodes(&table.purchase().truth())).map(NodeIndex);
+    let nodes = (0..table.assignment().nodes(&table.assignment().truth())).map(NodeIndex);
     let steps = |node| {
         let random = StepIndex(dice.below(TINY.graph().steps(node)));
         [StepIndex(0), random, last_step(node)].map(|step| (node, step))
@@ -21,9 +21,9 @@ fn places(table: &Table) -> Vec<(NodeIndex, StepIndex)> {
 fn a_corrupted_value_in_any_node_is_traced_to_the_step_that_made_it() {
     for arity in ARITIES {
         let (mut table, mut dice) = (Table::new(arity), Dice::new(2, &[]));
-        let truth = table.purchase().truth();
+        let truth = table.assignment().truth();
         for (node, step) in places(&table) {
-            let lie = table.purchase().corrupt(&truth, node, step, &mut dice);
+            let lie = table.assignment().corrupt(&truth, node, step, &mut dice);
             let edit = lie.edit.unwrap();
             let mut sale = table.sell(lie).unwrap();
             let game = table.watch(&mut sale);
@@ -71,7 +71,7 @@ fn an_honest_server_is_upheld_at_whichever_step_is_attacked() {
 #[test]
 fn the_first_and_last_lies_are_in_the_first_and_last_nodes() {
     let mut table = Table::new(32);
-    let nodes = table.purchase().nodes(&table.purchase().truth());
+    let nodes = table.assignment().nodes(&table.assignment().truth());
     for (lie, node) in [(Lie::First, 0), (Lie::Last, nodes - 1)] {
         for seed in 0..10 {
             let (mut sale, _) = table.cheat(seed, Plot { lie, play: Play::Prompt }).unwrap();
@@ -84,7 +84,7 @@ fn the_first_and_last_lies_are_in_the_first_and_last_nodes() {
 fn a_lie_is_made_in_the_middle_of_a_node_more_often_than_at_its_end() {
     let table = Table::new(32);
     let edit = |seed| {
-        table.purchase().forge(Lie::Anywhere, || unreachable!(), &mut Dice::new(seed, &[])).edit
+        table.assignment().forge(Lie::Anywhere, || unreachable!(), &mut Dice::new(seed, &[])).edit
     };
     let at_end = (0..60).filter(|&seed| edit(seed).unwrap().step == Edit::END).count();
     assert!(at_end < 30, "{at_end} of 60");
@@ -94,8 +94,8 @@ fn a_lie_is_made_in_the_middle_of_a_node_more_often_than_at_its_end() {
 fn a_hidden_or_made_up_stop_token_is_overturned() {
     for arity in ARITIES {
         let mut table = Table::with(arity, &[9, 8], Table::new(2).task.sampling, 8);
-        table.task.stop = vec![table.purchase().truth().output[3]];
-        let true_len = table.purchase().truth().output.len();
+        table.task.stop = vec![table.assignment().truth().output[3]];
+        let true_len = table.assignment().truth().output.len();
         let plot = Plot { lie: Lie::Stop, play: Play::Prompt };
         let mut lengths = Vec::new();
         for seed in 0..12 {

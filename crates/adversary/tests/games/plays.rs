@@ -17,7 +17,7 @@ fn end(play: Play) -> By {
 fn an_honest_challenger_beats_every_lie_in_every_play() {
     for arity in ARITIES {
         let mut table = Table::new(arity);
-        table.task.stop = vec![table.purchase().truth().output[2]];
+        table.task.stop = vec![table.assignment().truth().output[2]];
         let plots = Lie::ALL.into_iter().flat_map(|lie| Play::ALL.map(|play| Plot { lie, play }));
         for (seed, plot) in (0..).zip(plots) {
             let right_root = table.sell_truth().transcript.root;

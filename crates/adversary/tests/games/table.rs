@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use tollgate_adversary::{Arena, Cheat, Chronicle, Duellist, Forgery, Play, Plot, Purchase};
+use tollgate_adversary::{Arena, Assignment, Cheat, Chronicle, Duellist, Forgery, Play, Plot};
 use tollgate_model::Model;
 use tollgate_player::{Honest, Strategy, Trace, manifest};
 use tollgate_protocol::{
@@ -52,8 +52,8 @@ impl Table {
         }
     }
 
-    pub fn purchase(&self) -> Purchase<'_> {
-        Purchase { model: &TINY, task: &self.task, prompt: &self.prompt }
+    pub fn assignment(&self) -> Assignment<'_> {
+        Assignment { model: &TINY, task: &self.task, prompt: &self.prompt }
     }
 
     pub fn course(&self) -> Course<'static> {
@@ -70,7 +70,7 @@ impl Table {
     }
 
     pub fn sell_truth(&mut self) -> Sale {
-        self.sell(self.purchase().truth()).unwrap()
+        self.sell(self.assignment().truth()).unwrap()
     }
 
     /// Has a cheat claim an answer. It defends it as if it had been restarted since.

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tollgate_adversary::{Cheat, Plot, Purchase};
+use tollgate_adversary::{Assignment, Cheat, Plot};
 use tollgate_advocate::{Advocate, Defence, PartyNo, Prosecution, Setup, Threads};
 use tollgate_client::{Client, Party};
 use tollgate_judge::LocalJudge;
@@ -75,12 +75,9 @@ impl Town {
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let answer = (self.cheat.forge(order.id(self.client.cluster()), task, prompt))
-            .unwrap_or_else(|| Purchase { model: &TINY, task, prompt }.truth());
-        let (output, cache_root) = (&answer.output, answer.cache_root);
-        let (output_len, output_root) = (output.len() as u32, tokens_root(output));
-        let root = TINY.image().final_root(task, output_len, output_root, cache_root);
-        let claim = Claim { order, output_len, output_root, cache_root, root };
-        self.server.claim(&claim, prompt, output).await.unwrap().body.answer
+            .unwrap_or_else(|| Assignment { model: &TINY, task, prompt }.truth());
+        let claim = Claim::new(order, TINY.image(), &answer.output, answer.cache_root);
+        self.server.claim(&claim, prompt, &answer.output).await.unwrap().body.answer
     }
 
     /// The server's advocate, with nothing in its cache.

@@ -11,7 +11,7 @@ use tollgate_protocol::{
 use super::Failure;
 
 /// The longest between two looks for a late claim.
-const VIGIL_MS: u64 = 5000;
+const BETWEEN_LOOKS_MS: u64 = 5000;
 
 /// Every excerpt that any server has signed for one answer.
 #[derive(Clone)]
@@ -55,9 +55,9 @@ impl Evidence {
 
     /// Looks out for a claim until none can come. Otherwise a server could stream one answer, hang
     /// up, and claim another once the user had gone.
-    pub async fn keep_vigil(self, last_expiry: LogTime) {
+    pub async fn await_late_claim(self, last_expiry: LogTime) {
         let window_ms = self.client.genesis().settings.challenge_window_ms;
-        let pause = Duration::from_millis(VIGIL_MS.min(window_ms / 8));
+        let pause = Duration::from_millis(BETWEEN_LOOKS_MS.min(window_ms / 8));
         loop {
             let is_last_look = self.client.now() >= last_expiry;
             if !matches!(self.examine().await, Ok(None)) || is_last_look {

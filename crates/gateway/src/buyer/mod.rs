@@ -4,9 +4,9 @@
 //! share an id. That is what makes it safe to turn to another server at any moment, even in
 //! mid-stream and without knowing whether the first will claim after all.
 
-mod errand;
+mod buying;
 mod evidence;
-mod hearing;
+mod received;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use tollgate_protocol::{
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Sellers;
 
-use self::errand::Errand;
+use self::buying::Buying;
 
 /// Buys one model's answers for any number of users. Clones share their connections.
 #[derive(Clone)]
@@ -141,16 +141,16 @@ impl Buyer {
     /// Makes a new purchase. Once signed, an order may be claimed whether or not anyone waits for
     /// it, so the caller should drive this to its end.
     pub async fn buy(&self, purchase: Purchase) -> Result<Bought, Failure> {
-        Errand::new(self, purchase)?.run().await
+        Buying::new(self, purchase)?.run().await
     }
 
     /// Like [`buy`](Self::buy) for a purchase that may have been made before. If it was, the judge
     /// has the answer, and no server need run it again unpaid.
     pub async fn buy_again(&self, purchase: Purchase) -> Result<Bought, Failure> {
-        let mut errand = Errand::new(self, purchase)?;
-        match errand.ask_judge().await? {
+        let mut buying = Buying::new(self, purchase)?;
+        match buying.ask_judge().await? {
             Some(bought) => Ok(bought),
-            None => errand.run().await,
+            None => buying.run().await,
         }
     }
 }

@@ -171,6 +171,7 @@ async fn buy(
     let servers: Vec<_> = purchase.servers.iter().map(|listing| listing.server).collect();
     directory.begin(servers[0]);
     let result = if is_retry { buyer.buy_again(purchase).await } else { buyer.buy(purchase).await };
+    // How many of the servers, from the first on, let the purchase down.
     let failed = match &result {
         Ok(bought) => servers.iter().position(|&server| server == bought.server).unwrap_or(0),
         Err(Failure::Declined(Decline::Unfunded { .. })) => 0,

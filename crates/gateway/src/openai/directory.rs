@@ -1,11 +1,11 @@
 //! Choosing servers by price, load and record.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{AccountView, Lengths, PartyKey, Record, Root, Tariff};
+use tollgate_protocol::{AccountView, Lengths, Offer, PartyKey, Record, Root, Tariff};
 
 use super::error::ApiError;
 use crate::buyer::Listing;
@@ -57,14 +57,12 @@ impl Directory {
 
     /// Replaces the offers with those among `accounts`.
     pub fn update(&self, accounts: Vec<AccountView>) {
-        let mut entries = self.entries();
+        let mut entries = self.entries.lock();
         let old = std::mem::take(&mut *entries);
+        let is_wanted =
+            |offer: &Offer| offer.model == self.model && self.ceiling.covers(offer.tariff);
         for AccountView { key, record, offer, .. } in accounts {
-            let Some(offer) = offer
-                .filter(|offer| offer.model == self.model && self.ceiling.covers(offer.tariff))
-            else {
-                continue;
-            };
+            let Some(offer) = offer.filter(is_wanted) else { continue };
             let listing = Listing { server: key, endpoint: offer.endpoint, tariff: offer.tariff };
             let (in_flight, failed_at) =
                 old.get(&key).map_or((0, None), |e| (e.in_flight, e.failed_at));
@@ -78,7 +76,7 @@ impl Directory {
         only: Option<&[String]>,
         lengths: Lengths,
     ) -> Result<Vec<Listing>, ApiError> {
-        let entries = self.entries();
+        let entries = self.entries.lock();
         let mut choices: Vec<_> = match only {
             Some([]) => return Err(unknown("name at least one server, or leave `only` out")),
             Some(names) => {
@@ -102,12 +100,12 @@ impl Directory {
 
     /// A purchase has gone to `server` first.
     pub fn begin(&self, server: PartyKey) {
-        self.entries().entry(server).and_modify(|entry| entry.in_flight += 1);
+        self.entries.lock().entry(server).and_modify(|entry| entry.in_flight += 1);
     }
 
     /// That purchase is over, and these servers let it down.
     pub fn end(&self, server: PartyKey, failed: &[PartyKey]) {
-        let mut entries = self.entries();
+        let mut entries = self.entries.lock();
         entries
             .entry(server)
             .and_modify(|entry| entry.in_flight = entry.in_flight.saturating_sub(1));
@@ -117,15 +115,14 @@ impl Directory {
     }
 
     pub fn name(&self, server: PartyKey) -> String {
-        self.entries().get(&server).map_or_else(|| server.to_string(), |entry| entry.name.clone())
+        self.entries
+            .lock()
+            .get(&server)
+            .map_or_else(|| server.to_string(), |entry| entry.name.clone())
     }
 
     pub fn len(&self) -> usize {
-        self.entries().len()
-    }
-
-    fn entries(&self) -> MutexGuard<'_, BTreeMap<PartyKey, Entry>> {
-        self.entries.lock().expect("no holder panics")
+        self.entries.lock().len()
     }
 }
 
@@ -153,7 +150,7 @@ fn unknown(message: impl ToString) -> ApiError {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Credits, Funds, Offer, Work};
+    use tollgate_protocol::{Credits, Funds, Work};
 
     use super::*;
 

@@ -186,7 +186,8 @@ async fn model(
 
 fn no_route(status: StatusCode, method: &Method, uri: &Uri) -> ApiError {
     let message = format!(
-        "there is no {method} {}; use POST /v1/chat/completions, POST /v1/completions or GET /v1/models",
+        "there is no {method} {}; use POST /v1/chat/completions, POST /v1/completions \
+         or GET /v1/models",
         uri.path()
     );
     ApiError::new(status, "unknown_url", message)

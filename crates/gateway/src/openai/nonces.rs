@@ -5,9 +5,10 @@
 //! whose result never reached their client, and gives each to the next request that is the same.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_protocol::{Identity, encode};
 
@@ -51,7 +52,7 @@ impl Nonces {
             return Ticket { nonce, is_retry: true, unfinished: None };
         }
         let fingerprint = secret_hash(user, "request", body);
-        let mut state = self.0.lock().expect("no holder panics");
+        let mut state = self.0.lock();
         while state.unfinished.pop_front_if(|(.., at)| at.elapsed() > RETRIED_WITHIN).is_some() {}
         let place = state.unfinished.iter().position(|(other, ..)| *other == fingerprint);
         let earlier = place.and_then(|place| state.unfinished.remove(place));
@@ -80,7 +81,7 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         if let Some((fingerprint, state)) = self.unfinished.take() {
-            let unfinished = &mut state.lock().expect("no holder panics").unfinished;
+            let unfinished = &mut state.lock().unfinished;
             if unfinished.len() == REMEMBERED {
                 unfinished.pop_front();
             }

@@ -44,7 +44,10 @@ impl Heading {
             delta["role"] = "assistant".into();
         }
         chunk["choices"] = self.choices(("delta", delta), text, ending);
-        ending.into_iter().fold(chunk, with_receipt)
+        match ending {
+            Some(ending) => with_receipt(chunk, ending),
+            None => chunk,
+        }
     }
 
     /// The chunk with no choices, which breaks clients that did not ask for it.

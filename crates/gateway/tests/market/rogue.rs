@@ -8,7 +8,6 @@ use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
 use tollgate_protocol::{Claim, Delivery, Excerpt, Offer, Order, Receipt, Refusal, Signed, Token};
-use tollgate_vm::tokens_root;
 use tollgate_wire::market::Seller;
 
 use crate::square::{PLENTY, Square, TARIFF, run};
@@ -79,12 +78,8 @@ impl Deal {
 
     /// A claim whose root opens to `output`.
     pub fn claim_of(&self, output: &[Token]) -> Claim {
-        let task = &self.order.body.task;
-        let (engine, run) = run(&self.model, task, &self.prompt);
-        let (output_len, output_root) = (output.len() as u32, tokens_root(output));
-        let cache_root = engine.commit(&run).cache_root;
-        let root = self.model.image().final_root(task, output_len, output_root, cache_root);
-        Claim { order: self.order.clone(), output_len, output_root, cache_root, root }
+        let (engine, run) = run(&self.model, &self.order.body.task, &self.prompt);
+        Claim::new(self.order.clone(), self.model.image(), output, engine.commit(&run).cache_root)
     }
 
     pub async fn claim(&self, output: &[Token]) -> Result<Signed<Receipt>, Refusal> {

@@ -13,7 +13,7 @@ use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_protocol::{
     Act, Credits, Decline, Delivery, Fund, Order, Refusal, Root, Signed, Terms, Token,
 };
-use tollgate_server::{Config, Job, Runner, Server, Stall};
+use tollgate_server::{Config, Job, Provider, Runner, Server};
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Seller;
 use tollgate_wire::new_identity;
@@ -150,9 +150,10 @@ async fn an_order_that_would_not_be_paid_for_is_declined_before_it_runs() {
 async fn a_server_sells_no_more_than_its_stake_can_back() {
     let square = Square::open().await;
     let user = square.party(PLENTY).await;
-    let stall = Stall { stake: Terms::default().min_stake, ..square.stall("server").await };
-    let server = Server::open(square.config(&stall), vec![stall.clone()]).await.unwrap();
-    let listing = square.list("server", &stall.identity, server);
+    let provider =
+        Provider { stake: Terms::default().min_stake, ..square.provider("server").await };
+    let server = Server::open(square.config(&provider), vec![provider.clone()]).await.unwrap();
+    let listing = square.list("server", &provider.identity, server);
 
     let results = join_all((0..64).map(|_| square.buyer.buy(purchase(&user, &[&listing])))).await;
     let (sold, declined): (Vec<_>, Vec<_>) = results.iter().partition(|result| result.is_ok());
@@ -196,16 +197,19 @@ async fn one_balance_shown_to_many_servers_pays_one_and_costs_each_other_at_most
 #[tokio::test(flavor = "multi_thread")]
 async fn a_server_that_owes_a_move_sells_nothing_until_it_has_made_it() {
     let square = Square::open().await;
-    let (user, stall) = (square.party(PLENTY).await, square.stall("server").await);
+    let (user, provider) = (square.party(PLENTY).await, square.provider("server").await);
     let (sender, mut work) = mpsc::unbounded_channel();
     let setup = Setup { workers: Arc::new(Held(sender)), ..square.setup() };
-    let advocate =
-        Advocate::defend(&square.client, vec![square.client.party(stall.identity.clone())], setup);
-    let config = Config { advocate, ..square.config(&stall) };
+    let advocate = Advocate::defend(
+        &square.client,
+        vec![square.client.party(provider.identity.clone())],
+        setup,
+    );
+    let config = Config { advocate, ..square.config(&provider) };
     let listing = square.list(
         "server",
-        &stall.identity,
-        Server::open(config, vec![stall.clone()]).await.unwrap(),
+        &provider.identity,
+        Server::open(config, vec![provider.clone()]).await.unwrap(),
     );
     let buy = || square.buyer.buy(purchase(&user, &[&listing]));
 
@@ -223,16 +227,17 @@ async fn a_server_that_owes_a_move_sells_nothing_until_it_has_made_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn an_unacknowledged_claim_takes_4_bytes_a_token_and_512_more_and_survives_a_crash() {
     let mut square = Square::open().await;
-    let (user, stall) = (square.party(PLENTY).await, square.stall("server").await);
+    let (user, provider) = (square.party(PLENTY).await, square.provider("server").await);
     let (outbox, process) =
         (square.dir.path().join("server"), tokio::runtime::Runtime::new().unwrap());
     let mut config = {
         let _inside = process.enter();
-        square.config(&stall)
+        square.config(&provider)
     };
     let mut runs = Runs::hold(&mut config);
-    let server = process.spawn(Server::open(config, vec![stall.clone()])).await.unwrap().unwrap();
-    let listing = square.list("server", &stall.identity, server.clone());
+    let server =
+        process.spawn(Server::open(config, vec![provider.clone()])).await.unwrap().unwrap();
+    let listing = square.list("server", &provider.identity, server.clone());
     let order = square.order(&user, &listing, |order| {
         (order.task.stop, order.task.max_tokens) = ((280..288).collect(), 1000);
     });
@@ -250,7 +255,7 @@ async fn an_unacknowledged_claim_takes_4_bytes_a_token_and_512_more_and_survives
     fs::write(outbox.join("00".repeat(32)), b"torn").unwrap();
     (0..5).for_each(|replica| square.judge.restart(replica).unwrap());
     assert_eq!(square.status(id).await, None);
-    let _server = Server::open(square.config(&stall), vec![stall]).await.unwrap();
+    let _server = Server::open(square.config(&provider), vec![provider]).await.unwrap();
     eventually("the outbox is emptied", async || fs::read_dir(&outbox).unwrap().count() == 0).await;
     assert!(square.status(id).await.is_some());
 }

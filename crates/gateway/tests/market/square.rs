@@ -16,7 +16,7 @@ use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, Credits, Funds, Identity, Manifest, Order, Sampling, Settings,
     Signed, Status, Tariff, Task, Terms, Token,
 };
-use tollgate_server::{Batcher, Config, Directory, Limits, Server, Stall};
+use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{Seller, Sellers};
 use tollgate_wire::{new_identity, random};
@@ -69,8 +69,8 @@ impl Square {
     }
 
     /// A new identity that can stake all that it needs.
-    pub async fn stall(&self, name: &str) -> Stall {
-        Stall {
+    pub async fn provider(&self, name: &str) -> Provider {
+        Provider {
             identity: self.party(PLENTY).await,
             name: name.to_owned(),
             tariff: TARIFF,
@@ -83,18 +83,18 @@ impl Square {
     }
 
     /// An honest server's parts, on the current runtime.
-    pub fn config(&self, stall: &Stall) -> Config {
+    pub fn config(&self, provider: &Provider) -> Config {
         let client = Client::connect(self.judge.cluster());
         Config {
             advocate: Advocate::defend(
                 &client,
-                vec![client.party(stall.identity.clone())],
+                vec![client.party(provider.identity.clone())],
                 self.setup(),
             ),
             manifest: self.manifest.clone(),
-            endpoint: stall.name.clone(),
+            endpoint: provider.name.clone(),
             runner: Arc::new(Batcher::new(&self.model, self.manifest.floor, NonZeroUsize::MIN)),
-            outbox: Arc::new(Directory::open(self.dir.path().join(&stall.name)).unwrap()),
+            outbox: Arc::new(FileOutbox::open(self.dir.path().join(&provider.name)).unwrap()),
             limits: Limits::for_model(&self.manifest),
             on_filing: Box::new(|_| {}),
             client,
@@ -103,10 +103,10 @@ impl Square {
 
     /// Opens a server, after `adapt` has had its way with an honest one's parts.
     pub async fn server(&self, name: &str, adapt: impl FnOnce(&mut Config)) -> Listing {
-        let stall = self.stall(name).await;
-        let (mut config, identity) = (self.config(&stall), stall.identity.clone());
+        let provider = self.provider(name).await;
+        let (mut config, identity) = (self.config(&provider), provider.identity.clone());
         adapt(&mut config);
-        self.list(name, &identity, Server::open(config, vec![stall]).await.unwrap())
+        self.list(name, &identity, Server::open(config, vec![provider]).await.unwrap())
     }
 
     pub fn list(

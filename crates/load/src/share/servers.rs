@@ -8,7 +8,7 @@ use tokio::net::TcpListener;
 use tollgate_adversary::{Cheat, Forger};
 use tollgate_advocate::Advocate;
 use tollgate_protocol::Credits;
-use tollgate_server::{Batcher, Config, Directory, Filing, Limits, Runner, Server, Stall};
+use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
 use tonic::transport::server::TcpIncoming;
 
 use super::dam::Dam;
@@ -56,11 +56,11 @@ pub async fn start(
         endpoint,
         runner,
         advocate: advocate.clone(),
-        outbox: Arc::new(Directory::open(options.data.join("outbox"))?),
+        outbox: Arc::new(FileOutbox::open(options.data.join("outbox"))?),
         limits: Limits::for_model(&stage.manifest),
         on_filing: Box::new(on_filing),
     };
-    let stall = |(index, member): (usize, &Member)| Stall {
+    let provider = |(index, member): (usize, &Member)| Provider {
         identity: stage.briefing.cast.identity(*member),
         name: format!("{}/{index}", options.share),
         tariff: TARIFF,
@@ -68,7 +68,7 @@ pub async fn start(
         stake: Credits::ZERO,
     };
     let server =
-        Server::open(config, stage.members.iter().enumerate().map(stall).collect()).await?;
+        Server::open(config, stage.members.iter().enumerate().map(provider).collect()).await?;
     let service = tollgate_wire::market::service(Arc::new(server));
     let orders = TcpIncoming::from(orders).with_nodelay(Some(true));
     tokio::spawn(tollgate_wire::server().serve_with_incoming(service, orders));

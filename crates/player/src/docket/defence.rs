@@ -16,13 +16,13 @@ use crate::{Docket, Line, PartyNo, Request};
 /// The dissections that a set of servers owes.
 pub struct Defence {
     parties: BTreeMap<PartyKey, PartyNo>,
-    cases: FxHashMap<AnswerNo, Case>,
+    disputes: FxHashMap<AnswerNo, Dispute>,
     outbox: Outbox<(LogTime, AnswerNo, Interval)>,
     requests: VecDeque<Request>,
     now: LogTime,
 }
 
-struct Case {
+struct Dispute {
     server: PartyNo,
     owed: BTreeMap<Interval, Owed>,
 }
@@ -38,7 +38,7 @@ impl Defence {
     pub fn new(servers: &[PartyKey]) -> Self {
         Self {
             parties: iter::zip(servers.iter().copied(), (0..).map(PartyNo)).collect(),
-            cases: FxHashMap::default(),
+            disputes: FxHashMap::default(),
             outbox: Outbox::new(servers.len()),
             requests: VecDeque::new(),
             now: LogTime(0),
@@ -46,8 +46,9 @@ impl Defence {
     }
 
     fn owe(&mut self, server: PartyNo, answer: AnswerNo, interval: Interval, deadline: LogTime) {
-        let case = self.cases.entry(answer).or_insert(Case { server, owed: BTreeMap::new() });
-        if let Entry::Vacant(entry) = case.owed.entry(interval) {
+        let dispute =
+            self.disputes.entry(answer).or_insert(Dispute { server, owed: BTreeMap::new() });
+        if let Entry::Vacant(entry) = dispute.owed.entry(interval) {
             entry.insert(Owed { deadline, unsent: None });
             // A dissection names its interval, so the round makes no difference to it.
             let (round, turn, deadline) = (0, Turn::Dissect, Some(deadline));
@@ -57,16 +58,16 @@ impl Defence {
     }
 
     fn queue(&mut self, answer: AnswerNo, interval: Interval, act: Act, from: LogTime) {
-        if let Some(case) = self.cases.get_mut(&answer)
-            && let Some(owed) = case.owed.get_mut(&interval)
+        if let Some(dispute) = self.disputes.get_mut(&answer)
+            && let Some(owed) = dispute.owed.get_mut(&interval)
         {
             owed.unsent = Some(act);
-            self.outbox.push(case.server, from, (owed.deadline, answer, interval));
+            self.outbox.push(dispute.server, from, (owed.deadline, answer, interval));
         }
     }
 
     fn close(&mut self, answer: AnswerNo, status: Option<Status>) {
-        self.cases.remove(&answer);
+        self.disputes.remove(&answer);
         self.requests.push_back(Request::Close(answer, status));
     }
 }
@@ -79,7 +80,7 @@ impl Docket for Defence {
     fn handle_gap(&mut self, now: LogTime) {
         self.handle_time(now);
         // The end of these may have been in the gap, and then nothing else would ever close them.
-        let idle = self.cases.extract_if(|_, case| case.owed.is_empty());
+        let idle = self.disputes.extract_if(|_, dispute| dispute.owed.is_empty());
         self.requests.extend(idle.map(|(answer, _)| Request::Close(answer, None)));
         let reread = |&party| Request::Reread(party, Scope::From(AnswerNo(0)));
         self.requests.extend(self.parties.values().map(reread));
@@ -129,8 +130,8 @@ impl Docket for Defence {
             Err(Refusal::Settled(status)) => self.close(answer, Some(status)),
             Err(refusal) => self.requests.push_back(Request::Report(party, answer, refusal)),
         }
-        if let Some(case) = self.cases.get_mut(&answer) {
-            case.owed.remove(&interval);
+        if let Some(dispute) = self.disputes.get_mut(&answer) {
+            dispute.owed.remove(&interval);
         }
     }
 
@@ -140,12 +141,13 @@ impl Docket for Defence {
 
     fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)> {
         self.outbox.poll(|_, (_, answer, interval), acts| {
-            let owed = self.cases.get_mut(&answer).and_then(|case| case.owed.get_mut(&interval));
+            let owed =
+                self.disputes.get_mut(&answer).and_then(|dispute| dispute.owed.get_mut(&interval));
             acts.extend(owed.and_then(|owed| owed.unsent.take()));
         })
     }
 
     fn open_answers(&self) -> usize {
-        self.cases.len()
+        self.disputes.len()
     }
 }

@@ -4,12 +4,8 @@
 //! out, and `poll_*` asks what to do about it. It keeps nothing that the judge could not tell it
 //! again, and takes what the judge says in any order, late or twice.
 
-mod case;
-mod clerk;
 mod defence;
-mod followers;
 mod outbox;
-mod overheard;
 mod prosecution;
 
 pub use defence::Defence;

@@ -17,24 +17,24 @@ const WINDOW: usize = 1024;
 
 /// For each party, what it has to send, the least key first.
 pub(super) struct Outbox<Key> {
-    trays: Vec<Tray<Key>>,
+    queues: Vec<Queue<Key>>,
     /// The parties that may have something to send.
-    stirred: VecDeque<PartyNo>,
+    ready: VecDeque<PartyNo>,
     held: BTreeMap<LogTime, Vec<(PartyNo, Key)>>,
     now: LogTime,
 }
 
-struct Tray<Key> {
+struct Queue<Key> {
     due: BinaryHeap<Reverse<Key>>,
     in_flight: usize,
-    is_stirred: bool,
+    is_ready: bool,
 }
 
 impl<Key: Copy + Ord> Outbox<Key> {
     pub fn new(parties: usize) -> Self {
-        let tray = |_| Tray { due: BinaryHeap::new(), in_flight: 0, is_stirred: false };
-        let trays = (0..parties).map(tray).collect();
-        Self { trays, stirred: VecDeque::new(), held: BTreeMap::new(), now: LogTime(0) }
+        let queue = |_| Queue { due: BinaryHeap::new(), in_flight: 0, is_ready: false };
+        let queues = (0..parties).map(queue).collect();
+        Self { queues, ready: VecDeque::new(), held: BTreeMap::new(), now: LogTime(0) }
     }
 
     /// Queues `key`, to be sent no sooner than `from`.
@@ -42,7 +42,7 @@ impl<Key: Copy + Ord> Outbox<Key> {
         if from > self.now {
             self.held.entry(from).or_default().push((party, key));
         } else {
-            self.stir(party).due.push(Reverse(key));
+            self.mark_ready(party).due.push(Reverse(key));
         }
     }
 
@@ -57,7 +57,7 @@ impl<Key: Copy + Ord> Outbox<Key> {
 
     /// One of the party's acts has had its outcome.
     pub fn handle_return(&mut self, party: PartyNo) {
-        self.stir(party).in_flight -= 1;
+        self.mark_ready(party).in_flight -= 1;
     }
 
     /// The next party's acts. `write` appends those that a key now stands for.
@@ -65,29 +65,29 @@ impl<Key: Copy + Ord> Outbox<Key> {
         &mut self,
         mut write: impl FnMut(PartyNo, Key, &mut Vec<Act>),
     ) -> Option<(PartyNo, Vec<Act>)> {
-        while let Some(party) = self.stirred.pop_front() {
-            let tray = &mut self.trays[party.index()];
+        while let Some(party) = self.ready.pop_front() {
+            let queue = &mut self.queues[party.index()];
             let mut acts =
-                Vec::with_capacity(WINDOW.saturating_sub(tray.in_flight).min(tray.due.len()));
-            tray.is_stirred = false;
-            while tray.in_flight + acts.len() < WINDOW
-                && let Some(Reverse(key)) = tray.due.pop()
+                Vec::with_capacity(WINDOW.saturating_sub(queue.in_flight).min(queue.due.len()));
+            queue.is_ready = false;
+            while queue.in_flight + acts.len() < WINDOW
+                && let Some(Reverse(key)) = queue.due.pop()
             {
                 write(party, key, &mut acts);
             }
             if !acts.is_empty() {
-                tray.in_flight += acts.len();
+                queue.in_flight += acts.len();
                 return Some((party, acts));
             }
         }
         None
     }
 
-    fn stir(&mut self, party: PartyNo) -> &mut Tray<Key> {
-        let tray = &mut self.trays[party.index()];
-        if !mem::replace(&mut tray.is_stirred, true) {
-            self.stirred.push_back(party);
+    fn mark_ready(&mut self, party: PartyNo) -> &mut Queue<Key> {
+        let queue = &mut self.queues[party.index()];
+        if !mem::replace(&mut queue.is_ready, true) {
+            self.ready.push_back(party);
         }
-        tray
+        queue
     }
 }

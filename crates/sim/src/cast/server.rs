@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tollgate_adversary::{Forger, Forgery, Purchase};
+use tollgate_adversary::{Assignment, Forger, Forgery};
 use tollgate_advocate::{Advocate, Workers};
 use tollgate_protocol::Identity;
-use tollgate_server::{Config, Finished, Job, Limits, Progress, Runner, Server, Stall};
+use tollgate_server::{Config, Finished, Job, Limits, Progress, Provider, Runner, Server};
 
 use super::auditor::STAKE;
 use super::{Actor, sleep_ms};
@@ -35,14 +35,14 @@ impl Actor {
             manifest,
             runner,
         };
-        let stall = |identity: Identity| Stall {
+        let provider = |identity: Identity| Provider {
             identity,
             name: node.to_string(),
             tariff: TARIFF,
             stake: STAKE,
         };
-        let stalls = world.scenario.identities(*node).into_iter().map(stall).collect();
-        match Server::open(config, stalls).await {
+        let providers = world.scenario.identities(*node).into_iter().map(provider).collect();
+        match Server::open(config, providers).await {
             Ok(server) => world.network.listen(*node, server),
             Err(why) => {
                 world.history.lock().story.fail(Promise::Survival, format!("{node}: {why}"))
@@ -58,8 +58,8 @@ impl Runner for Dripper {
     fn start(&self, Job { order, prompt, progress, .. }: Job) -> bool {
         let token_ms = self.0.luck.choose(&[0, 20, 100]);
         tokio::spawn(async move {
-            let purchase = Purchase { model: &MODEL, task: &order.task, prompt: &prompt };
-            let Forgery { output, cache_root, trace, .. } = purchase.truth();
+            let assignment = Assignment { model: &MODEL, task: &order.task, prompt: &prompt };
+            let Forgery { output, cache_root, trace, .. } = assignment.truth();
             for &token in &output {
                 sleep_ms(token_ms).await;
                 let _ = progress.send(Progress::Tokens(vec![token]));

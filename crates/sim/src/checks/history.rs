@@ -58,8 +58,8 @@ impl History {
     pub fn new(scenario: &Scenario) -> Self {
         let truths = scenario.errands.iter().map(|errand| {
             let ((id, task), prompt) = (scenario.order(&errand.purchase), &errand.purchase.prompt);
-            let purchase = tollgate_adversary::Purchase { model: &MODEL, task: &task, prompt };
-            (id, purchase.truth().trace.root())
+            let assignment = tollgate_adversary::Assignment { model: &MODEL, task: &task, prompt };
+            (id, assignment.truth().trace.root())
         });
         Self {
             story: Story::default(),

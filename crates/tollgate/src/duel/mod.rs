@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use clap::ValueEnum;
 use serde::Serialize;
-use tollgate_adversary::{Arena, Cheat, Duellist, Lie, Mob, Play, Plot, Purchase};
+use tollgate_adversary::{Arena, Assignment, Cheat, Duellist, Lie, Mob, Play, Plot};
 use tollgate_catalog::{Catalog, Message, ModelName};
 use tollgate_model::Model;
 use tollgate_player::{Honest, Strategy, manifest};
@@ -90,7 +90,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let order = arena.order(seller.key(), &task);
     let (cheat, attack) = strategies(&args, &model);
     let answer = (cheat.forge(order.id(arena.genesis.cluster), &task, &prompt))
-        .unwrap_or_else(|| Purchase { model: &model, task: &task, prompt: &prompt }.truth());
+        .unwrap_or_else(|| Assignment { model: &model, task: &task, prompt: &prompt }.truth());
     let transcript = arena.claim(&seller, order, &prompt, &answer).context("the claim failed")?;
 
     let (edit, text, play) = (answer.edit, tokenizer.decode(&answer.output)?, Play::Prompt);

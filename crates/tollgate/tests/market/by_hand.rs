@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::runtime::Runtime;
-use tollgate_adversary::{Dice, Lie, Purchase};
+use tollgate_adversary::{Assignment, Dice, Lie};
 use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Party};
 use tollgate_cluster::Layout;
@@ -71,8 +71,8 @@ impl Hand {
         let (client, model, prompt) = (self.party.client(), &self.model, &[1, 2, 3, 4, 5, 6, 7, 8]);
         let (prompt_root, sampling) = (tokens_root(prompt), Sampling::GREEDY);
         let task = Task { prompt_len: 8, prompt_root, sampling, stop: vec![], max_tokens: 8 };
-        let purchase = Purchase { model, task: &task, prompt };
-        let lie = purchase.forge(Lie::Anywhere, || unreachable!(), &mut Dice::new(1, &[]));
+        let assignment = Assignment { model, task: &task, prompt };
+        let lie = assignment.forge(Lie::Anywhere, || unreachable!(), &mut Dice::new(1, &[]));
         let (output_root, cache_root) = (tokens_root(&lie.output), lie.cache_root);
         let root = model.image().final_root(&task, 8, output_root, cache_root);
         let order = Order {

@@ -2,10 +2,10 @@
 
 use tollgate_protocol::Credits;
 
-/// A user's balance, or a stall's free stake. Claims that land while it is being read may be counted
-/// twice but are never missed, so it errs only on the safe side.
+/// A user's balance, or a provider's free stake. Claims that land while it is being read may be
+/// counted twice but are never missed, so it errs only on the safe side.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Purse {
+pub struct Estimate {
     /// As last read, less what has been claimed since.
     known: Credits,
     /// What the sales under way may yet take.
@@ -14,11 +14,11 @@ pub struct Purse {
     taken: Credits,
 }
 
-/// Where a purse stood when a reading of it was asked for.
+/// Where an estimate stood when a reading of it was asked for.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Mark(Credits);
 
-impl Purse {
+impl Estimate {
     pub fn holding(known: Credits) -> Self {
         Self { known, ..Self::default() }
     }
@@ -63,11 +63,11 @@ mod tests {
 
     #[test]
     fn a_reading_that_a_claim_has_overtaken_does_not_bring_its_credits_back() {
-        let mut purse = Purse::holding(Credits(100));
-        purse.reserve(Credits(100));
-        let asked = purse.mark();
-        purse.release(Credits(100), Credits(90));
-        purse.handle_reading(asked, Credits(100));
-        assert_eq!(purse.known(), Credits(10));
+        let mut estimate = Estimate::holding(Credits(100));
+        estimate.reserve(Credits(100));
+        let asked = estimate.mark();
+        estimate.release(Credits(100), Credits(90));
+        estimate.handle_reading(asked, Credits(100));
+        assert_eq!(estimate.known(), Credits(10));
     }
 }

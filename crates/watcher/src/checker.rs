@@ -11,7 +11,7 @@ use tollgate_client::Client;
 use tollgate_player::Honest;
 use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Scope, Topics, Transcript};
 
-use crate::intake::{Errand, Intake};
+use crate::worklist::{Read, Worklist};
 use crate::{Config, Progress};
 
 /// 16 MiB.
@@ -27,40 +27,40 @@ struct Finding {
     liars: Vec<PartyKey>,
 }
 
-/// Tells the intake what an errand has brought.
-type Delivery = Box<dyn FnOnce(&mut Intake) + Send>;
+/// Tells the worklist what a read has brought.
+type Update = Box<dyn FnOnce(&mut Worklist) + Send>;
 
-pub(crate) struct Patrol {
+pub(crate) struct Checker {
     client: Client,
     advocate: Advocate<Prosecution>,
     config: Config,
-    intake: Intake,
+    worklist: Worklist,
     /// The size of each handful that a worker has, by its oldest answer.
     in_hand: BTreeMap<AnswerNo, u64>,
     progress: Progress,
     was_behind: bool,
 }
 
-impl Patrol {
+impl Checker {
     pub fn new(client: Client, advocate: Advocate<Prosecution>, config: Config) -> Self {
         let (model, select) = (config.model.root(), config.select.clone());
         let select = Box::new(move |it: &Transcript| it.model == model && select(it));
         let settings = client.genesis().settings;
-        let intake = Intake::new(settings, &config.identity, config.from, select, ROOM_TOKENS);
+        let worklist = Worklist::new(settings, &config.identity, config.from, select, ROOM_TOKENS);
         let (in_hand, progress) = Default::default();
-        Self { client, advocate, config, intake, in_hand, progress, was_behind: false }
+        Self { client, advocate, config, worklist, in_hand, progress, was_behind: false }
     }
 
     pub async fn run(mut self, reporter: watch::Sender<Progress>) {
         let topics = Topics { claims: true, settlements: true, ..Topics::default() };
-        let (mut feed, mut errands) = (self.client.feed(topics), JoinSet::<Delivery>::new());
-        let (finder, mut findings) = mpsc::unbounded_channel();
+        let (mut feed, mut reads) = (self.client.feed(topics), JoinSet::<Update>::new());
+        let (sender, mut findings) = mpsc::unbounded_channel();
         loop {
             tokio::select! {
                 biased;
-                Some(Ok(deliver)) = errands.join_next() => deliver(&mut self.intake),
+                Some(Ok(update)) = reads.join_next() => update(&mut self.worklist),
                 news = feed.next() => {
-                    self.intake.handle_news(news);
+                    self.worklist.handle_news(news);
                     self.progress.is_following = true;
                 }
                 Some(finding) = findings.recv() => self.handle_finding(finding),
@@ -69,24 +69,24 @@ impl Patrol {
                 self.handle_finding(finding);
             }
             let now = self.client.now();
-            self.intake.handle_time(now);
-            while self.in_hand.len() < self.hands()
+            self.worklist.handle_time(now);
+            while self.in_hand.len() < self.most_handfuls()
                 && let Some(handful) = self.take_handful(now)
             {
-                self.check(handful, finder.clone());
+                self.check(handful, sender.clone());
             }
-            if errands.is_empty()
-                && let Some(errand) = self.intake.poll_errand()
+            if reads.is_empty()
+                && let Some(read) = self.worklist.poll_read()
             {
-                errands.spawn(run_errand(self.client.clone(), errand, self.intake.claimed()));
+                reads.spawn(ask_judge(self.client.clone(), read, self.worklist.claimed()));
             }
-            self.take_stock();
+            self.update_progress();
             reporter.send_replace(self.progress);
         }
     }
 
     /// Games have deadlines of seconds and so come first, but no number of them may stop the checks.
-    fn hands(&self) -> usize {
+    fn most_handfuls(&self) -> usize {
         let all = self.config.workers.count().get();
         if self.advocate.is_busy() { all.div_ceil(2) } else { all }
     }
@@ -96,17 +96,17 @@ impl Patrol {
     fn take_handful(&mut self, now: LogTime) -> Option<Vec<Arc<Transcript>>> {
         let (mut handful, mut positions) = (vec![], 0);
         let workers = self.config.workers.count().get() as u64;
-        while let Some(transcript) = self.intake.take(now) {
+        while let Some(transcript) = self.worklist.take(now) {
             positions += transcript.lengths().positions();
             handful.push(transcript);
-            if positions >= HANDFUL_POSITIONS || self.intake.backlog() < workers {
+            if positions >= HANDFUL_POSITIONS || self.worklist.backlog() < workers {
                 break;
             }
         }
         (!handful.is_empty()).then_some(handful)
     }
 
-    fn check(&mut self, handful: Vec<Arc<Transcript>>, finder: mpsc::UnboundedSender<Finding>) {
+    fn check(&mut self, handful: Vec<Arc<Transcript>>, sender: mpsc::UnboundedSender<Finding>) {
         let first = handful.iter().map(|it| it.answer).min().expect("a handful is not empty");
         self.in_hand.insert(first, handful.len() as u64);
         let (honest, accuse) = (Honest(self.config.model.clone()), self.config.accuse.clone());
@@ -116,7 +116,7 @@ impl Patrol {
             for transcript in handful {
                 let mut replay = honest.replay(&transcript);
                 while replay.advance() {
-                    if finder.is_closed() {
+                    if sender.is_closed() {
                         return;
                     }
                 }
@@ -126,47 +126,47 @@ impl Patrol {
                     accuse(transcript);
                 }
             }
-            _ = finder.send(Finding { first, liars });
+            _ = sender.send(Finding { first, liars });
         }));
     }
 
     fn handle_finding(&mut self, Finding { first, liars }: Finding) {
         self.progress.checked += self.in_hand.remove(&first).expect("it was handed out");
         self.progress.wrong += liars.len() as u64;
-        liars.into_iter().for_each(|liar| self.intake.suspect(liar));
+        liars.into_iter().for_each(|liar| self.worklist.suspect(liar));
     }
 
-    fn take_stock(&mut self) {
-        let (lag_ms, missed) = (self.intake.lag_ms(), self.intake.missed());
-        let backlog = self.intake.backlog() + self.in_hand.values().sum::<u64>();
-        let waiting = self.intake.frontier();
+    fn update_progress(&mut self) {
+        let (lag_ms, missed) = (self.worklist.lag_ms(), self.worklist.missed());
+        let backlog = self.worklist.backlog() + self.in_hand.values().sum::<u64>();
+        let waiting = self.worklist.frontier();
         let frontier = self.in_hand.keys().next().map_or(waiting, |&first| first.min(waiting));
         if missed.checked_ilog2() > self.progress.missed.checked_ilog2() {
             tracing::warn!(missed, "windows have closed unchecked");
         }
         self.progress = Progress { frontier, backlog, lag_ms, missed, ..self.progress };
 
-        match (self.was_behind, self.intake.is_behind()) {
+        match (self.was_behind, self.worklist.is_behind()) {
             (false, true) => {
                 tracing::warn!(backlog, lag_ms, "falling behind, so checking by lot; add threads");
             }
             (true, false) => tracing::info!(backlog, lag_ms, missed, "caught up"),
             _ => {}
         }
-        self.was_behind = self.intake.is_behind();
+        self.was_behind = self.worklist.is_behind();
     }
 }
 
-async fn run_errand(client: Client, errand: Errand, claimed: AnswerNo) -> Delivery {
-    match errand {
-        Errand::Overview => {
+async fn ask_judge(client: Client, read: Read, claimed: AnswerNo) -> Update {
+    match read {
+        Read::Overview => {
             let overview = client.overview().await;
             let claimed = AnswerNo(overview.counts.claimed);
-            Box::new(move |intake| intake.handle_overview(overview.first_open, claimed))
+            Box::new(move |worklist| worklist.handle_overview(overview.first_open, claimed))
         }
-        Errand::Sweep(from) | Errand::Search(from) => {
+        Read::Sweep(from) | Read::Search(from) => {
             let page = client.transcripts(Scope::From(from)).await;
-            Box::new(move |intake| intake.handle_page(errand, claimed, page))
+            Box::new(move |worklist| worklist.handle_page(read, claimed, page))
         }
     }
 }

@@ -23,7 +23,7 @@ impl Lottery {
     }
 }
 
-pub(crate) struct Hat {
+pub(crate) struct Shortlist {
     answers: BTreeMap<Lot, Arc<Transcript>>,
     tokens: usize,
     room_tokens: usize,
@@ -31,7 +31,7 @@ pub(crate) struct Hat {
     is_partial: bool,
 }
 
-impl Hat {
+impl Shortlist {
     /// It starts without the answers that came before it.
     pub fn new(room_tokens: usize) -> Self {
         Self { answers: BTreeMap::new(), tokens: 0, room_tokens, is_partial: true }

@@ -1,4 +1,4 @@
-//! How word reaches the desks, among which the answers are shared out by number.
+//! How messages reach the shards, among which the answers are shared out by number.
 
 use std::iter;
 use std::sync::Arc;
@@ -8,11 +8,12 @@ use tollgate_client::{Feed, News};
 use tollgate_player::{Line, PartyNo};
 use tollgate_protocol::{Act, AnswerNo, Duty, Event, Interval, LogTime, Outcome, Scope, Status};
 
-/// Desks that are this far behind hold up the feed, which in the end tells them of a gap.
+/// Shards that are this far behind hold up the feed, which in the end tells them of a gap.
 const MOST_UNREAD_NEWS: usize = 256;
 
 pub(crate) enum Message<D> {
-    Order(Box<dyn FnOnce(&mut D) + Send>),
+    /// From the advocate's owner.
+    Call(Box<dyn FnOnce(&mut D) + Send>),
     News(News, OwnedSemaphorePermit),
     Move(Line, Interval, Act),
     Outcomes(PartyNo, Vec<(Act, Outcome)>),
@@ -20,26 +21,36 @@ pub(crate) enum Message<D> {
     Status(AnswerNo, Status),
 }
 
-/// It needs no bound: all but orders and news are replies to what its desk has asked for.
+/// It needs no bound: all but calls and news are replies to what its shard has asked for.
 pub(crate) type Inbox<D> = mpsc::UnboundedSender<Message<D>>;
 
-/// Every desk's inbox.
-pub(crate) struct Post<D>(pub Vec<Inbox<D>>);
+/// Every shard's inbox.
+pub(crate) struct Inboxes<D>(Vec<Inbox<D>>);
 
-impl<D> Post<D> {
-    pub fn send(&self, answer: AnswerNo, message: Message<D>) {
-        _ = self.0[self.desk_of(answer)].send(message);
+impl<D> Inboxes<D> {
+    /// Also gives the receiving end of each.
+    pub fn new(shards: usize) -> (Self, Vec<mpsc::UnboundedReceiver<Message<D>>>) {
+        let (inboxes, receivers) = (0..shards).map(|_| mpsc::unbounded_channel()).unzip();
+        (Self(inboxes), receivers)
     }
 
-    /// Gives each desk its part of all that a party owes.
-    pub fn deal_duties(&self, party: PartyNo, scope: &Scope, duties: Vec<Duty>) {
+    pub fn of_shard(&self, number: usize) -> &Inbox<D> {
+        &self.0[number]
+    }
+
+    pub fn send(&self, answer: AnswerNo, message: Message<D>) {
+        _ = self.0[self.shard_of(answer)].send(message);
+    }
+
+    /// Gives each shard its part of all that a party owes.
+    pub fn send_duties(&self, party: PartyNo, scope: &Scope, duties: Vec<Duty>) {
         for (inbox, duties) in iter::zip(&self.0, self.sort(duties, |duty| duty.answer)) {
             _ = inbox.send(Message::Duties(party, scope.clone(), duties));
         }
     }
 
-    /// Gives each desk its part of the feed, for ever.
-    pub async fn deal_news(self: Arc<Self>, mut feed: Feed) {
+    /// Gives each shard its part of the feed, for ever.
+    pub async fn forward_feed(self: Arc<Self>, mut feed: Feed) {
         let (unread, mut told) = (Arc::new(Semaphore::new(MOST_UNREAD_NEWS)), LogTime(0));
         loop {
             let parts: Vec<_> = match feed.next().await {
@@ -51,7 +62,7 @@ impl<D> Post<D> {
                     self.sort(events, Event::answer).into_iter().map(part).collect()
                 }
             };
-            // After a gap the first desk asks for everyone's duties. They must not overtake the gap.
+            // After a gap the first shard asks for everyone's duties. They must not overtake the gap.
             for (inbox, news) in iter::zip(&self.0, parts).rev() {
                 if let Some(news) = news
                     && let Ok(permit) = unread.clone().acquire_owned().await
@@ -64,11 +75,11 @@ impl<D> Post<D> {
 
     fn sort<T>(&self, items: Vec<T>, answer: impl Fn(&T) -> AnswerNo) -> Vec<Vec<T>> {
         let mut parts: Vec<_> = self.0.iter().map(|_| Vec::new()).collect();
-        items.into_iter().for_each(|item| parts[self.desk_of(answer(&item))].push(item));
+        items.into_iter().for_each(|item| parts[self.shard_of(answer(&item))].push(item));
         parts
     }
 
-    fn desk_of(&self, answer: AnswerNo) -> usize {
+    fn shard_of(&self, answer: AnswerNo) -> usize {
         (answer.0 % self.0.len() as u64) as usize
     }
 }

@@ -1,6 +1,6 @@
 //! When a challenger who follows others makes its own moves.
 //!
-//! It stays where it is for as long as the game moves on without it, or waits for the server. If that
+//! It stays where it is for as long as the others move on without it, or wait for the server. If that
 //! uses up two fifths of its response window, it makes one pick, which starts a new one. Nearly all
 //! of a storm's games do nothing else, so the timers are one for each answer and not for each game.
 
@@ -9,17 +9,17 @@ use std::sync::Arc;
 
 use tollgate_protocol::{AnswerNo, LogTime};
 
-use super::case::{Case, Seat};
+use super::dispute::{Dispute, Game};
 use crate::Strategy;
 
 pub(super) struct Followers {
     strategy: Arc<dyn Strategy>,
     window_ms: u64,
-    /// It mirrors the cases' alarms, and keeps those of closed cases until they ring.
+    /// It mirrors the disputes' alarms, and keeps those of closed disputes until they ring.
     alarms: BTreeSet<(LogTime, AnswerNo)>,
 }
 
-/// What a seat should do about the moves that it could make.
+/// What a game should do about the moves that it could make.
 pub(super) enum Advice {
     /// Nobody else is making them.
     MakeAll,
@@ -34,17 +34,17 @@ impl Followers {
         Self { strategy, window_ms, alarms: BTreeSet::new() }
     }
 
-    /// For a seat that has had a move to make `since` then.
-    pub fn advise(&self, case: &Case, seat: Seat, since: LogTime, now: LogTime) -> Advice {
-        let stagger_ms = self.strategy.stagger_ms(seat.ahead, self.window_ms);
-        let stalls_at = case.decided_at.after(stagger_ms);
+    /// For a game that has had a move to make `since` then.
+    pub fn advise(&self, dispute: &Dispute, game: Game, since: LogTime, now: LogTime) -> Advice {
+        let stagger_ms = self.strategy.stagger_ms(game.ahead, self.window_ms);
+        let stalls_at = dispute.decided_at.after(stagger_ms);
         let limit = since.after(self.window_ms / 5 * 2);
         if now < stalls_at.min(limit) {
             Advice::Stay(stalls_at.min(limit))
-        } else if now < since.after(self.window_ms / 10) && case.would_shut_out(seat.place) {
+        } else if now < since.after(self.window_ms / 10) && dispute.would_shut_out(game.place) {
             // Only those who are in the game when it is won share the reward.
             Advice::Stay(now.after(1))
-        } else if stalls_at <= now && (stagger_ms == 0 || case.awaits_challengers(seat.place)) {
+        } else if stalls_at <= now && (stagger_ms == 0 || dispute.awaits_challengers(game.place)) {
             Advice::MakeAll
         } else if limit <= now {
             Advice::MakeOne
@@ -53,15 +53,17 @@ impl Followers {
         }
     }
 
-    /// Has a case looked at no later than `at`.
-    pub fn set_alarm(&mut self, (answer, case): (AnswerNo, &mut Case), at: LogTime) {
-        if case.alarm.is_none_or(|alarm| at < alarm) {
-            case.alarm.replace(at).inspect(|&later| _ = self.alarms.remove(&(later, answer)));
-            self.alarms.insert((at, answer));
+    /// Has a dispute looked at no later than `at`.
+    pub fn set_alarm(&mut self, dispute: &mut Dispute, at: LogTime) {
+        if dispute.alarm.is_none_or(|alarm| at < alarm) {
+            if let Some(later) = dispute.alarm.replace(at) {
+                self.alarms.remove(&(later, dispute.answer));
+            }
+            self.alarms.insert((at, dispute.answer));
         }
     }
 
-    /// The next case whose alarm has rung.
+    /// The next dispute whose alarm has rung.
     pub fn poll(&mut self, now: LogTime) -> Option<AnswerNo> {
         self.alarms.first().filter(|(at, _)| *at <= now)?;
         self.alarms.pop_first().map(|(_, answer)| answer)

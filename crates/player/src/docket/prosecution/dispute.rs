@@ -1,25 +1,26 @@
 //! Where a set of challengers stands on one answer.
 //!
 //! The judge announces dissections, and not games. So the line that the challengers take is kept
-//! once, as a chain of places, and each challenger is a seat that follows it at its own pace.
+//! once, as a chain of places, and each challenger's game follows it at its own pace.
 
 use std::mem;
 use std::ops::{Index, IndexMut};
 
-use tollgate_protocol::{Act, Interval, LogTime};
+use tollgate_protocol::{Act, AnswerNo, Interval, LogTime};
 
 use crate::{Line, PartyNo};
 
 #[derive(Default)]
-pub(super) struct Case {
+pub(super) struct Dispute {
+    pub answer: AnswerNo,
     places: Vec<Place>,
     /// In order of party.
-    pub seats: Vec<Seat>,
+    pub games: Vec<Game>,
     /// When its latest move was worked out.
     pub decided_at: LogTime,
     /// The latest interval that the server was heard to owe a dissection of.
     pub demanded: Option<Interval>,
-    /// No later than when a seat that stays behind should move.
+    /// No later than when a game that stays behind should move.
     pub alarm: Option<LogTime>,
     /// When to ask the judge, if nothing has happened by then.
     pub review_at: LogTime,
@@ -35,10 +36,10 @@ pub(super) struct Place {
     pub line: Line,
     pub interval: Interval,
     pub round: u8,
-    pub way_on: WayOn,
+    pub next_move: NextMove,
 }
 
-pub(super) enum WayOn {
+pub(super) enum NextMove {
     /// The server's dissection is not known.
     Undissected,
     /// The move is being worked out.
@@ -50,16 +51,16 @@ pub(super) enum WayOn {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Seat {
+pub(super) struct Game {
     pub party: PartyNo,
     pub place: PlaceNo,
     /// How many games had got to the place before this one.
     pub ahead: u32,
-    pub state: SeatState,
+    pub state: GameState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum SeatState {
+pub(super) enum GameState {
     /// Its challenge has not been acknowledged.
     Challenging,
     /// It has no move to make.
@@ -74,20 +75,24 @@ pub(super) enum SeatState {
     Astray,
 }
 
-impl Case {
-    /// The index of the party's seat, or else where it would go.
-    pub fn seat(&self, party: PartyNo) -> Result<usize, usize> {
-        // When every party has a seat this reads one cache line, where a search reads half a dozen.
-        if self.seats.get(party.index()).is_some_and(|seat| seat.party == party) {
-            return Ok(party.index());
-        }
-        self.seats.binary_search_by_key(&party, |seat| seat.party)
+impl Dispute {
+    pub fn new(answer: AnswerNo) -> Self {
+        Self { answer, ..Self::default() }
     }
 
-    /// Whether the move at `place` would end the game before all our challenges are in.
+    /// The index of the party's game, or else where it would go.
+    pub fn game_of(&self, party: PartyNo) -> Result<usize, usize> {
+        // When every party has a game this reads one cache line, where a search reads half a dozen.
+        if self.games.get(party.index()).is_some_and(|game| game.party == party) {
+            return Ok(party.index());
+        }
+        self.games.binary_search_by_key(&party, |game| game.party)
+    }
+
+    /// Whether the move at `place` would end the dispute before all our challenges are in.
     pub fn would_shut_out(&self, place: PlaceNo) -> bool {
-        matches!(self[place].way_on, WayOn::Proof(_))
-            && self.seats.iter().any(|seat| seat.state == SeatState::Challenging)
+        matches!(self[place].next_move, NextMove::Proof(_))
+            && self.games.iter().any(|game| game.state == GameState::Challenging)
     }
 
     /// The places at `interval`, the latest first. There is at most one for each line.
@@ -96,18 +101,18 @@ impl Case {
         places.filter(move |&place| self[place].interval == interval)
     }
 
-    pub fn find(&self, line: Line, interval: Interval) -> Option<PlaceNo> {
+    pub fn find_place(&self, line: Line, interval: Interval) -> Option<PlaceNo> {
         self.places_at(interval).find(|&place| self[place].line == line)
     }
 
-    pub fn add(&mut self, line: Line, interval: Interval, round: u8) -> PlaceNo {
-        self.places.push(Place { line, interval, round, way_on: WayOn::Undissected });
+    pub fn add_place(&mut self, line: Line, interval: Interval, round: u8) -> PlaceNo {
+        self.places.push(Place { line, interval, round, next_move: NextMove::Undissected });
         PlaceNo(self.places.len() as u32 - 1)
     }
 
     /// Where a game that was at `place` is once its pick in `round` has been accepted.
     pub fn after_pick(&self, mut place: PlaceNo, round: u8) -> PlaceNo {
-        while let WayOn::Pick(_, next) = self[place].way_on
+        while let NextMove::Pick(_, next) = self[place].next_move
             && self[place].round <= round
         {
             place = next;
@@ -118,44 +123,44 @@ impl Case {
     /// Whether, as far as is known, the line from `place` ends in a move that no challenger has made.
     pub fn awaits_challengers(&self, place: PlaceNo) -> bool {
         let front = &self[self.after_pick(place, u8::MAX)];
-        match front.way_on {
-            WayOn::Undissected => self.demanded != Some(front.interval),
+        match front.next_move {
+            NextMove::Undissected => self.demanded != Some(front.interval),
             // Someone has got there, and there is nothing yet to add to that.
-            WayOn::Undecided => false,
-            WayOn::Pick(..) | WayOn::Proof(_) => true,
+            NextMove::Undecided => false,
+            NextMove::Pick(..) | NextMove::Proof(_) => true,
         }
     }
 
-    /// Appends what a seat can do: its proof, or else the picks that are known, up to `most`.
-    pub fn write_moves(&mut self, seat: usize, most: usize, acts: &mut Vec<Act>) {
-        let mut place = self.seats[seat].place;
-        if let WayOn::Proof(proof) = &self[place].way_on {
+    /// Appends what a game can do: its proof, or else the picks that are known, up to `most`.
+    pub fn write_moves(&mut self, index: usize, most: usize, acts: &mut Vec<Act>) {
+        let mut place = self.games[index].place;
+        if let NextMove::Proof(proof) = &self[place].next_move {
             acts.push(proof.clone());
         }
         for _ in 0..most {
-            let WayOn::Pick(pick, next) = &self[place].way_on else { break };
+            let NextMove::Pick(pick, next) = &self[place].next_move else { break };
             acts.push(pick.clone());
             place = *next;
         }
-        self.seats[seat].state = SeatState::Moving(place);
+        self.games[index].state = GameState::Moving(place);
     }
 
-    /// Whose duties would show whatever the case has missed: each seat that is astray, and one of
+    /// Whose duties would show whatever the dispute has missed: each game that is astray, and one of
     /// those at each interval whose dissection has not come.
-    pub fn in_doubt(&self) -> impl Iterator<Item = PartyNo> {
+    pub fn parties_to_ask(&self) -> impl Iterator<Item = PartyNo> {
         let mut is_covered = vec![false; self.places.len()];
-        let doubts = move |seat: &&Seat| match (seat.state, &self[seat.place].way_on) {
-            (SeatState::Astray, _) => true,
-            (SeatState::Waiting, WayOn::Undissected) => {
-                !mem::replace(&mut is_covered[seat.place.0 as usize], true)
+        let doubts = move |game: &&Game| match (game.state, &self[game.place].next_move) {
+            (GameState::Astray, _) => true,
+            (GameState::Waiting, NextMove::Undissected) => {
+                !mem::replace(&mut is_covered[game.place.0 as usize], true)
             }
             _ => false,
         };
-        self.seats.iter().filter(doubts).map(|seat| seat.party)
+        self.games.iter().filter(doubts).map(|game| game.party)
     }
 }
 
-impl Index<PlaceNo> for Case {
+impl Index<PlaceNo> for Dispute {
     type Output = Place;
 
     fn index(&self, place: PlaceNo) -> &Place {
@@ -163,7 +168,7 @@ impl Index<PlaceNo> for Case {
     }
 }
 
-impl IndexMut<PlaceNo> for Case {
+impl IndexMut<PlaceNo> for Dispute {
     fn index_mut(&mut self, place: PlaceNo) -> &mut Place {
         &mut self.places[place.0 as usize]
     }

@@ -27,7 +27,7 @@ pub(crate) enum Form {
 /// The last part counts puts, so that the oldest gives way first.
 type Rank = (Need, Form, u64);
 
-pub(crate) struct Shelf {
+pub(crate) struct Cache {
     budget_bytes: usize,
     /// For each form.
     bytes: [usize; 2],
@@ -43,7 +43,7 @@ struct Item {
     rank: Rank,
 }
 
-impl Shelf {
+impl Cache {
     pub fn new(budget_bytes: usize) -> Self {
         let (bytes, items, by_rank) = Default::default();
         Self { budget_bytes, bytes, items, by_rank, puts: 0 }
@@ -75,7 +75,7 @@ impl Shelf {
         self.remove(answer).map(|item| (item.trace, item.rank.1))
     }
 
-    /// Shed traces may not fill the shelf, or a server that had run for long would have no whole one
+    /// Shed traces may not fill the cache, or a server that had run for long would have no whole one
     /// of its latest answers, which are the likeliest to be challenged.
     fn least_needed(&self) -> Option<AnswerNo> {
         let is_crowded = self.bytes[Form::Shed as usize] > self.budget_bytes / 4 * 3;

@@ -1,4 +1,4 @@
-//! An intake against a log, a clock and a fixed number of checks a second.
+//! A worklist against a log, a clock and a fixed number of checks a second.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ const PAGES_A_SECOND: usize = 100;
 const ROOM_ANSWERS: usize = 320;
 
 struct Market {
-    intake: Intake,
+    worklist: Worklist,
     now: LogTime,
     log: Vec<Arc<Transcript>>,
     lies: BTreeSet<AnswerNo>,
@@ -23,8 +23,8 @@ struct Market {
 
 impl Market {
     fn new(watcher: u8, checks_a_second: usize) -> Self {
-        let (intake, (now, log, lies, checked)) = (intake(watcher, 0), Default::default());
-        Self { intake, now, log, lies, checked, checks_a_second, is_feed_up: true }
+        let (worklist, (now, log, lies, checked)) = (worklist(watcher, 0), Default::default());
+        Self { worklist, now, log, lies, checked, checks_a_second, is_feed_up: true }
     }
 
     fn sell(&mut self, server: u8, count: usize) -> Vec<AnswerNo> {
@@ -50,51 +50,51 @@ impl Market {
 
     fn tell(&mut self, event: Event) {
         if self.is_feed_up {
-            self.intake.handle_news(News::Events { now: self.now, events: vec![event] });
+            self.worklist.handle_news(News::Events { now: self.now, events: vec![event] });
         }
     }
 
     fn end_gap(&mut self) {
         self.is_feed_up = true;
-        self.intake.handle_news(News::Gap { now: self.now });
+        self.worklist.handle_news(News::Gap { now: self.now });
     }
 
     fn pass(&mut self, seconds: u64) {
         for _ in 0..seconds {
             for step in 0..PAGES_A_SECOND {
                 self.now.0 += 1000 / PAGES_A_SECOND as u64;
-                self.intake.handle_time(self.now);
-                self.run_errand();
+                self.worklist.handle_time(self.now);
+                self.ask_judge();
                 let due = |step| step * self.checks_a_second / PAGES_A_SECOND;
                 (due(step)..due(step + 1)).for_each(|_| self.check());
             }
-            assert!(self.intake.sweep.queue().len() <= ROOM_ANSWERS + PAGE);
+            assert!(self.worklist.sweep.queue().len() <= ROOM_ANSWERS + PAGE);
         }
     }
 
-    fn run_errand(&mut self) {
+    fn ask_judge(&mut self) {
         let claimed = AnswerNo(self.log.len() as u64);
-        match self.intake.poll_errand() {
+        match self.worklist.poll_read() {
             None => {}
-            Some(Errand::Overview) => {
+            Some(Read::Overview) => {
                 let closed = self.log.partition_point(|it| it.window_closes_at <= self.now);
-                self.intake.handle_overview(AnswerNo(closed as u64), claimed);
+                self.worklist.handle_overview(AnswerNo(closed as u64), claimed);
             }
-            Some(errand @ (Errand::Sweep(from) | Errand::Search(from))) => {
+            Some(read @ (Read::Sweep(from) | Read::Search(from))) => {
                 let items = self.log[from.0 as usize..].iter().take(PAGE);
                 let items = items.map(|it| Transcript::clone(it)).collect();
                 let next = Some(from.0 + PAGE as u64).filter(|&next| next < claimed.0);
-                self.intake.handle_page(errand, self.intake.claimed(), Page { items, next });
+                self.worklist.handle_page(read, self.worklist.claimed(), Page { items, next });
             }
         }
     }
 
     fn check(&mut self) {
-        let Some(transcript) = self.intake.take(self.now) else { return };
+        let Some(transcript) = self.worklist.take(self.now) else { return };
         assert!(transcript.window_closes_at > self.now, "it checked a closed answer");
         self.checked.push(transcript.answer);
         if self.lies.contains(&transcript.answer) {
-            self.intake.suspect(transcript.server);
+            self.worklist.suspect(transcript.server);
         }
     }
 
@@ -105,11 +105,12 @@ impl Market {
     }
 }
 
-fn intake(watcher: u8, from: u64) -> Intake {
+fn worklist(watcher: u8, from: u64) -> Worklist {
     let settings = Settings { challenge_window_ms: WINDOW_S * 1000, ..Settings::default() };
-    let room_tokens = ROOM_ANSWERS * crate::hat::weight(&transcript(AnswerNo(0), 0, LogTime(0)));
+    let room_tokens =
+        ROOM_ANSWERS * crate::shortlist::weight(&transcript(AnswerNo(0), 0, LogTime(0)));
     let watcher = Identity::from_secret([watcher; 32]);
-    Intake::new(settings, &watcher, AnswerNo(from), Box::new(|_| true), room_tokens)
+    Worklist::new(settings, &watcher, AnswerNo(from), Box::new(|_| true), room_tokens)
 }
 
 fn transcript(answer: AnswerNo, server: u8, now: LogTime) -> Transcript {
@@ -147,7 +148,7 @@ fn a_watcher_that_was_away_for_most_of_a_window_still_misses_nothing() {
         market.sell(1, 100);
         market.pass(1);
     }
-    assert_eq!((market.checked.len(), market.intake.missed()), (market.log.len(), 0));
+    assert_eq!((market.checked.len(), market.worklist.missed()), (market.log.len(), 0));
 }
 
 #[test]
@@ -214,20 +215,20 @@ fn the_frontier_passes_only_answers_that_were_checked_or_counted_as_missed() {
     for second in 0..60 {
         market.sell(1, if second < 30 { 1000 } else { 0 });
         market.pass(1);
-        let frontier = market.intake.frontier();
+        let frontier = market.worklist.frontier();
         let checked = market.checked.iter().filter(|&&it| it < frontier).count() as u64;
-        assert!(checked + market.intake.missed() >= frontier.0);
+        assert!(checked + market.worklist.missed() >= frontier.0);
     }
-    let dealt_with = market.checked.len() as u64 + market.intake.missed();
-    assert_eq!((dealt_with, market.intake.frontier().0), (30_000, 30_000));
-    assert_eq!((market.intake.backlog(), market.intake.is_behind()), (0, false));
+    let dealt_with = market.checked.len() as u64 + market.worklist.missed();
+    assert_eq!((dealt_with, market.worklist.frontier().0), (30_000, 30_000));
+    assert_eq!((market.worklist.backlog(), market.worklist.is_behind()), (0, false));
 }
 
 #[test]
 fn windows_that_closed_while_a_watcher_was_down_count_as_missed_unless_it_is_new() {
     for (from, missed) in [(30, 70), (0, 0)] {
-        let mut intake = intake(1, from);
-        intake.handle_overview(AnswerNo(100), AnswerNo(200));
-        assert_eq!((intake.missed(), intake.frontier()), (missed, AnswerNo(100)));
+        let mut worklist = worklist(1, from);
+        worklist.handle_overview(AnswerNo(100), AnswerNo(200));
+        assert_eq!((worklist.missed(), worklist.frontier()), (missed, AnswerNo(100)));
     }
 }

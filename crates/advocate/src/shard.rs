@@ -14,8 +14,8 @@ use tollgate_client::{Client, Listener, News, Party};
 use tollgate_player::{Docket, PartyNo, Request};
 use tollgate_protocol::{Act, AnswerRef, Event, LogTime, Outcome, PartyKey, Scope, Status};
 
-use crate::post::{Inbox, Message, Post};
-use crate::workshop::Workshop;
+use crate::inboxes::{Inbox, Inboxes, Message};
+use crate::solver::Solver;
 use crate::{Notice, Setup};
 
 /// What so many messages lead to is sent off before the next are read, so that the judge and the
@@ -25,57 +25,63 @@ const MESSAGES_AT_ONCE: usize = 128;
 /// Transcripts are fetched this many at a time, so that work starts before the last has come.
 const TRANSCRIPTS_AT_ONCE: usize = 128;
 
-struct Ear<D>(PartyNo, Inbox<D>);
+/// Passes the outcomes of one party's acts to a shard.
+struct Forwarder<D> {
+    party: PartyNo,
+    inbox: Inbox<D>,
+}
 
-impl<D: 'static> Listener for Ear<D> {
+impl<D: 'static> Listener for Forwarder<D> {
     fn hear(&self, outcomes: Vec<(Act, Outcome)>) {
-        _ = self.1.send(Message::Outcomes(self.0, outcomes));
+        _ = self.inbox.send(Message::Outcomes(self.party, outcomes));
     }
 }
 
-/// What an advocate's desks have in common.
-pub(crate) struct Office<D> {
+/// What an advocate's shards have in common.
+pub(crate) struct Shared<D> {
     pub client: Client,
     pub parties: Vec<Party>,
     pub keys: BTreeSet<PartyKey>,
     pub setup: Setup,
-    pub workshop: Arc<Workshop>,
-    pub post: Arc<Post<D>>,
+    pub solver: Arc<Solver>,
+    pub inboxes: Arc<Inboxes<D>>,
     pub query_permits: Semaphore,
     pub open_answers: AtomicUsize,
 }
 
-pub(crate) struct Desk<D> {
-    office: Arc<Office<D>>,
+pub(crate) struct Shard<D> {
+    shared: Arc<Shared<D>>,
     number: usize,
     docket: D,
     /// For each party.
-    ears: Vec<Arc<dyn Listener>>,
+    listeners: Vec<Arc<dyn Listener>>,
     queries: JoinSet<()>,
-    /// What the workshop was last told, and the office.
+    /// The time that the scheduler was last told.
     planned_at: LogTime,
+    /// Its part of the shared count.
     open_answers: usize,
 }
 
-impl<D: Docket + 'static> Desk<D> {
-    pub fn new(office: Arc<Office<D>>, number: usize, docket: D) -> Self {
-        let ear = |party| Arc::new(Ear(PartyNo(party), office.post.0[number].clone())) as _;
-        let ears = (0..office.parties.len() as u32).map(ear).collect();
+impl<D: Docket + 'static> Shard<D> {
+    pub fn new(shared: Arc<Shared<D>>, number: usize, docket: D) -> Self {
+        let inbox = shared.inboxes.of_shard(number);
+        let listener = |party| Arc::new(Forwarder { party, inbox: inbox.clone() }) as _;
+        let listeners = (0..shared.parties.len() as u32).map(PartyNo).map(listener).collect();
         let (queries, planned_at, open_answers) = Default::default();
-        Self { office, number, docket, ears, queries, planned_at, open_answers }
+        Self { shared, number, docket, listeners, queries, planned_at, open_answers }
     }
 
     pub async fn run(mut self, mut messages: mpsc::UnboundedReceiver<Message<D>>) {
-        let lag_ms = self.office.client.genesis().settings.response_window_ms / 10;
-        let mut pulse = tokio::time::interval(Duration::from_millis(lag_ms.div_ceil(4)));
-        pulse.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let lag_ms = self.shared.client.genesis().settings.response_window_ms / 10;
+        let mut timer = tokio::time::interval(Duration::from_millis(lag_ms.div_ceil(4)));
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;
                 // Time comes from the feed, so that nothing is given up on while news of it is still
                 // on its way. But a feed that lags far behind must not stop the docket's timers.
-                _ = pulse.tick() => {
-                    let now = self.office.client.now();
+                _ = timer.tick() => {
+                    let now = self.shared.client.now();
                     self.docket.handle_time(LogTime(now.0.saturating_sub(lag_ms)));
                 }
                 Some(message) = messages.recv() => self.handle_message(message),
@@ -94,9 +100,9 @@ impl<D: Docket + 'static> Desk<D> {
                 for event in &events {
                     self.docket.handle_event(event);
                     if let Event::Dismissed { answer, challenger, by } = *event
-                        && self.office.keys.contains(&challenger)
+                        && self.shared.keys.contains(&challenger)
                     {
-                        (self.office.setup.notify)(Notice::Dismissed(answer, challenger, by));
+                        self.notify(Notice::Dismissed(answer, challenger, by));
                     }
                 }
                 self.docket.handle_time(now);
@@ -106,7 +112,7 @@ impl<D: Docket + 'static> Desk<D> {
 
     fn handle_message(&mut self, message: Message<D>) {
         match message {
-            Message::Order(order) => order(&mut self.docket),
+            Message::Call(call) => call(&mut self.docket),
             Message::News(news, _unread) => self.handle_news(news),
             Message::Move(line, interval, act) => self.docket.handle_move(line, interval, act),
             Message::Outcomes(party, outcomes) => {
@@ -119,7 +125,7 @@ impl<D: Docket + 'static> Desk<D> {
             }
             Message::Status(_, Status::Pending) => {}
             Message::Status(answer, status) => {
-                (self.office.setup.notify)(Notice::Settled(answer, status))
+                self.notify(Notice::Settled(answer, status));
             }
         }
     }
@@ -128,83 +134,91 @@ impl<D: Docket + 'static> Desk<D> {
         let requests = std::iter::from_fn(|| self.docket.poll_request()).collect();
         self.serve(requests);
         while let Some((party, acts)) = self.docket.poll_acts() {
-            let (party, listener) =
-                (&self.office.parties[party.index()], &self.ears[party.index()]);
-            self.office.setup.courier.send(party, acts, listener);
+            let Shared { setup, parties, .. } = &*self.shared;
+            setup.courier.send(&parties[party.index()], acts, &self.listeners[party.index()]);
         }
         while self.queries.try_join_next().is_some() {}
         let before = mem::replace(&mut self.open_answers, self.docket.open_answers());
-        self.office
-            .open_answers
-            .fetch_add(self.open_answers.wrapping_sub(before), Ordering::Relaxed);
+        let change = self.open_answers.wrapping_sub(before);
+        self.shared.open_answers.fetch_add(change, Ordering::Relaxed);
     }
 
+    /// Takes the scheduler's lock once for all the requests, and does the rest of them without it.
     fn serve(&mut self, requests: Vec<Request>) {
-        let now = self.office.client.now();
+        let now = self.shared.client.now();
         if mem::replace(&mut self.planned_at, now) == now && requests.is_empty() {
             return;
         }
-        let (mut unbriefed, mut discarded) = (Vec::new(), Vec::new());
-        let errands: Vec<_> = self.office.workshop.plan(|agenda| {
-            agenda.handle_time(now);
+        let (mut to_fetch, mut discarded) = (Vec::new(), Vec::new());
+        let rest: Vec<_> = self.shared.solver.plan(|scheduler| {
+            scheduler.handle_time(now);
             let plan = |request| match request {
                 Request::Respond(line, duty) => {
                     let answer = duty.answer;
-                    unbriefed.extend(agenda.add(line, duty).then_some(answer));
+                    to_fetch.extend(scheduler.add(line, duty).then_some(answer));
                     None
                 }
                 Request::Close(answer, _) => {
-                    discarded.extend(agenda.abandon(answer));
+                    discarded.extend(scheduler.abandon(answer));
                     Some(request)
                 }
                 Request::Reread(..) | Request::Report(..) => Some(request),
             };
             requests.into_iter().filter_map(plan).collect()
         });
-        for answers in unbriefed.chunks(TRANSCRIPTS_AT_ONCE).map(<[_]>::to_vec) {
-            let (client, workshop) = (self.office.client.clone(), self.office.workshop.clone());
+        for answers in to_fetch.chunks(TRANSCRIPTS_AT_ONCE).map(<[_]>::to_vec) {
+            let (client, solver) = (self.shared.client.clone(), self.shared.solver.clone());
             self.ask(async move {
                 let found = client.transcripts_of(answers.clone()).await;
-                workshop.supply(answers, found);
+                solver.supply(answers, found);
             });
         }
-        errands.into_iter().for_each(|request| self.run_errand(request));
+        rest.into_iter().for_each(|request| self.serve_unlocked(request));
     }
 
-    fn run_errand(&mut self, request: Request) {
-        let (office, number) = (self.office.clone(), self.number);
+    fn serve_unlocked(&mut self, request: Request) {
+        let (shared, number) = (self.shared.clone(), self.number);
         match request {
             Request::Respond(..) => {}
-            // All desks want these at the same moments, so the first asks for them all.
+            // All shards want these at the same moments, so the first asks for them all.
             Request::Reread(_, Scope::From(_)) if number > 0 => {}
             Request::Reread(party, scope) => self.ask(async move {
-                let key = office.parties[party.index()].key();
-                let duties = office.client.duties(key, scope.clone()).await;
+                let key = shared.parties[party.index()].key();
+                let duties = shared.client.duties(key, scope.clone()).await;
                 match scope {
-                    Scope::From(_) => office.post.deal_duties(party, &scope, duties),
-                    _ => _ = office.post.0[number].send(Message::Duties(party, scope, duties)),
+                    Scope::From(_) => shared.inboxes.send_duties(party, &scope, duties),
+                    Scope::Only(_) => {
+                        _ = shared
+                            .inboxes
+                            .of_shard(number)
+                            .send(Message::Duties(party, scope, duties))
+                    }
                 }
             }),
             Request::Close(answer, Some(status)) => {
-                (self.office.setup.notify)(Notice::Settled(answer, status));
+                self.notify(Notice::Settled(answer, status));
             }
             // The feed may have skipped the verdict.
             Request::Close(answer, None) => self.ask(async move {
-                if let Some(view) = office.client.answer(AnswerRef::No(answer)).await {
-                    office.post.send(answer, Message::Status(answer, view.status));
+                if let Some(view) = shared.client.answer(AnswerRef::No(answer)).await {
+                    shared.inboxes.send(answer, Message::Status(answer, view.status));
                 }
             }),
             Request::Report(party, answer, refusal) => {
-                let key = self.office.parties[party.index()].key();
-                (self.office.setup.notify)(Notice::Refused(answer, key, refusal));
+                let key = self.shared.parties[party.index()].key();
+                self.notify(Notice::Refused(answer, key, refusal));
             }
         }
     }
 
+    fn notify(&self, notice: Notice) {
+        (self.shared.setup.notify)(notice);
+    }
+
     fn ask(&mut self, query: impl Future<Output = ()> + Send + 'static) {
-        let office = self.office.clone();
+        let shared = self.shared.clone();
         self.queries.spawn(async move {
-            let _permit = office.query_permits.acquire().await;
+            let _permit = shared.query_permits.acquire().await;
             query.await;
         });
     }

@@ -4,7 +4,7 @@ use tollgate_protocol::{AnswerId, Excerpt, Genesis, Manifest, Order, Receipt, Si
 use tollgate_vm::tokens_root;
 
 /// The tokens that a server has signed so far, from the first on.
-pub struct Hearing<'a> {
+pub struct Received<'a> {
     genesis: &'a Genesis,
     manifest: &'a Manifest,
     order: &'a Order,
@@ -12,7 +12,7 @@ pub struct Hearing<'a> {
     pub output: Vec<Token>,
 }
 
-impl<'a> Hearing<'a> {
+impl<'a> Received<'a> {
     pub fn new(
         genesis: &'a Genesis,
         manifest: &'a Manifest,

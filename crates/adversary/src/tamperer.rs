@@ -10,18 +10,18 @@ use crate::Play;
 use crate::garbage::garbage;
 
 /// A courier that tampers with the moves of some games.
-pub(crate) struct Post<F> {
+pub(crate) struct Tamperer<F> {
     honest: Arc<dyn Courier>,
     play: F,
 }
 
-impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync + 'static> Post<F> {
+impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync + 'static> Tamperer<F> {
     pub fn before(honest: Arc<dyn Courier>, play: F) -> Arc<dyn Courier> {
         Arc::new(Self { honest, play })
     }
 }
 
-impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync> Courier for Post<F> {
+impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync> Courier for Tamperer<F> {
     fn send(&self, party: &Party, mut acts: Vec<Act>, listener: &Arc<dyn Listener>) {
         let play = |act: &Act| match act {
             Act::Challenge { .. } => Play::Prompt,
@@ -40,7 +40,12 @@ impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync> Courier for Post<F> {
 }
 
 /// Sends the moves whose deadlines are at hand, and has the rest come back when theirs are.
-async fn dawdle(honest: Arc<dyn Courier>, party: Party, acts: Vec<Act>, ear: Arc<dyn Listener>) {
+async fn dawdle(
+    honest: Arc<dyn Courier>,
+    party: Party,
+    acts: Vec<Act>,
+    listener: Arc<dyn Listener>,
+) {
     let client = party.client();
     let mut answers: Vec<_> = acts.iter().filter_map(Act::answer).collect();
     answers.sort();
@@ -62,8 +67,8 @@ async fn dawdle(honest: Arc<dyn Courier>, party: Party, acts: Vec<Act>, ear: Arc
             held.push((act, Err(Refusal::Busy { retry_after_ms })));
         }
     }
-    ear.hear(held);
-    honest.send(&party, due, &ear);
+    listener.hear(held);
+    honest.send(&party, due, &listener);
 }
 
 /// Time for a tick to be heard of, for the deadline to be read again, and for the move to land.
@@ -84,7 +89,7 @@ fn is_after(act: &Act, duty: &Duty) -> bool {
     matches!(*act, Act::Pick { round, .. } if round > duty.round)
 }
 
-async fn litter(party: Party, acts: Vec<Act>, ear: Arc<dyn Listener>) {
+async fn litter(party: Party, acts: Vec<Act>, listener: Arc<dyn Listener>) {
     let client = party.client();
     // Of a run of picks, only the first is due.
     let due = acts.chunk_by(|a, b| matches!(a, Act::Pick { .. }) && a.answer() == b.answer());
@@ -94,5 +99,5 @@ async fn litter(party: Party, acts: Vec<Act>, ear: Arc<dyn Listener>) {
         }
     }
     let never = Err(Refusal::Busy { retry_after_ms: u32::MAX });
-    ear.hear(acts.into_iter().map(|act| (act, never.clone())).collect());
+    listener.hear(acts.into_iter().map(|act| (act, never.clone())).collect());
 }

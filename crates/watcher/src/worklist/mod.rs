@@ -20,13 +20,13 @@ pub(crate) type Select = Box<dyn Fn(&Transcript) -> bool + Send>;
 
 /// Something to ask the judge. Only one is under way at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Errand {
+pub(crate) enum Read {
     Overview,
     Sweep(AnswerNo),
     Search(AnswerNo),
 }
 
-pub(crate) struct Intake {
+pub(crate) struct Worklist {
     settings: Settings,
     select: Select,
     sweep: Sweep,
@@ -36,13 +36,13 @@ pub(crate) struct Intake {
     /// Answers that the triage has yet to be shown.
     unsearched: Range<AnswerNo>,
     needs_overview: bool,
-    is_searchs_turn: bool,
+    is_search_next: bool,
     is_behind: bool,
     lag_ms: u64,
     missed: u64,
 }
 
-impl Intake {
+impl Worklist {
     /// It holds transcripts of at most six times `room_tokens`, and a page.
     pub fn new(
         settings: Settings,
@@ -59,7 +59,7 @@ impl Intake {
             claimed: from,
             unsearched: from..from,
             needs_overview: false,
-            is_searchs_turn: false,
+            is_search_next: false,
             is_behind: false,
             lag_ms: 0,
             missed: 0,
@@ -95,15 +95,15 @@ impl Intake {
         self.triage.suspect(server);
     }
 
-    pub fn poll_errand(&mut self) -> Option<Errand> {
+    pub fn poll_read(&mut self) -> Option<Read> {
         if mem::take(&mut self.needs_overview) {
-            return Some(Errand::Overview);
+            return Some(Read::Overview);
         }
         let is_sweep_due = self.sweep.next() < self.claimed && self.sweep.is_low();
-        let sweep = is_sweep_due.then_some(Errand::Sweep(self.sweep.next()));
-        let search = self.poll_search().map(Errand::Search);
-        self.is_searchs_turn = !self.is_searchs_turn;
-        if self.is_searchs_turn { search.or(sweep) } else { sweep.or(search) }
+        let sweep = is_sweep_due.then_some(Read::Sweep(self.sweep.next()));
+        let search = self.poll_search().map(Read::Search);
+        self.is_search_next = !self.is_search_next;
+        if self.is_search_next { search.or(sweep) } else { sweep.or(search) }
     }
 
     /// One search ends before the next begins, so that no run of new suspects keeps it from the end.
@@ -128,18 +128,18 @@ impl Intake {
     }
 
     /// `asked_until` is what [`claimed`](Self::claimed) was when the page was asked for.
-    pub fn handle_page(&mut self, errand: Errand, asked_until: AnswerNo, page: Page<Transcript>) {
+    pub fn handle_page(&mut self, read: Read, asked_until: AnswerNo, page: Page<Transcript>) {
         let end = page.next.map_or(asked_until, AnswerNo);
-        let is_sweeps = matches!(errand, Errand::Sweep(_));
+        let is_for_sweep = matches!(read, Read::Sweep(_));
         for transcript in page.items.into_iter().map(Arc::new) {
             self.consider(&transcript);
-            if is_sweeps && transcript.answer >= self.sweep.next() {
+            if is_for_sweep && transcript.answer >= self.sweep.next() {
                 // What a page leaves out has been pruned.
                 self.missed += self.sweep.skip_to(transcript.answer);
                 self.sweep.push(transcript);
             }
         }
-        if is_sweeps {
+        if is_for_sweep {
             self.missed += self.sweep.skip_to(end);
         } else {
             self.unsearched.start = end;
@@ -149,7 +149,7 @@ impl Intake {
     /// The answer to check next. It counts as dealt with.
     pub fn take(&mut self, now: LogTime) -> Option<Arc<Transcript>> {
         loop {
-            let oldest = self.sweep.queue().next();
+            let oldest = self.sweep.oldest();
             let chosen = match oldest {
                 Some(oldest) if !self.is_behind => oldest.clone(),
                 _ => self.triage.choose(oldest)?,
@@ -167,27 +167,31 @@ impl Intake {
     /// Gives up on the oldest answers if it is too late for them, and sees how far behind it is.
     pub fn handle_time(&mut self, now: LogTime) {
         let window_ms = self.settings.challenge_window_ms;
-        let oldest = |sweep: &Sweep| sweep.queue().next().cloned();
-        while let Some(late) = oldest(&self.sweep).filter(|it| self.is_late(it, now)) {
+        while let Some(late) = self.sweep.oldest().filter(|it| self.is_late(it, now)) {
             self.strike(late.answer, late.server);
-            (self.missed, self.lag_ms) = (self.missed + 1, window_ms);
+            self.missed += 1;
+            self.lag_ms = window_ms;
             // If the queue ends in closed windows, more may follow that are not worth reading.
-            self.needs_overview |= self.sweep.queue().len() == 0 && self.backlog() > 0;
+            self.needs_overview |= self.sweep.oldest().is_none() && self.backlog() > 0;
         }
-        self.lag_ms = match oldest(&self.sweep) {
+        self.lag_ms = match self.sweep.oldest() {
             Some(oldest) => window_ms.saturating_sub(oldest.window_closes_at.since(now)),
             None if self.backlog() > 0 => self.lag_ms,
             None => 0,
         };
-        self.is_behind = self.lag_ms > window_ms / if self.is_behind { 8 } else { 4 };
+        // Two thresholds, so that a lag that hovers at one does not keep changing the order.
+        let most_lag_ms = if self.is_behind { window_ms / 8 } else { window_ms / 4 };
+        self.is_behind = self.lag_ms > most_lag_ms;
     }
 
     /// A watcher that cannot keep up would always be checking an answer in its last moment, and find
     /// each lie too late. So, while others wait, it passes over those that have next to no time left.
     fn is_late(&self, transcript: &Transcript, now: LogTime) -> bool {
         let Settings { response_window_ms, challenge_window_ms, .. } = self.settings;
-        let margin_ms = response_window_ms.min(challenge_window_ms) / 20;
-        transcript.window_closes_at.since(now) <= if self.backlog() > 1 { margin_ms } else { 0 }
+        let do_others_wait = self.backlog() > 1;
+        let margin_ms =
+            if do_others_wait { response_window_ms.min(challenge_window_ms) / 20 } else { 0 };
+        transcript.window_closes_at.since(now) <= margin_ms
     }
 
     pub fn claimed(&self) -> AnswerNo {
@@ -196,7 +200,7 @@ impl Intake {
 
     /// The first answer that has been neither taken nor passed over.
     pub fn frontier(&self) -> AnswerNo {
-        self.sweep.queue().next().map_or(self.sweep.next(), |oldest| oldest.answer)
+        self.sweep.oldest().map_or(self.sweep.next(), |oldest| oldest.answer)
     }
 
     pub fn backlog(&self) -> u64 {
@@ -224,6 +228,7 @@ impl Intake {
         }
     }
 
+    /// Shows the triage an answer that the sweep has not reached, or strikes it if it is not selected.
     fn consider(&mut self, transcript: &Arc<Transcript>) {
         if !self.sweep.awaits(transcript.answer) {
             return;
@@ -235,6 +240,7 @@ impl Intake {
         }
     }
 
+    /// Notes that `answer` has been dealt with, and says whether that is news.
     fn strike(&mut self, answer: AnswerNo, server: PartyKey) -> bool {
         self.triage.remove(answer, server);
         self.sweep.strike(answer)

@@ -11,7 +11,7 @@ use tollgate_protocol::{
 };
 
 use super::evidence::Evidence;
-use super::hearing::Hearing;
+use super::received::Received;
 use super::{Bought, Buyer, Failure, Listing, Purchase};
 
 /// How long an order stays good, beyond the time that running it may take.
@@ -25,7 +25,7 @@ const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
 /// How long to wait for a server that has not said how long.
 const PAUSE: Duration = Duration::from_millis(250);
 
-pub struct Errand<'a> {
+pub struct Buying<'a> {
     buyer: &'a Buyer,
     purchase: Purchase,
     task: Task,
@@ -35,15 +35,15 @@ pub struct Errand<'a> {
     last_expiry: LogTime,
 }
 
-/// How one server's turn ended.
-enum Turn {
+/// How an order to one server ended.
+enum Attempt {
     Confirmed(Box<Signed<Receipt>>, Vec<Token>),
     Declined(Decline),
     /// It hung up, fell silent or sent something unsound.
     Broken,
 }
 
-impl<'a> Errand<'a> {
+impl<'a> Buying<'a> {
     pub fn new(buyer: &'a Buyer, purchase: Purchase) -> Result<Self, Failure> {
         let task = purchase.task();
         let admitted =
@@ -59,7 +59,7 @@ impl<'a> Errand<'a> {
         let may_be_claimed =
             matches!(result, Err(Failure::Declined(_) | Failure::Unserved | Failure::JudgeAway));
         if may_be_claimed && !self.evidence.excerpts.is_empty() {
-            tokio::spawn(self.evidence.keep_vigil(self.last_expiry));
+            tokio::spawn(self.evidence.await_late_claim(self.last_expiry));
         }
         result
     }
@@ -90,30 +90,26 @@ impl<'a> Errand<'a> {
         }
     }
 
+    /// Orders from one server, and believes nothing that it says without the judge.
     async fn try_server(&mut self, listing: &Listing) -> Result<Bought, Failure> {
         let excerpts_before = self.evidence.excerpts.len();
         let failure = match self.order_from(listing).await? {
-            Turn::Confirmed(signed, output) if output.starts_with(&self.streamed) => {
-                let receipt = signed.body.clone();
-                return Ok(Bought {
-                    server: listing.server,
-                    output,
-                    receipt,
-                    signed: Some(*signed),
-                });
+            Attempt::Confirmed(signed, output) if output.starts_with(&self.streamed) => {
+                let (server, receipt) = (listing.server, signed.body.clone());
+                return Ok(Bought { server, output, receipt, signed: Some(*signed) });
             }
-            Turn::Declined(Decline::Refused(Refusal::Superseded { by })) => {
+            Attempt::Declined(Decline::Refused(Refusal::Superseded { by })) => {
                 self.spent_on(by).await?
             }
-            Turn::Declined(
+            Attempt::Declined(
                 Decline::Unfunded { .. }
                 | Decline::Refused(Refusal::Unfunded { fund: Fund::Balance, .. }),
             ) => self.shortfall(listing).await?,
-            Turn::Declined(decline) if self.evidence.excerpts.len() == excerpts_before => {
+            Attempt::Declined(decline) if self.evidence.excerpts.len() == excerpts_before => {
                 return Err(Failure::Declined(decline));
             }
-            Turn::Declined(decline) => Failure::Declined(decline),
-            Turn::Confirmed(..) | Turn::Broken => Failure::Unserved,
+            Attempt::Declined(decline) => Failure::Declined(decline),
+            Attempt::Confirmed(..) | Attempt::Broken => Failure::Unserved,
         };
         // Whatever the server said, it may have claimed.
         self.ask_judge().await?.ok_or(failure)
@@ -130,9 +126,8 @@ impl<'a> Errand<'a> {
     async fn shortfall(&self, listing: &Listing) -> Result<Failure, Failure> {
         let account = patiently(self.buyer.client.account(self.purchase.user.key())).await?;
         let available = account.map_or(Credits::ZERO, |account| account.funds.balance);
-        let needed = listing
-            .tariff
-            .price(Lengths { prompt: self.task.prompt_len, output: self.task.max_tokens });
+        let longest = Lengths { prompt: self.task.prompt_len, output: self.task.max_tokens };
+        let needed = listing.tariff.price(longest);
         Ok(if available < needed {
             Failure::Declined(Decline::Unfunded { needed, available })
         } else {
@@ -152,7 +147,7 @@ impl<'a> Errand<'a> {
         Ok(Some(Bought { server: view.server, output, receipt: view.receipt, signed: None }))
     }
 
-    async fn order_from(&mut self, listing: &Listing) -> Result<Turn, Failure> {
+    async fn order_from(&mut self, listing: &Listing) -> Result<Attempt, Failure> {
         let Buyer { client, sellers, manifest } = self.buyer;
         patiently(client.ready()).await?;
         let order = self.order(listing);
@@ -160,18 +155,18 @@ impl<'a> Errand<'a> {
         let signed = self.purchase.user.sign(client.cluster(), order.clone());
         let mut deliveries =
             sellers.at(&listing.endpoint).sell(signed, self.purchase.prompt.clone());
-        let mut hearing = Hearing::new(client.genesis(), manifest, &order, self.evidence.id);
+        let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
         loop {
             match self.next(&mut deliveries).await? {
-                Some(Delivery::Excerpt(excerpt)) if hearing.accept(&excerpt) => {
+                Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
                     self.evidence.excerpts.push(excerpt);
-                    self.stream(&hearing.output);
+                    self.stream(&received.output);
                 }
-                Some(Delivery::Receipt(receipt)) if hearing.is_confirmed_by(&receipt) => {
-                    return Ok(Turn::Confirmed(receipt.into(), hearing.output));
+                Some(Delivery::Receipt(receipt)) if received.is_confirmed_by(&receipt) => {
+                    return Ok(Attempt::Confirmed(receipt.into(), received.output));
                 }
-                Some(Delivery::Declined(decline)) => return Ok(Turn::Declined(decline)),
-                _ => return Ok(Turn::Broken),
+                Some(Delivery::Declined(decline)) => return Ok(Attempt::Declined(decline)),
+                _ => return Ok(Attempt::Broken),
             }
         }
     }
@@ -205,14 +200,14 @@ impl<'a> Errand<'a> {
         let client = &self.buyer.client;
         let excerpt_ms = self.floor_ms(self.task.max_tokens.min(CHUNK_TOKENS));
         let deadline = client.now().after(PATIENCE_MS + excerpt_ms);
-        let mut last_tick = (client.now(), Instant::now());
-        while last_tick.0 < deadline {
+        let (mut now, mut ticked_at) = (client.now(), Instant::now());
+        while now < deadline {
             if let Ok(delivery) = timeout(Duration::from_secs(1), deliveries.next()).await {
                 return Ok(delivery);
             }
-            if client.now() > last_tick.0 {
-                last_tick = (client.now(), Instant::now());
-            } else if last_tick.1.elapsed() > JUDGE_PATIENCE {
+            if client.now() > now {
+                (now, ticked_at) = (client.now(), Instant::now());
+            } else if ticked_at.elapsed() > JUDGE_PATIENCE {
                 return Err(Failure::JudgeAway);
             }
         }

@@ -19,26 +19,26 @@ use tollgate_protocol::{AnswerNo, Duty, FloorSpeed, Interval, LogTime, Transcrip
 
 use self::pace::Pace;
 use crate::Stats;
-use crate::shelf::{Form, Need, Shelf};
+use crate::cache::{Cache, Form, Need};
 
 /// An answer that a worker could take up, after its earliest deadline.
-type Listing = (LogTime, AnswerNo);
+type Candidate = (LogTime, AnswerNo);
 
-pub(crate) struct Agenda {
-    files: FxHashMap<AnswerNo, File>,
+pub(crate) struct Scheduler {
+    entries: FxHashMap<AnswerNo, Entry>,
     /// Those that have not been worked on, and those that have.
-    fresh: BTreeSet<Listing>,
-    begun: BTreeSet<Listing>,
+    fresh: BTreeSet<Candidate>,
+    begun: BTreeSet<Candidate>,
     pace: Pace,
     workers: usize,
     /// How many of them are on a move that was not the most urgent. One is always left for that.
     out_of_order: usize,
-    shelf: Shelf,
+    cache: Cache,
     stats: Stats,
 }
 
 #[derive(Default)]
-struct File {
+struct Entry {
     transcript: Option<Arc<Transcript>>,
     /// In order of [`rank`]. Nearly always there is one at most, for which a map would be large.
     duties: VecDeque<(Line, Duty)>,
@@ -66,15 +66,15 @@ impl Job {
     }
 }
 
-impl Agenda {
+impl Scheduler {
     pub fn new(workers: usize, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
-        let (files, fresh, begun, stats) = Default::default();
-        let (pace, shelf) = (Pace::new(floor, window_ms), Shelf::new(cache_bytes));
-        Self { files, fresh, begun, pace, workers, out_of_order: 0, shelf, stats }
+        let (entries, fresh, begun, stats) = Default::default();
+        let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
+        Self { entries, fresh, begun, pace, workers, out_of_order: 0, cache, stats }
     }
 
     pub fn stats(&self) -> Stats {
-        Stats { cached_bytes: self.shelf.bytes(), ..self.stats }
+        Stats { cached_bytes: self.cache.bytes(), ..self.stats }
     }
 
     pub fn handle_time(&mut self, now: LogTime) {
@@ -88,36 +88,37 @@ impl Agenda {
     /// Adds a duty. Says whether the answer's transcript must be fetched, once for each answer.
     pub fn add(&mut self, line: Line, duty: Duty) -> bool {
         let (answer, new) = (duty.answer, (line, duty));
-        let file = self.files.entry(answer).or_default();
-        if file.transcript.is_none() {
-            file.transcript = self.shelf.transcript(answer).cloned();
+        let entry = self.entries.entry(answer).or_default();
+        if entry.transcript.is_none() {
+            entry.transcript = self.cache.transcript(answer).cloned();
         }
-        let must_fetch = file.transcript.is_none() && file.duties.is_empty();
-        if let Err(index) = file.duties.binary_search_by_key(&rank(&new), rank) {
-            file.duties.insert(index, new);
+        let must_fetch = entry.transcript.is_none() && entry.duties.is_empty();
+        if let Err(index) = entry.duties.binary_search_by_key(&rank(&new), rank) {
+            entry.duties.insert(index, new);
             self.stats.backlog += 1;
         }
         self.relist(answer);
         must_fetch
     }
 
-    /// Opens a file for an answer that is about to have duties.
-    pub fn open(&mut self, answer: AnswerNo) {
-        self.files.entry(answer).or_default();
+    /// Takes the transcript of an answer that is about to have duties, which saves fetching it.
+    pub fn open(&mut self, transcript: Arc<Transcript>) {
+        self.entries.entry(transcript.answer).or_default();
+        self.supply(transcript);
     }
 
-    /// Supplies a transcript, if its answer has a file.
+    /// Supplies a transcript, if its answer has an entry.
     pub fn supply(&mut self, transcript: Arc<Transcript>) {
         let answer = transcript.answer;
-        if let Some(file) = self.files.get_mut(&answer) {
-            file.transcript = Some(transcript);
+        if let Some(entry) = self.entries.get_mut(&answer) {
+            entry.transcript = Some(transcript);
             self.relist(answer);
         }
     }
 
     pub fn keep(&mut self, transcript: Arc<Transcript>, trace: Box<dyn Trace>) {
-        if self.shelf.transcript(transcript.answer).is_none() {
-            self.shelf.put(transcript, trace, Need::Possible);
+        if self.cache.transcript(transcript.answer).is_none() {
+            self.cache.put(transcript, trace, Need::Possible);
         }
     }
 
@@ -125,16 +126,18 @@ impl Agenda {
     /// dropped when no lock is held.
     pub fn abandon(&mut self, answer: AnswerNo) -> Option<Box<dyn Trace>> {
         self.unlist(answer);
-        if let Some(file) = self.files.remove(&answer) {
-            file.is_abandoned.store(true, Ordering::Relaxed);
-            file.begun_at.inspect(|&at| self.pace.end(answer, at));
-            self.stats.backlog -= file.duties.len();
+        if let Some(entry) = self.entries.remove(&answer) {
+            entry.is_abandoned.store(true, Ordering::Relaxed);
+            if let Some(begun_at) = entry.begun_at {
+                self.pace.end(answer, begun_at);
+            }
+            self.stats.backlog -= entry.duties.len();
         }
-        self.shelf.take(answer).map(|(trace, _)| trace)
+        self.cache.take(answer).map(|(trace, _)| trace)
     }
 
     pub fn abandon_all(&mut self) {
-        for answer in Vec::from_iter(self.files.keys().copied()) {
+        for answer in Vec::from_iter(self.entries.keys().copied()) {
             self.abandon(answer);
         }
     }
@@ -144,16 +147,16 @@ impl Agenda {
         let next @ (_, answer) = self.next()?;
         let is_out_of_order = Some(next) != self.most_urgent();
         self.unlist(answer);
-        let file = self.files.get_mut(&answer)?;
-        let (line, duty) = file.duties.pop_front()?;
-        let (transcript, is_abandoned) = (file.transcript.clone()?, file.is_abandoned.clone());
-        file.is_in_hand = true;
-        file.begun_at.get_or_insert_with(|| self.pace.begin(answer));
+        let entry = self.entries.get_mut(&answer)?;
+        let (line, duty) = entry.duties.pop_front()?;
+        let (transcript, is_abandoned) = (entry.transcript.clone()?, entry.is_abandoned.clone());
+        entry.is_in_hand = true;
+        entry.begun_at.get_or_insert_with(|| self.pace.begin(answer));
         if self.pace.is_due() {
             self.pace.count(transcript.lengths());
         }
 
-        let (trace, form) = self.shelf.take(answer).unzip();
+        let (trace, form) = self.cache.take(answer).unzip();
         self.out_of_order += usize::from(is_out_of_order);
         self.stats.replays += u64::from(form != Some(Form::Whole));
         Some(Job { line, duty, transcript, trace, is_out_of_order, is_abandoned })
@@ -163,22 +166,22 @@ impl Agenda {
         self.out_of_order -= usize::from(job.is_out_of_order);
         self.stats.backlog -= 1;
         let answer = job.duty.answer;
-        // An abandoned answer may have a new file by now, which is not this job's.
-        if let Some(file) = self.files.get_mut(&answer).filter(|_| !job.is_abandoned()) {
-            file.is_in_hand = false;
+        // An abandoned answer may have a new entry by now, which is not this job's.
+        if let Some(entry) = self.entries.get_mut(&answer).filter(|_| !job.is_abandoned()) {
+            entry.is_in_hand = false;
             self.stats.moves += 1;
             if let Some(trace) = job.trace {
-                self.shelf.put(job.transcript, trace, Need::Likely);
+                self.cache.put(job.transcript, trace, Need::Likely);
             }
             self.relist(answer);
         }
     }
 
-    fn most_urgent(&self) -> Option<Listing> {
+    fn most_urgent(&self) -> Option<Candidate> {
         self.fresh.first().into_iter().chain(self.begun.first()).min().copied()
     }
 
-    fn next(&self) -> Option<Listing> {
+    fn next(&self) -> Option<Candidate> {
         let (most_urgent, begun) = (self.most_urgent()?, self.begun.first().copied());
         if self.pace.is_due() || self.workers == 1 || begun == Some(most_urgent) {
             return Some(most_urgent);
@@ -188,23 +191,23 @@ impl Agenda {
     }
 
     fn unlist(&mut self, answer: AnswerNo) {
-        if let Some(file) = self.files.get_mut(&answer)
-            && let Some(deadline) = file.listed_at.take()
+        if let Some(entry) = self.entries.get_mut(&answer)
+            && let Some(deadline) = entry.listed_at.take()
         {
-            let list = if file.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
+            let list = if entry.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
             list.remove(&(deadline, answer));
         }
     }
 
     fn relist(&mut self, answer: AnswerNo) {
         self.unlist(answer);
-        if let Some(file) = self.files.get_mut(&answer)
-            && let Some((deadline, ..)) = file.duties.front().map(rank)
-            && file.transcript.is_some()
-            && !file.is_in_hand
+        if let Some(entry) = self.entries.get_mut(&answer)
+            && let Some((deadline, ..)) = entry.duties.front().map(rank)
+            && entry.transcript.is_some()
+            && !entry.is_in_hand
         {
-            file.listed_at = Some(deadline);
-            let list = if file.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
+            entry.listed_at = Some(deadline);
+            let list = if entry.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
             list.insert((deadline, answer));
         }
     }

@@ -1,4 +1,4 @@
-//! The workers, which take their jobs straight from the agenda so that none waits for a desk to
+//! The workers, which take their jobs straight from the scheduler so that none waits for a shard to
 //! hand it one.
 //!
 //! Waking a thread can take longer than a move. So only one is called in at a time, and it calls the
@@ -11,23 +11,23 @@ use tokio::sync::watch;
 use tollgate_player::{Line, Strategy, Trace};
 use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript};
 
-use crate::agenda::{Agenda, Job};
+use crate::scheduler::{Job, Scheduler};
 use crate::{Setup, Stats, Workers};
 
 type Deliver = Box<dyn Fn(AnswerNo, Line, Interval, Act) + Send + Sync>;
 
-pub(crate) struct Workshop {
+pub(crate) struct Solver {
     manifest: Arc<Manifest>,
     arity: u8,
     strategy: Arc<dyn Strategy>,
     workers: Arc<dyn Workers>,
     deliver: Deliver,
-    floor: Mutex<Floor>,
+    state: Mutex<State>,
     busy: watch::Sender<bool>,
 }
 
-struct Floor {
-    agenda: Agenda,
+struct State {
+    scheduler: Scheduler,
     /// Workers that have been spawned and have not yet run out of jobs.
     at_work: usize,
     /// Whether one of them has yet to start.
@@ -36,35 +36,37 @@ struct Floor {
     is_busy: bool,
 }
 
-impl Workshop {
+impl Solver {
     pub fn new(setup: &Setup, settings: &Settings, deliver: Deliver) -> Arc<Self> {
         let (workers, window_ms) = (setup.workers.count().get(), settings.response_window_ms);
-        let agenda = Agenda::new(workers, setup.cache_bytes, setup.manifest.floor, window_ms);
+        let scheduler = Scheduler::new(workers, setup.cache_bytes, setup.manifest.floor, window_ms);
         Arc::new(Self {
             manifest: setup.manifest.clone(),
             arity: settings.arity,
             strategy: setup.strategy.clone(),
             workers: setup.workers.clone(),
             deliver,
-            floor: Mutex::new(Floor { agenda, at_work: 0, is_one_coming: false, is_busy: false }),
+            state: Mutex::new(State {
+                scheduler,
+                at_work: 0,
+                is_one_coming: false,
+                is_busy: false,
+            }),
             busy: watch::Sender::new(false),
         })
     }
 
-    /// Changes the agenda, and then calls in a worker if there is a job for one.
-    pub fn plan<T>(self: &Arc<Self>, change: impl FnOnce(&mut Agenda) -> T) -> T {
-        let mut floor = self.lock();
-        let result = change(&mut floor.agenda);
-        self.release(floor);
+    /// Changes the scheduler, and then calls in a worker if there is a job for one.
+    pub fn plan<T>(self: &Arc<Self>, change: impl FnOnce(&mut Scheduler) -> T) -> T {
+        let mut state = self.lock();
+        let result = change(&mut state.scheduler);
+        self.release(state);
         result
     }
 
     /// Takes the transcript of an answer that is about to be challenged.
-    pub fn brief(self: &Arc<Self>, transcript: Arc<Transcript>) {
-        self.plan(|agenda| {
-            agenda.open(transcript.answer);
-            agenda.supply(transcript);
-        });
+    pub fn expect_duties(self: &Arc<Self>, transcript: Arc<Transcript>) {
+        self.plan(|scheduler| scheduler.open(transcript));
     }
 
     /// Takes what the judge had of the transcripts of `asked`.
@@ -74,56 +76,61 @@ impl Workshop {
             tracing::error!(%answer, %model, "cannot play this game; run a party with its model");
         }
         asked.retain(|&answer| found.iter().all(|found| found.answer != answer));
-        self.plan(|agenda| {
-            found.into_iter().for_each(|transcript| agenda.supply(Arc::new(transcript)));
-            asked.into_iter().for_each(|answer| drop(agenda.abandon(answer)));
+        self.plan(|scheduler| {
+            found.into_iter().for_each(|transcript| scheduler.supply(Arc::new(transcript)));
+            asked.into_iter().for_each(|answer| drop(scheduler.abandon(answer)));
         });
     }
 
     pub fn keep(&self, transcript: Arc<Transcript>, trace: Box<dyn Trace>) {
-        self.lock().agenda.keep(transcript, trace);
+        self.lock().scheduler.keep(transcript, trace);
     }
 
     pub fn close(self: &Arc<Self>) {
-        self.plan(Agenda::abandon_all);
+        self.plan(Scheduler::abandon_all);
     }
 
-    pub fn busy(&self) -> &watch::Sender<bool> {
-        &self.busy
+    pub fn is_busy(&self) -> bool {
+        *self.busy.borrow()
+    }
+
+    pub async fn idle(&self) {
+        _ = self.busy.subscribe().wait_for(|busy| !busy).await;
     }
 
     pub fn stats(&self) -> Stats {
-        self.lock().agenda.stats()
+        self.lock().scheduler.stats()
     }
 
     fn work(self: Arc<Self>) {
-        let mut floor = self.lock();
-        floor.is_one_coming = false;
-        while let Some(mut job) = floor.agenda.take() {
-            self.release(floor);
+        let mut state = self.lock();
+        state.is_one_coming = false;
+        while let Some(mut job) = state.scheduler.take() {
+            self.release(state);
             if let Some(act) = self.respond(&mut job) {
                 (self.deliver)(job.duty.answer, job.line, job.duty.interval, act);
             }
-            floor = self.lock();
-            floor.agenda.finish(job);
+            state = self.lock();
+            state.scheduler.finish(job);
         }
-        floor.at_work -= 1;
-        self.release(floor);
+        state.at_work -= 1;
+        self.release(state);
     }
 
-    fn release(self: &Arc<Self>, mut floor: MutexGuard<'_, Floor>) {
-        let is_one_free = !floor.is_one_coming && floor.at_work < self.workers.count().get();
-        let is_one_called = is_one_free && floor.agenda.has_job();
-        floor.is_one_coming |= is_one_called;
-        floor.at_work += usize::from(is_one_called);
-        let is_busy = floor.at_work > 0;
-        if mem::replace(&mut floor.is_busy, is_busy) != is_busy {
+    /// Unlocks, and calls in a worker if one is free and there is a job for it.
+    fn release(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        let is_one_free = !state.is_one_coming && state.at_work < self.workers.count().get();
+        let is_one_called = is_one_free && state.scheduler.has_job();
+        state.is_one_coming |= is_one_called;
+        state.at_work += usize::from(is_one_called);
+        let is_busy = state.at_work > 0;
+        if mem::replace(&mut state.is_busy, is_busy) != is_busy {
             self.busy.send_replace(is_busy);
         }
-        drop(floor);
+        drop(state);
         if is_one_called {
-            let workshop = self.clone();
-            self.workers.spawn(Box::new(move || workshop.work()));
+            let solver = self.clone();
+            self.workers.spawn(Box::new(move || solver.work()));
         }
     }
 
@@ -139,7 +146,7 @@ impl Workshop {
         self.strategy.respond(job.line, &job.transcript, course, trace, &job.duty)
     }
 
-    fn lock(&self) -> MutexGuard<'_, Floor> {
-        self.floor.lock().expect("the agenda does not panic")
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("the scheduler does not panic")
     }
 }

@@ -1,12 +1,14 @@
 //! Reading a request. Every field is honoured, is known to change nothing, or is an error.
 
+mod fields;
+
 use axum::http::StatusCode;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
-use serde_json::{Map, Value, json};
+use serde_json::Value;
 use tollgate_catalog::Message;
 use tollgate_protocol::Token;
 
+use self::fields::Fields;
 use super::error::ApiError;
 
 const MAX_STOPS: usize = 4;
@@ -173,141 +175,5 @@ fn stop(fields: &mut Fields) -> Result<Vec<String>, ApiError> {
     Ok(stops)
 }
 
-/// Whether leaving this field out would mean the same. Clients send many settings at their
-/// defaults, and labels that are not settings at all.
-fn changes_nothing(name: &str, value: &Value) -> bool {
-    let is_empty = *value == Value::Null || *value == json!([]) || *value == json!({});
-    is_empty
-        || match name {
-            "user" | "metadata" | "safety_identifier" | "prompt_cache_key" => true,
-            "parallel_tool_calls" => true,
-            "n" | "best_of" => value == 1,
-            "frequency_penalty" | "presence_penalty" => value.as_f64() == Some(0.0),
-            "logprobs" | "echo" | "store" | "include_obfuscation" => value == false,
-            "suffix" => value == "",
-            "tool_choice" | "function_call" => value == "none" || value == "auto",
-            "service_tier" => value == "auto" || value == "default",
-            "modalities" => *value == json!(["text"]),
-            "response_format" => *value == json!({"type": "text"}),
-            _ => false,
-        }
-}
-
-/// The fields of a JSON object that have not been read yet.
-struct Fields {
-    /// How errors name the object; empty for the body itself.
-    path: String,
-    unread: Map<String, Value>,
-}
-
-impl Fields {
-    fn of(path: &str, value: Value) -> Result<Self, ApiError> {
-        let Value::Object(unread) = value else {
-            let name = if path.is_empty() { "body" } else { path };
-            return Err(ApiError::bad(name, "invalid_type", format!("`{name}` must be an object")));
-        };
-        Ok(Self { path: path.to_owned(), unread })
-    }
-
-    fn param(&self, name: &str) -> String {
-        if self.path.is_empty() { name.to_owned() } else { format!("{}.{name}", self.path) }
-    }
-
-    fn invalid(&self, name: &str, expected: &str) -> ApiError {
-        let param = self.param(name);
-        ApiError::bad(&param, "invalid_value", format!("`{param}` must be {expected}"))
-    }
-
-    fn take<T: DeserializeOwned>(
-        &mut self,
-        name: &str,
-        expected: &str,
-    ) -> Result<Option<T>, ApiError> {
-        let value = self.unread.remove(name).unwrap_or_default();
-        serde_json::from_value(value).map_err(|_| self.invalid(name, expected))
-    }
-
-    fn require<T: DeserializeOwned>(&mut self, name: &str, expected: &str) -> Result<T, ApiError> {
-        self.take(name, expected)?.ok_or_else(|| {
-            let param = self.param(name);
-            let message = format!("`{param}` is missing; it must be {expected}");
-            ApiError::bad(&param, "missing_required_parameter", message)
-        })
-    }
-
-    /// The one field that is honoured inside the object `outer`.
-    fn inner<T: DeserializeOwned>(
-        &mut self,
-        outer: &str,
-        name: &str,
-        expected: &str,
-    ) -> Result<Option<T>, ApiError> {
-        let Some(object) = self.take(outer, "an object")? else { return Ok(None) };
-        let mut fields = Self::of(outer, object)?;
-        let value = fields.take(name, expected)?;
-        fields.finish().map(|()| value)
-    }
-
-    fn finish(self) -> Result<(), ApiError> {
-        let Some((name, _)) = self.unread.iter().find(|(name, v)| !changes_nothing(name, v)) else {
-            return Ok(());
-        };
-        let param = self.param(name);
-        let message = format!("`{param}` cannot be honoured in a run that can be checked; omit it");
-        Err(ApiError::bad(&param, "unsupported_parameter", message))
-    }
-}
-
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn chat(extra: &Value) -> Result<Request, ApiError> {
-        let mut body = json!({"model": "m", "messages": [{"role": "user", "content": "hi"}]});
-        body.as_object_mut().unwrap().extend(extra.as_object().unwrap().clone());
-        Request::parse(Endpoint::Chat, body.to_string().as_bytes())
-    }
-
-    #[test]
-    fn settings_at_their_defaults_change_nothing() {
-        let defaults = json!({"n": 1, "presence_penalty": 0.0, "logprobs": null, "tools": [],
-            "logit_bias": {}, "user": "ann", "response_format": {"type": "text"}, "top_p": 1});
-        assert_eq!(chat(&defaults).unwrap(), chat(&json!({})).unwrap());
-    }
-
-    #[test]
-    fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
-        let image = json!([{"role": "user", "content": [{"type": "image_url"}]}]);
-        for (extra, param) in [
-            (json!({"n": 2}), "n"),
-            (json!({"frequency_penalty": 0.5}), "frequency_penalty"),
-            (json!({"tools": [{"type": "function"}]}), "tools"),
-            (json!({"top_k": 40}), "top_k"),
-            (json!({"temperature": 2.1}), "temperature"),
-            (json!({"top_p": "all"}), "top_p"),
-            (json!({"seed": 1.5}), "seed"),
-            (json!({"stop": ["a", ""]}), "stop"),
-            (json!({"max_tokens": 0}), "max_tokens"),
-            (json!({"max_tokens": 1, "max_completion_tokens": 2}), "max_tokens"),
-            (json!({"provider": {"sort": "price"}}), "provider.sort"),
-            (json!({"messages": []}), "messages"),
-            (json!({"messages": [{"role": "tool", "content": ""}]}), "messages[0].role"),
-            (json!({"messages": image}), "messages[0].content"),
-        ] {
-            let error = chat(&extra).unwrap_err();
-            assert_eq!((error.status.as_u16(), error.param.as_deref()), (400, Some(param)));
-        }
-    }
-
-    #[test]
-    fn a_prompt_may_be_text_or_tokens_and_alone_in_a_list() {
-        let parse = |prompt: Value| {
-            let body = json!({"model": "m", "prompt": prompt}).to_string();
-            Request::parse(Endpoint::Text, body.as_bytes()).map(|request| request.prompt)
-        };
-        assert_eq!(parse(json!(["a"])), Ok(Prompt::Text("a".to_owned())));
-        assert_eq!(parse(json!([1, 2])), Ok(Prompt::Tokens(vec![1, 2])));
-        assert_eq!(parse(json!([[1, 2]])), Ok(Prompt::Tokens(vec![1, 2])));
-        assert!(parse(json!(["a", "b"])).is_err());
-    }
-}
+mod tests;

@@ -1,0 +1,176 @@
+use tollgate_protocol::{AnswerId, NodeIndex, PartyKey, Root, Sampling, StepIndex, Task, Turn};
+
+use super::pace::MOST_IN_PLAY;
+use super::*;
+
+const TRACE_BYTES: usize = 1 << 20;
+
+const WINDOW_MS: u64 = 10_000;
+const MOVE_MS: u64 = 10;
+
+/// The scheduler never looks inside a trace.
+struct Ballast(usize);
+
+impl Trace for Ballast {
+    fn advance(&mut self, _: Interval) -> bool {
+        false
+    }
+
+    fn roots(&mut self, _: Interval, _: &[u32]) -> Vec<Root> {
+        unreachable!()
+    }
+
+    fn prove(&mut self, _: NodeIndex, _: StepIndex) -> Vec<u8> {
+        unreachable!()
+    }
+
+    fn shed(&mut self) {
+        self.0 = TRACE_BYTES / 8;
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.0
+    }
+}
+
+fn ballast() -> Box<dyn Trace> {
+    Box::new(Ballast(TRACE_BYTES))
+}
+
+fn scheduler(workers: usize, cache_bytes: usize) -> Scheduler {
+    let move_ns = MOVE_MS * 1_000_000;
+    let floor = FloorSpeed { prefill_ns: 0, decode_ns: 0, attention_ns: 0, step_ns: 0, move_ns };
+    Scheduler::new(workers, cache_bytes, floor, WINDOW_MS)
+}
+
+fn transcript(answer: u64) -> Arc<Transcript> {
+    let (root, sampling) = (Root::from([0; 32]), Sampling::GREEDY);
+    Arc::new(Transcript {
+        answer: AnswerNo(answer),
+        id: AnswerId([0; 32]),
+        server: PartyKey([0; 32]),
+        model: root,
+        task: Task { prompt_len: 1, prompt_root: root, sampling, stop: vec![], max_tokens: 1 },
+        prompt: vec![0],
+        output: vec![0],
+        root,
+        window_closes_at: LogTime(0),
+    })
+}
+
+fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
+    let interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(deadline) };
+    let (turn, deadline) = (Turn::Dissect, Some(LogTime(deadline.into())));
+    let duty = Duty { answer: AnswerNo(answer), interval, round: 0, turn, deadline };
+    if scheduler.add(Line::default(), duty) {
+        scheduler.supply(transcript(answer));
+    }
+}
+
+fn work(scheduler: &mut Scheduler) -> u64 {
+    let job = scheduler.take().unwrap();
+    let answer = job.duty.answer.0;
+    scheduler.finish(Job { trace: Some(ballast()), ..job });
+    answer
+}
+
+fn work_while_allowed(scheduler: &mut Scheduler) -> Vec<u64> {
+    std::iter::from_fn(|| scheduler.has_job().then(|| work(scheduler))).collect()
+}
+
+/// How many eighths of an answer's trace a job finds.
+fn cached(scheduler: &mut Scheduler, answer: u64) -> usize {
+    owe(scheduler, answer, 20);
+    scheduler.take().unwrap().trace.map_or(0, |trace| trace.heap_bytes() * 8 / TRACE_BYTES)
+}
+
+#[test]
+fn a_lone_worker_goes_strictly_by_deadline() {
+    let mut scheduler = scheduler(1, usize::MAX);
+    for (answer, deadline) in [(1, 10), (1, 40), (2, 30), (3, 20)] {
+        owe(&mut scheduler, answer, deadline);
+    }
+    assert_eq!([(); 4].map(|()| work(&mut scheduler)), [1, 3, 2, 1]);
+}
+
+#[test]
+fn games_that_have_been_begun_go_first_but_never_take_every_worker() {
+    let mut scheduler = scheduler(4, usize::MAX);
+    for answer in 0..5 {
+        owe(&mut scheduler, answer, 10);
+        work(&mut scheduler);
+    }
+    (0..5).for_each(|answer| owe(&mut scheduler, answer, 900));
+    owe(&mut scheduler, 7, 20);
+    assert_eq!([(); 4].map(|()| scheduler.take().unwrap().duty.answer.0), [0, 1, 2, 7]);
+}
+
+#[test]
+fn an_answer_is_in_one_hand_at_a_time_and_so_is_replayed_once() {
+    let mut scheduler = scheduler(4, usize::MAX);
+    owe(&mut scheduler, 1, 10);
+    owe(&mut scheduler, 1, 20);
+    let job = scheduler.take().unwrap();
+    assert!(scheduler.take().is_none());
+    scheduler.finish(Job { trace: Some(ballast()), ..job });
+    work(&mut scheduler);
+    assert_eq!((scheduler.stats().replays, scheduler.stats().moves), (1, 2));
+}
+
+#[test]
+fn a_settled_answer_stops_its_replay_and_leaves_nothing_behind() {
+    let mut scheduler = scheduler(1, usize::MAX);
+    owe(&mut scheduler, 1, 10);
+    owe(&mut scheduler, 1, 20);
+    let job = scheduler.take().unwrap();
+    scheduler.abandon(AnswerNo(1));
+    assert!(job.is_abandoned());
+    scheduler.finish(Job { trace: Some(ballast()), ..job });
+    assert!(scheduler.take().is_none());
+    assert_eq!(scheduler.stats(), Stats { replays: 1, ..Stats::default() });
+}
+
+#[test]
+fn only_so_many_games_are_begun_until_one_ends_or_they_have_stalled() {
+    let (mut scheduler, most) = (scheduler(4, 0), MOST_IN_PLAY as u64);
+    (0..3 * most).for_each(|answer| owe(&mut scheduler, answer, 900_000));
+    assert_eq!(work_while_allowed(&mut scheduler), Vec::from_iter(0..most));
+    scheduler.abandon(AnswerNo(5));
+    assert_eq!(work_while_allowed(&mut scheduler), [most]);
+    scheduler.handle_time(LogTime(WINDOW_MS / 4));
+    assert_eq!(work_while_allowed(&mut scheduler).len(), MOST_IN_PLAY);
+}
+
+#[test]
+fn moves_are_taken_by_deadline_at_floor_speed_however_many_begun_games_want_the_workers() {
+    let (mut scheduler, most) = (scheduler(4, 0), MOST_IN_PLAY as u64);
+    (0..most).for_each(|answer| owe(&mut scheduler, answer, 10));
+    work_while_allowed(&mut scheduler);
+    (0..most).for_each(|answer| owe(&mut scheduler, answer, 900_000));
+    (most..most + 100).for_each(|answer| owe(&mut scheduler, answer, 20_000));
+    // These workers are just as fast as two at the floor.
+    for moves in 1..=100 {
+        scheduler.handle_time(LogTime(moves * MOVE_MS));
+        assert_eq!([(); 2].map(|()| work(&mut scheduler)), [most + moves - 1, moves - 1]);
+    }
+}
+
+#[test]
+fn traces_kept_on_the_off_chance_never_push_out_those_of_games_in_play() {
+    let budget = 5 * TRACE_BYTES / 2;
+    let mut scheduler = scheduler(1, budget);
+    owe(&mut scheduler, 1, 10);
+    work(&mut scheduler);
+    (2..99).for_each(|answer| scheduler.keep(transcript(answer), ballast()));
+    assert!(scheduler.stats().cached_bytes <= budget);
+    assert_eq!([1, 98, 2].map(|answer| cached(&mut scheduler, answer)), [8, 1, 0]);
+}
+
+#[test]
+fn older_traces_are_shed_before_any_is_dropped_but_leave_room_for_the_newest() {
+    let mut scheduler = scheduler(1, 9 * TRACE_BYTES);
+    (0..40).for_each(|answer| scheduler.keep(transcript(answer), ballast()));
+    assert_eq!([0, 39].map(|answer| cached(&mut scheduler, answer)), [1, 8]);
+    (40..999).for_each(|answer| scheduler.keep(transcript(answer), ballast()));
+    assert_eq!([900, 960, 998].map(|answer| cached(&mut scheduler, answer)), [0, 1, 8]);
+}

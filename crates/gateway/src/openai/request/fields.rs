@@ -1,0 +1,96 @@
+//! Taking a JSON object apart, with errors that name the field at fault.
+
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value, json};
+
+use crate::openai::error::ApiError;
+
+/// The fields of a JSON object that have not been read yet.
+pub struct Fields {
+    /// How errors name the object; empty for the body itself.
+    path: String,
+    unread: Map<String, Value>,
+}
+
+impl Fields {
+    pub fn of(path: &str, value: Value) -> Result<Self, ApiError> {
+        let Value::Object(unread) = value else {
+            let name = if path.is_empty() { "body" } else { path };
+            return Err(ApiError::bad(name, "invalid_type", format!("`{name}` must be an object")));
+        };
+        Ok(Self { path: path.to_owned(), unread })
+    }
+
+    fn param(&self, name: &str) -> String {
+        if self.path.is_empty() { name.to_owned() } else { format!("{}.{name}", self.path) }
+    }
+
+    pub fn invalid(&self, name: &str, expected: &str) -> ApiError {
+        let param = self.param(name);
+        ApiError::bad(&param, "invalid_value", format!("`{param}` must be {expected}"))
+    }
+
+    pub fn take<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        expected: &str,
+    ) -> Result<Option<T>, ApiError> {
+        let value = self.unread.remove(name).unwrap_or_default();
+        serde_json::from_value(value).map_err(|_| self.invalid(name, expected))
+    }
+
+    pub fn require<T: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        expected: &str,
+    ) -> Result<T, ApiError> {
+        self.take(name, expected)?.ok_or_else(|| {
+            let param = self.param(name);
+            let message = format!("`{param}` is missing; it must be {expected}");
+            ApiError::bad(&param, "missing_required_parameter", message)
+        })
+    }
+
+    /// The one field that is honoured inside the object `outer`.
+    pub fn inner<T: DeserializeOwned>(
+        &mut self,
+        outer: &str,
+        name: &str,
+        expected: &str,
+    ) -> Result<Option<T>, ApiError> {
+        let Some(object) = self.take(outer, "an object")? else { return Ok(None) };
+        let mut fields = Self::of(outer, object)?;
+        let value = fields.take(name, expected)?;
+        fields.finish().map(|()| value)
+    }
+
+    /// Fails if a field that is left over would have changed the answer.
+    pub fn finish(self) -> Result<(), ApiError> {
+        let Some((name, _)) = self.unread.iter().find(|(name, v)| !changes_nothing(name, v)) else {
+            return Ok(());
+        };
+        let param = self.param(name);
+        let message = format!("`{param}` cannot be honoured in a run that can be checked; omit it");
+        Err(ApiError::bad(&param, "unsupported_parameter", message))
+    }
+}
+
+/// Whether leaving this field out would mean the same. Clients send many settings at their
+/// defaults, and labels that are not settings at all.
+fn changes_nothing(name: &str, value: &Value) -> bool {
+    let is_empty = *value == Value::Null || *value == json!([]) || *value == json!({});
+    is_empty
+        || match name {
+            "user" | "metadata" | "safety_identifier" | "prompt_cache_key" => true,
+            "parallel_tool_calls" => true,
+            "n" | "best_of" => value == 1,
+            "frequency_penalty" | "presence_penalty" => value.as_f64() == Some(0.0),
+            "logprobs" | "echo" | "store" | "include_obfuscation" => value == false,
+            "suffix" => value == "",
+            "tool_choice" | "function_call" => value == "none" || value == "auto",
+            "service_tier" => value == "auto" || value == "default",
+            "modalities" => *value == json!(["text"]),
+            "response_format" => *value == json!({"type": "text"}),
+            _ => false,
+        }
+}

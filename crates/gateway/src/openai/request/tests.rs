@@ -1,0 +1,52 @@
+use serde_json::json;
+
+use super::*;
+
+fn chat(extra: &Value) -> Result<Request, ApiError> {
+    let mut body = json!({"model": "m", "messages": [{"role": "user", "content": "hi"}]});
+    body.as_object_mut().unwrap().extend(extra.as_object().unwrap().clone());
+    Request::parse(Endpoint::Chat, body.to_string().as_bytes())
+}
+
+#[test]
+fn settings_at_their_defaults_change_nothing() {
+    let defaults = json!({"n": 1, "presence_penalty": 0.0, "logprobs": null, "tools": [],
+        "logit_bias": {}, "user": "ann", "response_format": {"type": "text"}, "top_p": 1});
+    assert_eq!(chat(&defaults).unwrap(), chat(&json!({})).unwrap());
+}
+
+#[test]
+fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
+    let image = json!([{"role": "user", "content": [{"type": "image_url"}]}]);
+    for (extra, param) in [
+        (json!({"n": 2}), "n"),
+        (json!({"frequency_penalty": 0.5}), "frequency_penalty"),
+        (json!({"tools": [{"type": "function"}]}), "tools"),
+        (json!({"top_k": 40}), "top_k"),
+        (json!({"temperature": 2.1}), "temperature"),
+        (json!({"top_p": "all"}), "top_p"),
+        (json!({"seed": 1.5}), "seed"),
+        (json!({"stop": ["a", ""]}), "stop"),
+        (json!({"max_tokens": 0}), "max_tokens"),
+        (json!({"max_tokens": 1, "max_completion_tokens": 2}), "max_tokens"),
+        (json!({"provider": {"sort": "price"}}), "provider.sort"),
+        (json!({"messages": []}), "messages"),
+        (json!({"messages": [{"role": "tool", "content": ""}]}), "messages[0].role"),
+        (json!({"messages": image}), "messages[0].content"),
+    ] {
+        let error = chat(&extra).unwrap_err();
+        assert_eq!((error.status.as_u16(), error.param.as_deref()), (400, Some(param)));
+    }
+}
+
+#[test]
+fn a_prompt_may_be_text_or_tokens_and_alone_in_a_list() {
+    let parse = |prompt: Value| {
+        let body = json!({"model": "m", "prompt": prompt}).to_string();
+        Request::parse(Endpoint::Text, body.as_bytes()).map(|request| request.prompt)
+    };
+    assert_eq!(parse(json!(["a"])), Ok(Prompt::Text("a".to_owned())));
+    assert_eq!(parse(json!([1, 2])), Ok(Prompt::Tokens(vec![1, 2])));
+    assert_eq!(parse(json!([[1, 2]])), Ok(Prompt::Tokens(vec![1, 2])));
+    assert!(parse(json!(["a", "b"])).is_err());
+}

@@ -1,0 +1,219 @@
+//! The challengers' docket.
+//!
+//! A challenger learns where its game is from acknowledgements, and what to pick among from the
+//! feed. Either can be late or lost, so a game that stands still is looked up at the judge.
+//!
+//! `dispute` is the state, and `planner` moves it along while all goes well. `outcomes` takes in the
+//! acknowledgements, and `review` does the looking up.
+
+mod dispute;
+mod followers;
+mod outcomes;
+mod overheard;
+mod planner;
+mod review;
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::iter;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tollgate_protocol::{
+    Act, AnswerNo, Duty, Event, Interval, Lengths, LogTime, Outcome, PartyKey, Refusal, Scope,
+    Settings, Status, Topics,
+};
+use tollgate_vm::Graph;
+
+use self::dispute::{Dispute, Game, GameState};
+use self::planner::Planner;
+use super::outbox::Outbox;
+use crate::{Docket, Line, PartyNo, Request, Strategy};
+
+/// The games of a set of challengers on one model.
+pub struct Prosecution {
+    keys: Vec<PartyKey>,
+    parties: BTreeMap<PartyKey, PartyNo>,
+    disputes: FxHashMap<AnswerNo, Dispute>,
+    /// Windows close in the order of the answers. Challenges have an outbox of their own, so that
+    /// neither they nor moves can crowd the other out.
+    challenges: Outbox<AnswerNo>,
+    planner: Planner,
+    reviewed_at: LogTime,
+    /// When to look once more for games that we know nothing of.
+    second_look_at: Option<LogTime>,
+}
+
+impl Prosecution {
+    /// An empty docket for `challengers`.
+    pub fn new(
+        challengers: &[PartyKey],
+        graph: Graph,
+        settings: Settings,
+        strategy: Arc<dyn Strategy>,
+    ) -> Self {
+        Self {
+            keys: challengers.to_vec(),
+            parties: iter::zip(challengers.iter().copied(), (0..).map(PartyNo)).collect(),
+            disputes: FxHashMap::default(),
+            challenges: Outbox::new(challengers.len()),
+            planner: Planner::new(challengers.len(), graph, settings, strategy),
+            reviewed_at: LogTime(0),
+            second_look_at: None,
+        }
+    }
+
+    /// Has each of `parties` challenge an answer, and keep trying while its window is open.
+    pub fn challenge(&mut self, answer: AnswerNo, lengths: Lengths, parties: &[PartyNo]) {
+        let (whole, now) = (self.planner.course().whole(lengths), self.planner.now);
+        if !parties.is_empty() {
+            let dispute = self.disputes.entry(answer).or_insert_with(|| Dispute::new(answer));
+            dispute.games.reserve_exact(parties.len());
+        }
+        for &party in parties {
+            if self.admit(party, answer, whole, 0, GameState::Challenging) {
+                self.challenges.push(party, now, answer);
+            }
+        }
+    }
+
+    /// Gives a party a game on an answer, unless it has one. Says whether it is new.
+    fn admit(
+        &mut self,
+        party: PartyNo,
+        answer: AnswerNo,
+        interval: Interval,
+        round: u8,
+        state: GameState,
+    ) -> bool {
+        let dispute = self.disputes.entry(answer).or_insert_with(|| Dispute::new(answer));
+        let Err(index) = dispute.game_of(party) else { return false };
+        let line = self.planner.strategy.line(self.keys[party.index()], answer);
+        let place = self.planner.reach(dispute, line, interval, round);
+        dispute.games.insert(index, Game { party, place, ahead: 0, state });
+        if dispute.games.len() == 1 {
+            dispute.review_at = self.planner.now.after(self.planner.patience_ms());
+        }
+        true
+    }
+
+    fn leave(&mut self, party: PartyNo, answer: AnswerNo) {
+        let Entry::Occupied(mut dispute) = self.disputes.entry(answer) else { return };
+        dispute.get_mut().games.retain(|game| game.party != party);
+        if dispute.get().games.is_empty() {
+            self.close(answer, None);
+        }
+    }
+
+    fn close(&mut self, answer: AnswerNo, status: Option<Status>) {
+        self.disputes.remove(&answer);
+        self.planner.overheard.forget(answer);
+        self.planner.requests.push_back(Request::Close(answer, status));
+    }
+}
+
+impl Docket for Prosecution {
+    fn topics(&self) -> Topics {
+        Topics { games: true, ..Topics::default() }
+    }
+
+    fn handle_gap(&mut self, now: LogTime) {
+        for dispute in self.disputes.values_mut() {
+            // What the server owed, it may have paid in the gap.
+            (dispute.review_at, dispute.demanded) = (now, None);
+            self.planner.followers.set_alarm(dispute, now);
+        }
+        self.handle_time(now);
+        self.look_for_games();
+        // A challenge that we sent before a crash may still be on its way to the log.
+        self.second_look_at = Some(now.after(self.planner.patience_ms()));
+    }
+
+    fn handle_time(&mut self, now: LogTime) {
+        let now = self.planner.now.max(now);
+        self.planner.now = now;
+        self.planner.moves.handle_time(now);
+        self.challenges.handle_time(now);
+        while let Some(answer) = self.planner.followers.poll(now) {
+            if let Some(dispute) = self.disputes.get_mut(&answer) {
+                dispute.alarm = None;
+                self.planner.reconsider(dispute);
+            }
+        }
+        self.review_if_due();
+    }
+
+    fn handle_event(&mut self, event: &Event) {
+        match *event {
+            Event::Dissected { answer, interval, ref roots } => {
+                if let Some(dispute) = self.disputes.get_mut(&answer)
+                    && self.planner.dissected(dispute, interval, roots, None)
+                {
+                    dispute.is_catching_up = false;
+                    dispute.review_at = self.planner.now.after(self.planner.patience_ms());
+                } else {
+                    self.planner.overheard.insert(answer, interval, roots.clone());
+                }
+            }
+            Event::Dismissed { answer, challenger, .. } => {
+                if let Some(&party) = self.parties.get(&challenger) {
+                    self.leave(party, answer);
+                }
+            }
+            Event::Cleared { answer, .. } => self.planner.overheard.forget(answer),
+            Event::Settled { answer, status, .. } => self.close(answer, Some(status)),
+            Event::Demanded { answer, interval, .. } => {
+                self.disputes.entry(answer).and_modify(|dispute| dispute.demanded = Some(interval));
+            }
+            Event::Claimed(_) => {}
+        }
+    }
+
+    fn handle_duties(&mut self, party: PartyNo, scope: &Scope, duties: Vec<Duty>) {
+        self.reconcile(party, scope, duties);
+    }
+
+    fn handle_move(&mut self, line: Line, interval: Interval, act: Act) {
+        if let Some(answer) = act.answer()
+            && let Some(dispute) = self.disputes.get_mut(&answer)
+            && let Some(place) = dispute.find_place(line, interval)
+        {
+            self.planner.decided(dispute, place, act);
+        }
+    }
+
+    fn handle_outcome(&mut self, party: PartyNo, act: Act, outcome: Outcome) {
+        let Some(answer) = act.answer() else { return };
+        let is_challenge = matches!(act, Act::Challenge { .. });
+        if is_challenge {
+            self.challenges.handle_return(party);
+        } else {
+            self.planner.moves.handle_return(party);
+        }
+        match outcome {
+            Err(Refusal::Settled(status)) if self.disputes.contains_key(&answer) => {
+                self.close(answer, Some(status));
+            }
+            _ if is_challenge => self.handle_challenged(party, answer, outcome),
+            _ => self.handle_moved(party, answer, &act, outcome),
+        }
+    }
+
+    fn poll_request(&mut self) -> Option<Request> {
+        self.planner.requests.pop_front()
+    }
+
+    fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)> {
+        self.planner.poll_moves(&mut self.disputes).or_else(|| {
+            self.challenges.poll(|_, answer, acts| {
+                if self.disputes.contains_key(&answer) {
+                    acts.push(Act::Challenge { answer });
+                }
+            })
+        })
+    }
+
+    fn open_answers(&self) -> usize {
+        self.disputes.len()
+    }
+}

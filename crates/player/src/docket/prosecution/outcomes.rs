@@ -1,0 +1,77 @@
+//! What the judge's outcome for an act says about where its game is.
+
+use tollgate_protocol::{Act, AnswerNo, Done, Outcome, Refusal};
+
+use super::Prosecution;
+use super::dispute::{Game, GameState};
+use crate::PartyNo;
+
+impl Prosecution {
+    pub(super) fn handle_challenged(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
+        let (planner, Some(dispute)) = (&mut self.planner, self.disputes.get_mut(&answer)) else {
+            return;
+        };
+        let Ok(index) = dispute.game_of(party) else { return };
+        let Game { place, state: GameState::Challenging, .. } = dispute.games[index] else {
+            return;
+        };
+        match outcome {
+            Ok(Done::Arrived { ahead }) => planner.arrived(dispute, index, place, ahead),
+            Ok(_) | Err(Refusal::Repeated) => {
+                (dispute.games[index].state, dispute.review_at) = (GameState::Astray, planner.now);
+            }
+            Err(Refusal::Busy { retry_after_ms }) => {
+                self.challenges.push(party, planner.now.after(retry_after_ms.into()), answer);
+            }
+            // Stake comes back as other games end.
+            Err(refusal @ (Refusal::Unfunded { .. } | Refusal::NotBonded { .. })) => {
+                self.challenges.push(party, planner.now.after(planner.patience_ms() / 4), answer);
+                planner.report(party, answer, refusal);
+            }
+            Err(refusal) => {
+                planner.report(party, answer, refusal);
+                self.leave(party, answer);
+            }
+        }
+    }
+
+    pub(super) fn handle_moved(
+        &mut self,
+        party: PartyNo,
+        answer: AnswerNo,
+        act: &Act,
+        outcome: Outcome,
+    ) {
+        let (planner, Some(dispute)) = (&mut self.planner, self.disputes.get_mut(&answer)) else {
+            return;
+        };
+        let Ok(index) = dispute.game_of(party) else { return };
+        let Game { place, ahead, state: GameState::Moving(goal), .. } = dispute.games[index] else {
+            return;
+        };
+        match (act, outcome) {
+            (&Act::Pick { round, .. }, done @ (Ok(_) | Err(Refusal::Repeated))) => {
+                let place = dispute.after_pick(place, round);
+                dispute.games[index].place = place;
+                if place == goal {
+                    let ahead = if let Ok(Done::Arrived { ahead }) = done { ahead } else { ahead };
+                    planner.arrived(dispute, index, place, ahead);
+                }
+            }
+            // The feed is about to say who has won.
+            (_, Ok(_) | Err(Refusal::Repeated)) => dispute.games[index].state = GameState::Astray,
+            (_, Err(Refusal::Busy { retry_after_ms })) => {
+                planner.resend(answer, &mut dispute.games[index], retry_after_ms.into());
+            }
+            (_, Err(Refusal::GameOver)) => self.leave(party, answer),
+            (_, Err(refusal)) => {
+                dispute.games[index].state = GameState::Astray;
+                dispute.review_at =
+                    dispute.review_at.min(planner.now.after(planner.patience_ms() / 10));
+                if refusal != Refusal::OutOfTurn {
+                    planner.report(party, answer, refusal);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Moves a dispute along: from a dissection to a request for the pick, from the pick to the outbox,
+//! and from its acknowledgement to the next place.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tollgate_protocol::{
+    Act, AnswerNo, Course, Duty, Interval, LogTime, Refusal, Root, Settings, Turn,
+};
+use tollgate_vm::Graph;
+
+use super::dispute::{Dispute, Game, GameState, NextMove, Place, PlaceNo};
+use super::followers::{Advice, Followers};
+use super::overheard::Overheard;
+use crate::docket::outbox::Outbox;
+use crate::{Line, PartyNo, Request, Strategy};
+
+/// All that the disputes of one docket share.
+pub(super) struct Planner {
+    graph: Graph,
+    settings: Settings,
+    pub strategy: Arc<dyn Strategy>,
+    pub overheard: Overheard,
+    pub followers: Followers,
+    /// By when the move fell due.
+    pub moves: Outbox<(LogTime, AnswerNo)>,
+    pub requests: VecDeque<Request>,
+    pub now: LogTime,
+    /// The latest of the deadlines that the judge has told us.
+    pub last_deadline: LogTime,
+}
+
+impl Planner {
+    pub fn new(
+        parties: usize,
+        graph: Graph,
+        settings: Settings,
+        strategy: Arc<dyn Strategy>,
+    ) -> Self {
+        Self {
+            graph,
+            settings,
+            followers: Followers::new(strategy.clone(), settings.response_window_ms),
+            strategy,
+            overheard: Overheard::default(),
+            moves: Outbox::new(parties),
+            requests: VecDeque::new(),
+            now: LogTime(0),
+            last_deadline: LogTime(0),
+        }
+    }
+
+    pub fn course(&self) -> Course<'_> {
+        Course::new(&self.graph, self.settings.arity)
+    }
+
+    /// How long a game may stand still before the judge is asked. It leaves most of the response
+    /// window for the move, should that turn out to have been owed all along.
+    pub fn patience_ms(&self) -> u64 {
+        self.settings.response_window_ms / 4
+    }
+
+    /// The place at `interval` on `line`. If it is new, its move is asked for as soon as can be.
+    pub fn reach(
+        &mut self,
+        dispute: &mut Dispute,
+        line: Line,
+        interval: Interval,
+        round: u8,
+    ) -> PlaceNo {
+        if let Some(place) = dispute.find_place(line, interval) {
+            return place;
+        }
+        let place = dispute.add_place(line, interval, round);
+        if interval.lone_step().is_some() {
+            self.ask(dispute, place, Turn::Prove, None);
+        } else if let Some(roots) = self.overheard.get(dispute.answer, interval) {
+            self.ask(dispute, place, Turn::Pick(roots), None);
+        }
+        place
+    }
+
+    /// Takes in a dissection. Says whether any place was waiting for it.
+    pub fn dissected(
+        &mut self,
+        dispute: &mut Dispute,
+        interval: Interval,
+        roots: &Arc<[Root]>,
+        deadline: Option<LogTime>,
+    ) -> bool {
+        let is_waiting =
+            |&place: &PlaceNo| matches!(dispute[place].next_move, NextMove::Undissected);
+        let waiting: Vec<_> = dispute.places_at(interval).filter(is_waiting).collect();
+        for &place in &waiting {
+            self.ask(dispute, place, Turn::Pick(roots.clone()), deadline);
+        }
+        !waiting.is_empty()
+    }
+
+    /// Takes in the move for a place, and sends on their way the games that were waiting for it.
+    pub fn decided(&mut self, dispute: &mut Dispute, place: PlaceNo, act: Act) {
+        let Place { line, interval, round, next_move: NextMove::Undecided } = dispute[place] else {
+            return;
+        };
+        dispute[place].next_move = match act {
+            Act::Pick { segment, .. } => {
+                let next = self.course().segment(interval, segment);
+                let next = next.expect("a strategy picks one of the interval's segments");
+                NextMove::Pick(act, self.reach(dispute, line, next, round + 1))
+            }
+            _ => NextMove::Proof(act),
+        };
+        dispute.decided_at = self.now;
+        for game in &mut dispute.games {
+            if (game.place, game.state) == (place, GameState::Waiting) {
+                game.state = GameState::Following(self.now);
+            }
+        }
+        self.reconsider(dispute);
+    }
+
+    /// Looks again at every game that stays behind.
+    pub fn reconsider(&mut self, dispute: &mut Dispute) {
+        (0..dispute.games.len()).for_each(|index| self.consider(dispute, index));
+    }
+
+    fn consider(&mut self, dispute: &mut Dispute, index: usize) {
+        let game @ Game { state: GameState::Following(since), .. } = dispute.games[index] else {
+            return;
+        };
+        if let Advice::Stay(until) = self.followers.advise(dispute, game, since, self.now) {
+            self.followers.set_alarm(dispute, until);
+        } else {
+            dispute.games[index].state = GameState::Queued;
+            self.moves.push(game.party, self.now, (since, dispute.answer));
+        }
+    }
+
+    /// The judge has said that a game is at `place`.
+    pub fn arrived(&mut self, dispute: &mut Dispute, index: usize, place: PlaceNo, ahead: u32) {
+        let party = dispute.games[index].party;
+        dispute.games[index] = Game { party, place, ahead, state: GameState::Waiting };
+        match dispute[place].next_move {
+            NextMove::Pick(..) | NextMove::Proof(_) => {
+                dispute.games[index].state = GameState::Following(self.now);
+                self.consider(dispute, index);
+            }
+            NextMove::Undissected if dispute.is_catching_up && ahead > 0 => {
+                (dispute.review_at, dispute.is_catching_up) = (self.now, false);
+            }
+            NextMove::Undissected | NextMove::Undecided => {}
+        }
+    }
+
+    /// The next party's moves.
+    pub fn poll_moves(
+        &mut self,
+        disputes: &mut FxHashMap<AnswerNo, Dispute>,
+    ) -> Option<(PartyNo, Vec<Act>)> {
+        self.moves.poll(|party, (since, answer), acts| {
+            let Some(dispute) = disputes.get_mut(&answer) else { return };
+            let is_queued = |&index: &usize| dispute.games[index].state == GameState::Queued;
+            let Some(index) = dispute.game_of(party).ok().filter(is_queued) else { return };
+            // The others may have moved on while this game was in the outbox.
+            match self.followers.advise(dispute, dispute.games[index], since, self.now) {
+                Advice::MakeAll => dispute.write_moves(index, usize::MAX, acts),
+                Advice::MakeOne => dispute.write_moves(index, 1, acts),
+                Advice::Stay(until) => {
+                    dispute.games[index].state = GameState::Following(since);
+                    self.followers.set_alarm(dispute, until);
+                }
+            }
+        })
+    }
+
+    /// Sends again the moves that the judge was too busy for.
+    pub fn resend(&mut self, answer: AnswerNo, game: &mut Game, delay_ms: u64) {
+        // It has waited for the others once already.
+        game.ahead = 0;
+        game.state = GameState::Queued;
+        self.moves.push(game.party, self.now.after(delay_ms), (self.now, answer));
+    }
+
+    pub fn report(&mut self, party: PartyNo, answer: AnswerNo, refusal: Refusal) {
+        self.requests.push_back(Request::Report(party, answer, refusal));
+    }
+
+    fn ask(
+        &mut self,
+        dispute: &mut Dispute,
+        place: PlaceNo,
+        turn: Turn,
+        deadline: Option<LogTime>,
+    ) {
+        // The feed does not say when a pick is due. The guess serves only to order the work, and must
+        // not put a new move before the old ones whose true deadlines are known.
+        let guess = self.now.after(self.settings.response_window_ms).max(self.last_deadline);
+        let Place { line, interval, round, .. } = dispute[place];
+        let (answer, deadline) = (dispute.answer, deadline.or(Some(guess)));
+        let duty = Duty { answer, interval, round, turn, deadline };
+        dispute[place].next_move = NextMove::Undecided;
+        self.requests.push_back(Request::Respond(line, duty));
+    }
+}

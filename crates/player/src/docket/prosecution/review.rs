@@ -1,0 +1,82 @@
+//! Asking the judge about games that stand still, and putting right what its reply shows was missed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_protocol::{AnswerNo, Duty, Scope, Turn};
+
+use super::Prosecution;
+use super::dispute::GameState;
+use crate::{PartyNo, Request};
+
+impl Prosecution {
+    pub(super) fn look_for_games(&mut self) {
+        let reread = |&party| Request::Reread(party, Scope::From(AnswerNo(0)));
+        self.planner.requests.extend(self.parties.values().map(reread));
+    }
+
+    pub(super) fn review_if_due(&mut self) {
+        let now = self.planner.now;
+        // A review walks every dispute, so it is not made at each tick.
+        if now.since(self.reviewed_at) >= self.planner.patience_ms() / 25 {
+            self.review();
+        }
+        if self.second_look_at.take_if(|at| *at <= now).is_some() {
+            self.look_for_games();
+        }
+    }
+
+    fn review(&mut self) {
+        let (now, mut doubts) = (self.planner.now, BTreeMap::<_, Vec<_>>::new());
+        for dispute in self.disputes.values_mut().filter(|dispute| dispute.review_at <= now) {
+            dispute.review_at = now.after(self.planner.patience_ms());
+            for party in dispute.parties_to_ask() {
+                doubts.entry(party).or_default().push(dispute.answer);
+            }
+        }
+        doubts.values_mut().for_each(|answers| answers.sort());
+        let reread = |(party, answers)| Request::Reread(party, Scope::Only(answers));
+        self.planner.requests.extend(doubts.into_iter().map(reread));
+        self.reviewed_at = now;
+    }
+
+    /// Takes in the judge's reply.
+    pub(super) fn reconcile(&mut self, party: PartyNo, scope: &Scope, mut duties: Vec<Duty>) {
+        duties.retain(|duty| duty.turn != Turn::Dissect);
+        // These were asked about because the games had begun, so those with no duty have ended.
+        if let Scope::Only(asked) = scope {
+            let open: BTreeSet<_> = duties.iter().map(|duty| duty.answer).collect();
+            for answer in asked.iter().filter(|answer| !open.contains(answer)) {
+                self.leave(party, *answer);
+                // Most likely the answer is settled, and the other games are over too.
+                if let Some(dispute) = self.disputes.get_mut(answer) {
+                    dispute.review_at = self.planner.now;
+                }
+            }
+        }
+        duties.into_iter().for_each(|duty| self.handle_duty(party, duty));
+    }
+
+    fn handle_duty(&mut self, party: PartyNo, duty: Duty) {
+        let Duty { answer, interval, round, turn, deadline } = duty;
+        self.admit(party, answer, interval, round, GameState::Astray);
+        let (planner, Some(dispute)) = (&mut self.planner, self.disputes.get_mut(&answer)) else {
+            return;
+        };
+        let Ok(index) = dispute.game_of(party) else { return };
+        let game = dispute.games[index];
+        planner.last_deadline = planner.last_deadline.max(deadline.unwrap_or_default());
+
+        // The reply may be older than what acknowledgements have told us since.
+        let has_moved = game.state == GameState::Waiting && dispute[game.place].round < round;
+        if game.state == GameState::Astray || has_moved {
+            let line = dispute[game.place].line;
+            let place = planner.reach(dispute, line, interval, round);
+            // The judge does not say who was first, so our own games line up in order.
+            dispute.is_catching_up = false;
+            planner.arrived(dispute, index, place, index as u32);
+        }
+        if let Turn::Pick(roots) = turn {
+            dispute.is_catching_up |= planner.dissected(dispute, interval, &roots, deadline);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! What a server has at risk on each user.
+//!
+//! A balance is escrowed only by a claim, so a user can show one balance to many servers and pay
+//! only the first. No server can prevent that. Each can bound what it loses: a user gets only so
+//! many tokens on trust, and a run that goes unpaid keeps using up that trust for a good while.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tollgate_protocol::{Credits, Decline, PartyKey};
+
+use crate::estimate::{Estimate, Mark};
+
+/// How long a balance is believed. It can be spent elsewhere at any time.
+const BELIEVED_FOR: Duration = Duration::from_secs(5);
+/// How long unpaid runs are held against a user. An honest failover causes them too.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
+/// About how soon a sale under way makes room.
+const SOON_MS: u32 = 200;
+
+/// The most that one order can come to.
+#[derive(Clone, Copy, Debug)]
+pub struct Risk {
+    pub user: PartyKey,
+    pub price: Credits,
+    pub tokens: u64,
+}
+
+/// The exposure to each user who has been heard from lately.
+#[derive(Debug)]
+pub struct Exposures {
+    cap_tokens: u64,
+    users: BTreeMap<PartyKey, Exposure>,
+}
+
+#[derive(Debug)]
+struct Exposure {
+    balance: Estimate,
+    read_at: Instant,
+    unclaimed_tokens: u64,
+    unpaid_tokens: u64,
+    forgiven_at: Instant,
+}
+
+impl Exposures {
+    pub fn new(cap_tokens: u64) -> Self {
+        Self { cap_tokens, users: BTreeMap::new() }
+    }
+
+    /// A mark for the reading, if the user's balance must be read before `risk` can be judged.
+    pub fn poll_reading(&self, risk: Risk, now: Instant) -> Option<Mark> {
+        let Some(exposure) = self.users.get(&risk.user) else { return Some(Mark::default()) };
+        let is_known = now < exposure.read_at + BELIEVED_FOR && exposure.balance.covers(risk.price);
+        (!is_known).then(|| exposure.balance.mark())
+    }
+
+    pub fn handle_reading(&mut self, user: PartyKey, asked: Mark, balance: Credits, now: Instant) {
+        let exposure = self.users.entry(user).or_insert(Exposure {
+            balance: Estimate::default(),
+            read_at: now,
+            unclaimed_tokens: 0,
+            unpaid_tokens: 0,
+            forgiven_at: now,
+        });
+        exposure.balance.handle_reading(asked, balance);
+        exposure.read_at = now;
+    }
+
+    /// Takes the risk on, or says why not.
+    pub fn reserve(&mut self, risk: Risk, now: Instant) -> Result<(), Decline> {
+        let soon = Decline::Capped { retry_after_ms: SOON_MS };
+        let exposure = self.users.get_mut(&risk.user).ok_or(soon.clone())?;
+        if now >= exposure.forgiven_at {
+            exposure.unpaid_tokens = 0;
+        }
+        if exposure.balance.known() < risk.price {
+            return Err(Decline::Unfunded {
+                needed: risk.price,
+                available: exposure.balance.known(),
+            });
+        }
+        if exposure.unpaid_tokens + risk.tokens > self.cap_tokens {
+            return Err(Decline::Capped {
+                retry_after_ms: (exposure.forgiven_at - now).as_millis() as u32,
+            });
+        }
+        let trusted = exposure.unpaid_tokens + exposure.unclaimed_tokens + risk.tokens;
+        if trusted > self.cap_tokens || !exposure.balance.covers(risk.price) {
+            return Err(soon);
+        }
+        exposure.balance.reserve(risk.price);
+        exposure.unclaimed_tokens += risk.tokens;
+        Ok(())
+    }
+
+    /// The sale is over: the user has `paid`, and had `unpaid_tokens` run for nothing.
+    pub fn release(&mut self, risk: Risk, paid: Credits, unpaid_tokens: u64, now: Instant) {
+        let exposure =
+            self.users.get_mut(&risk.user).expect("an exposure with a reservation is kept");
+        exposure.balance.release(risk.price, paid);
+        exposure.unclaimed_tokens -= risk.tokens;
+        if unpaid_tokens > 0 {
+            // Whatever went wrong, the balance is no longer to be believed.
+            exposure.balance.doubt();
+            // The wait starts with the first unpaid run, so that rare ones never add up.
+            if now >= exposure.forgiven_at {
+                (exposure.unpaid_tokens, exposure.forgiven_at) = (0, now + FORGIVEN_AFTER);
+            }
+            exposure.unpaid_tokens += unpaid_tokens;
+        }
+    }
+
+    /// Forgets the users of whom there is nothing to remember.
+    pub fn sweep(&mut self, now: Instant) {
+        self.users.retain(|_, exposure| {
+            exposure.unclaimed_tokens > 0
+                || now < exposure.forgiven_at
+                || now < exposure.read_at + 2 * BELIEVED_FOR
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USER: PartyKey = PartyKey([1; 32]);
+    const RISK: Risk = Risk { user: USER, price: Credits(40), tokens: 10 };
+
+    fn exposures(cap_tokens: u64, balance: u64, now: Instant) -> Exposures {
+        let mut exposures = Exposures::new(cap_tokens);
+        exposures.handle_reading(USER, Mark::default(), Credits(balance), now);
+        exposures
+    }
+
+    #[test]
+    fn one_balance_is_not_promised_to_two_orders() {
+        let now = Instant::now();
+        let mut exposures = exposures(1000, 70, now);
+        assert_eq!(exposures.reserve(RISK, now), Ok(()));
+        assert!(matches!(exposures.reserve(RISK, now), Err(Decline::Capped { .. })));
+        exposures.release(RISK, Credits(40), 0, now);
+        let unfunded = Decline::Unfunded { needed: Credits(40), available: Credits(30) };
+        assert_eq!(exposures.reserve(RISK, now), Err(unfunded));
+    }
+
+    #[test]
+    fn a_user_who_never_pays_gets_one_cap_of_tokens_until_forgiven() {
+        let now = Instant::now();
+        let mut exposures = exposures(30, 1000, now);
+        for _ in 0..3 {
+            exposures.reserve(RISK, now).unwrap();
+            exposures.release(RISK, Credits::ZERO, RISK.tokens, now);
+            let asked = exposures.poll_reading(RISK, now).unwrap();
+            exposures.handle_reading(USER, asked, Credits(1000), now);
+        }
+        exposures.sweep(now + FORGIVEN_AFTER / 2);
+        assert_eq!(exposures.reserve(RISK, now).unwrap_err().retry_after(), Some(FORGIVEN_AFTER));
+        assert_eq!(exposures.reserve(RISK, now + FORGIVEN_AFTER), Ok(()));
+    }
+
+    #[test]
+    fn a_user_with_nothing_outstanding_costs_no_memory() {
+        let now = Instant::now();
+        let mut exposures = exposures(30, 1000, now);
+        exposures.reserve(RISK, now).unwrap();
+        exposures.sweep(now + FORGIVEN_AFTER);
+        exposures.release(RISK, Credits(1), 0, now + FORGIVEN_AFTER);
+        exposures.sweep(now + FORGIVEN_AFTER);
+        assert!(exposures.users.is_empty());
+    }
+}
