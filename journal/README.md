@@ -66,3 +66,19 @@ and [rejoining](rejoining.md).
 | [replica-faults](replica-faults.md) | Five real replicas under faults |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md) and [fifth](fifth-check.md) checks | Recorded histories held against each promise, independently |
+
+## Decisions without a file of their own
+
+| Decision | Where it is |
+|---|---|
+| Two phases, and a hand-over that the judge derives | [peers](peers.md) |
+| Arity 32 | [storm-bounds](storm-bounds.md#arity) |
+| Batches of 32 KiB, and acts of 4 | [storm-second-pass](storm-second-pass.md#signatures-a-larger-batch) |
+| Signatures checked one at a time | [receipt-time](receipt-time.md#capacity) |
+| jemalloc | [slow-checks](slow-checks.md#the-allocator) |
+| Fixed members, and how one is replaced | [replica-faults](replica-faults.md#replacing-a-replica) |
+| Acts that name totals, and so need no nonce | [bonds](bonds.md#changes-to-the-first-design) |
+| The first check of histories | [bugs](bugs.md#found-by-checking-histories-under-load) |
+
+Three were made at the start, and the history has no alternative to any: Borsh for what is signed or stored (`3984d5d`), gRPC on the
+wire (`d117719`), and prompts and outputs in the judge's log, so that a watcher needs nothing from a server (`62a3e26`).

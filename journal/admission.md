@@ -10,13 +10,13 @@ passed, and nobody may stop the clock. And while a storm runs, receipts should s
 
 ## Fair to whom
 
-The design says "fair by identity". But until its signature has been checked, a batch's identity is only a
+The first design was "fair by identity". But until its signature has been checked, a batch's identity is only a
 claim: queue by that, and anyone can fill a watcher's four guaranteed places with forgeries. So there are two
 stages.
 
 1. **Before the check, by session, with back-pressure.** A stream may have 8 batches waiting for a check and
    16 unanswered, and more of the latter while a shared 8,192 last. Beyond that it is not read. Nothing is
-   refused here, so a flood cannot get anyone refused.
+   refused here, so a flood cannot get anyone refused. (Since batches [grew](storm-second-pass.md#signatures-a-larger-batch), that room is in bytes: 512 KiB, and a shared 128 MiB.)
 2. **After it, by identity, with refusals.** Each lane is a round robin over bonded parties; all other keys
    are one party, since keys are free. A party may hold no more of a lane than is still free. That rule, from
    packet switches, needs no quota to be tuned: one greedy party gets half, and a hundred leave a share over.

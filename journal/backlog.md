@@ -88,7 +88,7 @@ counts as paid unless it says otherwise, so an undisputed answer is written once
 
 On five machines with a 40 s window and 10 s of retention, the token table held 182 MiB after 7 million answers, of 2,400 written.
 In another, with a replica wiped and one killed while pruning went on, the five hashes agreed.
-Neither has a trial, since `operator init` cannot set the retention.
+Neither had a trial, since `operator init` could not set the retention. [It now can](fourth-check.md#pruning-looks-like-a-rollback), and tests with real processes prune.
 
 ## Catching up needed no change
 

@@ -140,7 +140,7 @@ to carry demands too. It showed as 32 million picks in 1.3 million acts. No test
 
 **A surge of claims all but stopped log time, and starved other sellers for minutes.** Each change of leader had the whole surge sent again, a new leader
 kept 56 entries in flight, and full batches crowded lone claims out of the signature checks. See [the fourth check](fourth-check.md#surge-stopped-log-time). Tests: client
-`a_change_of_leader_repeats_only_a_megabyte`; judge `full_batches_of_claims_get_little_more`; for the leader's pipeline, only `surge.json`.
+`a_change_of_leader_repeats_only_a_megabyte`; judge `full_batches_of_claims_get_little_more`; for the leader's pipeline, see [below](#found-on-separate-machines).
 
 ## Found with 14 million answers
 
@@ -182,7 +182,7 @@ no setting, but one in flight at a time is what makes a stall cost no log time (
 
 **Checks of 5 to 20 ms on every replica.** That build still had the allocator's walk of its heap, above. A control loop with no
 reading over 0.3 ms seemed to clear the machines, but it had too few laps: a denser one, beside busy replicas, read up to 14 ms for
-15 us of arithmetic. How much was which is not known, nor the cause of one check of 1,024 us since. A [strobe](slow-checks.md) now tells them apart.
+15 us of arithmetic. How much was which is not known, nor the cause of one check of 1,024 us since. A [strobe](slow-checks.md), which is an option, tells most of them apart.
 
 **A restarted replica found its port taken**, which failed the fault test `the_lead_never_goes_to_a_replica_that_is_down`. Local
 clusters chose ports under 32,768 to keep clear of outgoing connections, but that machine numbered those from 16,384. They now

@@ -14,6 +14,9 @@ higher term, or its log time trails the best by a fifth of the response window (
 stalls there is no evidence and nobody moves, which costs nothing, since deadlines are in log time too. A new leader
 pulses the moment that it is elected, so the client adds nothing to the election.
 
+That evidence missed a follower that hears its leader and cannot call it. [The fifth check](fifth-check.md#a-read-that-keeps-asking-the-wrong-replicas) found it,
+and such a follower now names no leader.
+
 Other options, only reasoned about:
 
 | Option | Why not |

@@ -38,6 +38,8 @@ post true roots past its lie, and rejecting a true root loses. So the floor spee
 **"The largest owed move, twice"** would need a sorted set for each party. A high-water mark that
 resets when the party owes nothing errs only toward more time, by at most one move.
 
+**A spent allowance grows back**, by 1 ms in every 100. The rate was chosen and not measured. It adds at most 1% to a stall.
+
 ## Whose allowance
 
 At first a party had one for everything. A server that stalled on its wrong answers then had none for its right ones, and lost

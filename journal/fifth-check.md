@@ -49,8 +49,8 @@ send to it. Those followers still pulse, so they look good to a client. Each hol
 `Client::query` then takes the next follower by a turn that all the client's work shares, and forgets who refused. Its log has refusals from those two at 11.6, 13.6,
 15.6 and 17.6 s, while two others could have answered. The watcher saw no answer for 7.4 s, and by then a window of 10 s had all but closed. It was cut off for only 2 s of its allowance of 6.
 
-The bug is older than this round: the build from before it fails the same seed, where the watcher *loses a game* by timeout, presumably for the same reason.
-It takes a one-way partition and windows of seconds, and 20,000 runs of the fourth check did not meet it.
+The bug is older than the fixes since the fourth check: the build from before them fails the same seed, where the watcher *loses a game* by timeout, presumably for the same reason.
+It takes a one-way partition and windows of seconds, and 20,000 runs of the fourth check did not meet it. It was fixed in `eb5bc5c`: see [bugs](bugs.md), and [the repeat](#the-repeat).
 
 ## The 1 ms
 

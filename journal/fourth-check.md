@@ -5,7 +5,7 @@ again after that fix. All figures are *measured*, on shared virtual machines (AM
 
 - **Nothing acknowledged was lost, and the judge never ruled wrongly.** [docs/machines.md](../docs/machines.md) has the faults on separate machines.
 - `surge` [all but stopped log time](#surge-stopped-log-time), and missed its limit. That is fixed.
-- Still failing: [`surge-faults`](#watchers-that-are-outrun), [`flood`](#flood-and-answered) in some runs, and [the 1 ms](#the-1-ms) in many.
+- Still failing: [`surge-faults`](#watchers-that-are-outrun), [`flood`](#flood-and-answered) in some runs, and [the 1 ms](#the-1-ms) in many. In [the fifth check](fifth-check.md) only the last was left.
 - The simulator had no violation in 10,000 runs from seed 741,000,000, nor after the fix in 10,000 from 743,000,000.
 
 ## The workloads

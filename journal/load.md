@@ -38,3 +38,5 @@ peaked at 0.75 ms in 1.4 million laps. There were two causes, both in the alloca
 
 The second costs about 4% of peak memory. What is left is close to the control, so on a machine that is this
 overloaded a run can still fail on its slowest check alone. The limit stays where the promise puts it.
+
+Those were settings of mimalloc. [slow-checks](slow-checks.md#the-allocator) has the allocator that replaced it, and how a check is measured now.

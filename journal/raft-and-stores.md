@@ -84,4 +84,4 @@ and ends by changing the allocator.
 
 A claim costs the leader 57 us of processor time and each follower 82 us, a quarter of the signatures included:
 two are checked and one is made for each claim. The followers are the limit, and batched verification is the
-next thing to try.
+next thing to try. It was [not built](receipt-time.md#capacity): each check was made cheaper instead, and the target is now met.

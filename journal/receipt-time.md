@@ -45,13 +45,15 @@ Raft 25% and parties' connections 16%, while each follower used about half as mu
 | One, with signatures and the rules at a lower priority | 1.73 | 53 |
 | One, with moves and challenges sent by way of followers | 1.25 | 39 |
 
+(Raft has [one thread again](storm-second-pass.md#fewer-threads), since its work was halved.)
+
 So receipts in a storm are about at the 50 ms aimed for, and not reliably under it. The last row is the way on, and was
 not kept. A move holds the clock only from when the leader has it, so one that waits in a flooded follower's queue loses
 log time: seconds of it, in `surge.json` on one core. Sending only a party's batches beyond its guaranteed four that way, and repeating them to the leader after half
 a second of log time, should keep the promise. That was built, and [taken out again](storm-second-pass.md#moves-by-way-of-followers-built-and-taken-out).
 
 At four million games a checkpoint falls inside the storm, and open disputes cannot be saved ahead, since the next round
-changes them. That pause remains.
+changes them. That pause remained until disputes were [saved a page at a time](dispute-memory.md#saving).
 
 ## Capacity
 

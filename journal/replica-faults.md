@@ -33,7 +33,8 @@ but a load balancer would have kept it. Now it names no leader after two leases 
 
 The test that found this was itself wrong, and was changed: it wanted 503 at once from a replaced process
 that had just woken. That process reads the heartbeats left in its socket and looks ready for another
-0.8 s. The test now waits for the 503, and requires every linearizable read meanwhile to be refused.
+0.8 s. The test now waits for the 503, and requires every linearizable read meanwhile to be refused. That was
+[undone](bugs.md#found-by-checking-histories-under-load): the replica was fixed, and the test wants the 503 at once again.
 
 Two more came from writing the operator's commands. Any holder of a replica's certificate could vouch;
 a vouch is now signed by the operator, for one run of one process. And a replaced replica that was only
@@ -77,4 +78,5 @@ stopped with a message 44 times. The other 118 times it carried on, and its stat
 ## Not covered
 
 A killed process keeps what it had handed to the kernel, so these tests cannot see a missing `fsync`.
-A full disk is played by a limit on file size. There are no partitions, other than by pausing.
+A full disk is played by a limit on file size. There are no partitions, other than by pausing. [The simulator](simulator.md) and the runs
+[on separate machines](../docs/machines.md) have partitions and power cuts.

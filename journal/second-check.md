@@ -13,16 +13,16 @@ overload of a known size, and the hostile workloads once more on the finished co
 | The simulator's workload, after it found the panic on a corrupt block | Yes. Without `has_failed`, the present workload fails at seed 15, and the regression test fails. The old one, as committed, fails at seed 58 (not 83), and with the fix passes seeds 0 to 299 | Nothing. The regression test misses the replica's half of that fix, and the simulator covers it |
 | `damage.rs` skipped `Singles` | Its reason was true, and untested | Every table is hidden on opening and again after it, from scans too |
 | `followers_in_a_long_game`, for followers that wait out a slow server | Yes: it pins all twenty games | Nothing |
-| `long-storm.json` put one server's right and silent wrong answers on two servers | Yes, going by the journal, for the first form is not in git. A missed move has always emptied the allowance, so that server was promised nothing | Nothing. But the format still allows such a workload, and it will report a forfeit |
-| Shares set their clocks again and again | Yes. The checker allows only the error that was measured, at most 57 us in the runs below. Nothing caps it | Nothing |
+| `long-storm.json` put one server's right and silent wrong answers on two servers | Yes, going by the journal, for the first form is not in git. A missed move has always emptied the allowance, so that server was promised nothing | Nothing. But the format still allows such a workload, and it would have reported a forfeit, until a server had [an allowance for each answer](deadlines.md#whose-allowance) |
+| Shares set their clocks again and again | Yes. The checker allows only the error that was measured, at most 57 us in the runs below. Nothing capped it; `client-clocks` now does | Nothing |
 | A long reading of a check counts only if the work is slow again | No; see below | Two holes closed, and one left |
 
 **The slowest check.** A thread's clock bills it for the hypervisor's page faults, so the old test could fail for nothing. But
 the new one let one quick replica excuse four slow ones; an entry now counts for what a majority took. And it would have passed
 both of the allocator's stalls in [bugs.md](bugs.md), which struck every replica, each at another entry. So `check-readings` fails
 a history in which three replicas have any reading over 1 ms. That can still fail for nothing on a contended host. A stall on
-one replica alone, such as the leader, fails nothing now, so the longest single reading is given below. (Both rules have since been
-[replaced](slow-checks.md#the-measure-in-a-run).)
+one replica alone, such as the leader, fails nothing now, so the longest single reading is given below. (Both rules were then
+[replaced](slow-checks.md#the-measure-in-a-run), and [came back](third-check.md#the-measure-of-promise-6) as the default.)
 
 ## Ten times the load
 
@@ -60,7 +60,7 @@ What this does not show:
 with a 30 s challenge window let 720,840 start. It ended after 95 s, at 355 MiB, with every promise kept. Games have been made
 smaller since the miss, and the allocator's walks rarer; which of those cured it was not found out. The suspected cause is still
 there: ticks wait for moves that are then refused, at no cost. That run had 630,000 late or pointless ones, and log time fell to a
-third of real time for 18 s. It delays everyone alike, and [security.md](../docs/security.md) lists it.
+third of real time for 18 s. It delays everyone alike. Ticks [no longer wait](log-time.md#refused-moves) for a party that keeps being refused.
 
 ## The finished code
 
@@ -91,4 +91,4 @@ This time `surge` offered 75,000 claims a second for 8 s. The judge took 2,960 a
 in any run was 3,690. Its memory was 346 MiB at 30 s, 486 at 90, 498 at 180 and 515 at the end. No ordinary receipt took over 1.7 s.
 
 `overload` shows the other kind of memory. Its false challengers each head for a different step, and a replica
-grew for as long as they went on. Only the challengers' stakes bound that. Log time ran at two fifths of real time.
+grew for as long as they went on. Only the challengers' stakes bound that. Log time ran at two fifths of real time. Games have since been [paged](dispute-memory.md).

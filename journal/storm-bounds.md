@@ -41,7 +41,7 @@ alone, the best of three alternating runs on a busy machine:
 
 That is about 0.1 s of the leader's 3, and **it does not show in the verdict time**: 1.94, 2.02 and 2.26 s for the
 baseline, against 1.92, 2.01 and 2.07 s, alternating, with the judge's own changes of the same hours included. A replica's
-peak went from 270-278 MiB to 244-252. I had expected more, having been told that the rules were the limit. They are in a
+peak went from 270-278 MiB to 244-252. I had expected more, in the belief that the rules were the limit. They are in a
 storm in which every follower picks, which this no longer is.
 
 Three more pairs gave 1.52, 1.65 and 1.72 s against 1.40, 1.64 and 1.66. The new build won five pairs of six, by less than
@@ -95,6 +95,6 @@ and hardly any in the large one's first 2.7 s, while the challenges came in.
 | Challenge a few thousand answers at a time, and more as they settle | It would bound the judge's memory and end the thrashing. But a server that stalls could then keep other answers from being challenged, and a storm is by definition all at once |
 | Evict the newest trace and not the oldest | With four times as many games as traces, it saves at most a quarter of the replays |
 | Let followers sit out more of their deadline, which is minutes in a storm | That time is for redoing their work after a crash |
-| Check signatures at the followers, or many at once | The next thing to try: four replicas check none. Checking in batches must accept exactly the same signatures |
+| Check signatures at the followers, or many at once | The next thing to try: four replicas check none. Checking in batches must accept exactly the same signatures. The first was [built and taken out](storm-second-pass.md#moves-by-way-of-followers-built-and-taken-out) |
 
 A judge with a dissection for each game [was built later](shared-dissections.md).

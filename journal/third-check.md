@@ -90,7 +90,7 @@ All thirteen planted bugs still apply. The seven nearest to the changes were pla
 ## Reasoned, and left as it is
 
 - **The guaranteed rate holds exactly only at the leader.** By way of followers that someone slows, a party can still get as little as two
-  thirds of it. The time that each move is allowed for computing covers that many times over. Challenges are allowed none.
+  thirds of it. The time that each move is allowed for computing covers that many times over. Challenges are allowed none. Moves [now go only to the leader](storm-second-pass.md#moves-by-way-of-followers-built-and-taken-out).
 - **An advocate paces itself for one party.** `load` gives one many servers, each promised a processor of its own. Tens of thousands of
   answers on many servers, all with challengers that stall, could make it late with idle workers. No server or watcher has more than one party.
 - **A session is trusted as a whole.** If one identity on it has its moves refused without end, the next one's wait for their signature
