@@ -226,3 +226,6 @@ now keeps asking the leader a small question, and says in its pulse when that is
 
 **The cluster file was rewritten in place.** A crash or a full disk during `operator replace` would have left the operator's copy empty, and one during `key new` a
 broken key that could not be overwritten. Found by reading. Both now go by way of a temporary file. Test: wire `the_old_cluster_file_stays_whole`.
+
+**No fuzz target could be run.** `fuzz/` is a workspace of its own, so nothing built it. The rules gained cells when disputes were paged to disk, and `protobuf`, which kept them
+in a `static`, stopped compiling; `fuzz/run` builds every target before it runs any. It keeps them in a thread-local now. Test: `fuzz/run --check`, which is part of `.ci/run`.

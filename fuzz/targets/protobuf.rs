@@ -2,8 +2,6 @@
 
 #![no_main]
 
-use std::sync::LazyLock;
-
 use libfuzzer_sys::fuzz_target;
 use tollgate_fuzz::courtroom::*;
 use tollgate_fuzz::toy::Run;
@@ -11,13 +9,13 @@ use tollgate_protocol::{AnswerNo, AnswerRef, Done, Query, Refusal, Scope};
 use tollgate_wire::fuzzing::Message;
 use tollgate_wire::{Ack, Bulletin, Cursor, Response};
 
-static ROOM: LazyLock<Courtroom> = LazyLock::new(room);
+thread_local!(static ROOM: Courtroom = room());
 
 fuzz_target!(init: tollgate_fuzz::sow("protobuf", seeds()), |bytes: &[u8]| {
     let Some(message) = Message::decode(bytes) else { return };
     assert_eq!(Message::decode(&message.encode()).as_ref(), Some(&message));
     if let Message::Query(query) = message {
-        let reply = Message::Reply(ROOM.rules.query(&query));
+        let reply = Message::Reply(ROOM.with(|room| room.rules.query(&query)));
         assert_eq!(Message::decode(&reply.encode()), Some(reply));
     }
 });
