@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use crate::line::{
-    Act, Batch, Bulletin, By, Contest, Deed, Game, Name, News, Outcome, Receipt, Refusal, Status,
-    View,
+    Act, Batch, Bulletin, By, Contest, Deed, Game, Interval, Name, News, Outcome, Receipt, Refusal,
+    Status, View,
 };
-use crate::time::{Micros, Span};
+use crate::time::{LogTime, Micros, Span};
 
 #[derive(Default)]
 pub struct Dossier<'h> {
@@ -60,12 +60,6 @@ impl Attempt<'_> {
     }
 }
 
-impl View {
-    pub fn lists_every_game(&self) -> bool {
-        self.games_from == 0 && self.games_next.is_none()
-    }
-}
-
 impl<'h> Dossier<'h> {
     pub fn receipt(&self) -> Option<&'h Receipt> {
         self.receipts.first().map(|(_, receipt)| *receipt)
@@ -77,6 +71,19 @@ impl<'h> Dossier<'h> {
 
     pub fn is_wrong(&self) -> bool {
         self.contest.is_some_and(|contest| contest.lie.is_some())
+    }
+
+    /// Its games, once for each read that showed them.
+    pub fn games(&self) -> impl Iterator<Item = &'h Game> {
+        self.views.iter().flat_map(|(_, view)| &view.games)
+    }
+
+    /// The dissections that its server was heard to owe, with their deadlines.
+    pub fn demands(&self) -> impl Iterator<Item = (&'h Interval, LogTime)> {
+        self.news.iter().filter_map(|(_, news)| match news {
+            News::Demanded { interval, deadline_ms } => Some((interval, *deadline_ms)),
+            _ => None,
+        })
     }
 
     /// When anyone first knew that it exists.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use crate::dossier::{Attempt, Dossier};
 use crate::history::{History, Log};
-use crate::line::{AnswerNo, Deed, Name, Reply, Role, Sale, Settings, View};
+use crate::line::{AnswerNo, Deed, Name, Reply, Role, Settings, View};
 use crate::time::{HighWater, LogTime, Micros, Span};
 
 /// The driver heals a fault a little late. That must not excuse a forfeit.
@@ -79,6 +79,11 @@ impl<'h> Evidence<'h> {
         self.not_passed.before(Reverse(span.returned_us)).map_or(LogTime::MAX, |time| time.0)
     }
 
+    /// The highest log time that any bulletin gave, by cursor.
+    pub fn feed_times(&self) -> HighWater<u64, LogTime> {
+        HighWater::new(self.log.bulletins.iter().map(|it| (it.cursor, it.log_time_ms)))
+    }
+
     pub fn role(&self, party: &Name) -> Option<Role> {
         self.log.parties.get(party).map(|(role, _)| *role)
     }
@@ -116,11 +121,8 @@ fn attempts(log: &Log) -> impl Iterator<Item = Attempt<'_>> {
 
 fn dossiers(log: &Log) -> BTreeMap<AnswerNo, Dossier<'_>> {
     let mut answers = BTreeMap::<_, Dossier>::new();
-    let bought = log.purchases.iter().filter_map(|purchase| match &purchase.result {
-        Sale::Bought { receipt, .. } => Some((purchase.span, &**receipt)),
-        _ => None,
-    });
-    let receipts = bought
+    let receipts = log
+        .bought()
         .chain(attempts(log).filter_map(|it| Some((it.batch.span, it.act.receipt.as_deref()?))))
         .chain(views(log).map(|(span, view)| (span, &view.receipt)));
     // The backlog was filed before any party started, but the history does not say when.

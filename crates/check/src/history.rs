@@ -7,9 +7,9 @@ use rayon::prelude::*;
 
 use crate::line::{
     Account, Batch, Bulletin, Contest, Fault, Line, Name, Overview, Probe, Purchase, Read, Receipt,
-    Role, Run,
+    Role, Run, Sale,
 };
-use crate::time::Micros;
+use crate::time::{Micros, Span};
 
 /// Lines are parsed in parallel, this many at a time.
 const CHUNK_LINES: usize = 4096;
@@ -84,6 +84,14 @@ impl History {
 impl Log {
     pub fn worst_clock_error_us(&self) -> Micros {
         self.clock_errors_us.values().copied().max().unwrap_or(0)
+    }
+
+    /// The purchases that ended with a receipt.
+    pub fn bought(&self) -> impl Iterator<Item = (Span, &Receipt)> {
+        self.purchases.iter().filter_map(|purchase| match &purchase.result {
+            Sale::Bought { receipt, .. } => Some((purchase.span, &**receipt)),
+            _ => None,
+        })
     }
 
     fn add(&mut self, line: Line) {

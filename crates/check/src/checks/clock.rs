@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::evidence::Evidence;
-use crate::line::Sale;
 use crate::report::{Finding, require};
 use crate::time::{HighWater, Micros};
 
@@ -35,11 +34,9 @@ pub fn log_order(evidence: &Evidence, finding: &mut Finding) {
     }
     let known = evidence.answers.iter().filter_map(|(answer, it)| Some((it.known_us()?, *answer)));
     let newest = HighWater::new(known);
-    for purchase in &evidence.log.purchases {
-        let Sale::Bought { receipt, .. } = &purchase.result else { continue };
-        let (answer, before) = (receipt.answer, newest.before(purchase.span.sent_us));
-        let holds =
-            Some(answer) > before && receipt.claimed_at_ms >= evidence.earliest(purchase.span);
+    for (span, receipt) in evidence.log.bought() {
+        let (answer, before) = (receipt.answer, newest.before(span.sent_us));
+        let holds = Some(answer) > before && receipt.claimed_at_ms >= evidence.earliest(span);
         require!(finding, holds, "answer {answer} has a place in the log from before its order");
     }
     let mut previous = 0;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::dossier::Dossier;
 use crate::evidence::Evidence;
-use crate::line::{AnswerNo, By, Deed, Game, Name, News, Refusal, Reply, Sale, Side};
+use crate::line::{AnswerNo, By, Deed, Game, Name, News, Refusal, Reply, Side};
 use crate::report::{Finding, require};
 use crate::time::Micros;
 
@@ -52,23 +52,16 @@ pub fn claims_survive(evidence: &Evidence, finding: &mut Finding) {
             }
         }
     }
-    let bought = log.purchases.iter().filter_map(|purchase| match &purchase.result {
-        Sale::Bought { receipt, .. } => Some(receipt.answer),
-        _ => None,
-    });
-    for answer in bought.chain(log.backlog.iter().map(|receipt| receipt.answer)) {
+    for receipt in log.bought().map(|(_, receipt)| receipt).chain(&log.backlog) {
+        let answer = receipt.answer;
         let is_there = evidence.answers[&answer].last_views(end_us).next().is_some();
         require!(finding, is_there, "answer {answer} has a receipt, and was not found at the end");
     }
     // This speaks for the answers that were not read back.
     let newest = evidence.answers.iter().rfind(|(_, dossier)| is_known(dossier, end_us));
     if let (Some((answer, _)), Some(totals)) = (newest, log.overviews.first()) {
-        let claimed = totals.claimed;
-        require!(
-            finding,
-            claimed > *answer,
-            "answer {answer} is not among the {claimed} at the end"
-        );
+        let (claimed, holds) = (totals.claimed, totals.claimed > *answer);
+        require!(finding, holds, "answer {answer} is not among the {claimed} at the end");
     }
 }
 
@@ -179,11 +172,9 @@ pub fn once_only(evidence: &Evidence, finding: &mut Finding) {
             );
         }
         let mut deadlines = BTreeMap::new();
-        for (_, news) in &dossier.news {
-            if let News::Demanded { interval, deadline_ms } = news {
-                let is_same = *deadlines.entry(interval).or_insert(deadline_ms) == deadline_ms;
-                require!(finding, is_same, "{interval:?} of answer {answer} was demanded twice");
-            }
+        for (interval, deadline_ms) in dossier.demands() {
+            let is_same = *deadlines.entry(interval).or_insert(deadline_ms) == deadline_ms;
+            require!(finding, is_same, "{interval:?} of answer {answer} was demanded twice");
         }
     }
 }

@@ -5,12 +5,10 @@ use std::collections::BTreeMap;
 use crate::evidence::Evidence;
 use crate::line::{Bulletin, News};
 use crate::report::{Finding, require};
-use crate::time::HighWater;
 
 /// Claims are numbered without holes, so they show what a feed has skipped.
 pub fn gap_free(evidence: &Evidence, finding: &mut Finding) {
-    let bulletins = &evidence.log.bulletins;
-    let by_cursor = HighWater::new(bulletins.iter().map(|it| (it.cursor, it.log_time_ms)));
+    let (bulletins, by_cursor) = (&evidence.log.bulletins, evidence.feed_times());
     let mut last_claims = BTreeMap::new();
     for Bulletin { client, topics, after, cursor, gap, log_time_ms, events, .. } in bulletins {
         let is_in_order =

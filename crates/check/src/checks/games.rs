@@ -6,7 +6,7 @@ use crate::dossier::Dossier;
 use crate::evidence::Evidence;
 use crate::line::{AnswerNo, Bulletin, By, Deed, Name, News, Refusal, Role, Sale, Side, Status};
 use crate::report::{Finding, require};
-use crate::time::{HighWater, LogTime};
+use crate::time::LogTime;
 
 /// No honest party loses, unless by being away for longer than it is promised to survive.
 pub fn right_stands(evidence: &Evidence, finding: &mut Finding) {
@@ -34,8 +34,10 @@ pub fn right_stands(evidence: &Evidence, finding: &mut Finding) {
 }
 
 fn losers(dossier: &Dossier) -> BTreeMap<Name, Option<By>> {
-    let games = dossier.views.iter().flat_map(|(_, view)| &view.games);
-    let read = games.filter(|it| it.winner == Some(Side::Server)).map(|it| (it.challenger, it.by));
+    let read = dossier
+        .games()
+        .filter(|it| it.winner == Some(Side::Server))
+        .map(|it| (it.challenger, it.by));
     let heard = dossier.news.iter().filter_map(|(_, news)| match news {
         News::Dismissed { challenger, by } => Some((*challenger, Some(*by))),
         _ => None,
@@ -58,8 +60,7 @@ pub fn wrong_falls(evidence: &Evidence, finding: &mut Finding) {
 /// Each move gets at least the response window, and only a deadline that was missed is held against
 /// anyone. Cheaters have the same rights, and it is they who put this to the test.
 pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
-    let by_cursor =
-        HighWater::new(evidence.log.bulletins.iter().map(|it| (it.cursor, it.log_time_ms)));
+    let by_cursor = evidence.feed_times();
     let window = evidence.settings.response_window_ms;
     for (&answer, dossier) in &evidence.answers {
         let moved = last_moves(evidence, dossier);
@@ -123,18 +124,12 @@ fn server_timeout(
         _ => None,
     });
     let made: BTreeSet<_> = sent.chain(heard).collect();
-    let has_missed = dossier.news.iter().any(|(_, news)| {
-        matches!(news, News::Demanded { interval, deadline_ms } if *deadline_ms < now && !made.contains(interval))
-    });
+    let has_missed = dossier.demands().any(|(interval, due)| due < now && !made.contains(interval));
     require!(finding, has_missed, "answer {answer} timed out by {now} ms with nothing overdue");
 }
 
 fn dissections(evidence: &Evidence, finding: &mut Finding, dossier: &Dossier) {
-    let demands = dossier.news.iter().filter_map(|(_, news)| match news {
-        News::Demanded { interval, deadline_ms } => Some((interval, *deadline_ms)),
-        _ => None,
-    });
-    let deadlines: BTreeMap<_, _> = demands.collect();
+    let deadlines: BTreeMap<_, _> = dossier.demands().collect();
     for attempt in &dossier.attempts {
         let (deed, span) = (&attempt.act.deed, attempt.batch.span);
         let Deed::Dissect { interval, .. } = deed else { continue };
@@ -160,8 +155,7 @@ pub fn rounds(evidence: &Evidence, finding: &mut Finding) {
             [contest.positions, evidence.history.run.nodes_per_position, contest.most_steps];
         let bound: u32 = counts.map(depth).iter().sum();
         let acknowledged = dossier.attempts.iter().filter(|attempt| attempt.is_acknowledged());
-        let games = dossier.views.iter().flat_map(|(_, view)| &view.games);
-        let read = games.map(|game| (game.challenger, game.rounds));
+        let read = dossier.games().map(|game| (game.challenger, game.rounds));
         for (challenger, rounds) in acknowledged.filter_map(|it| it.progress()).chain(read) {
             let holds = rounds <= bound;
             require!(

@@ -90,8 +90,7 @@ pub fn refusals_hold(evidence: &Evidence, finding: &mut Finding) {
                 .and_then(|it| it.receipt())
                 .is_some_and(|it| it.root == **root),
             Deed::Challenge { answer } => {
-                let mut games = evidence.answers[answer].views.iter().flat_map(|(_, it)| &it.games);
-                games.any(|game| game.challenger == signer)
+                evidence.answers[answer].games().any(|game| game.challenger == signer)
             }
             _ => false,
         };

@@ -1,0 +1,106 @@
+//! What the driver planned and did, and what it alone asked the replicas.
+
+use serde::Deserialize;
+
+use super::Name;
+use crate::time::{LogTime, Micros};
+
+#[derive(Deserialize)]
+pub struct Run {
+    pub version: u32,
+    pub workload: Workload,
+    pub genesis: Genesis,
+    pub nodes_per_position: u32,
+}
+
+#[derive(Deserialize)]
+pub struct Workload {
+    pub max_cutoff_s: f64,
+    pub backlog: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Genesis {
+    pub settings: Settings,
+    pub terms: Terms,
+}
+
+#[derive(Deserialize)]
+pub struct Terms {
+    pub burn_percent: u8,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct Settings {
+    pub arity: u8,
+    pub challenge_window_ms: LogTime,
+    pub response_window_ms: LogTime,
+    pub max_tick_ms: LogTime,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Server,
+    Watcher,
+    FalseChallenger,
+}
+
+#[derive(Deserialize)]
+pub struct Contest {
+    pub id: Name,
+    pub lie: Option<String>,
+    pub watchers: Vec<Name>,
+    pub positions: u32,
+    pub most_steps: u32,
+    #[serde(default)]
+    pub collateral: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Fault {
+    #[serde(rename = "do")]
+    pub harm: String,
+    pub on: Vec<String>,
+    pub at_us: Micros,
+    pub done_us: Micros,
+}
+
+/// A replica's own account of itself.
+#[derive(Deserialize)]
+pub struct Probe {
+    pub replica: u8,
+    pub returned_us: Micros,
+    pub role: String,
+    pub term: u64,
+    pub log_time_ms: LogTime,
+    pub largest_check_bytes: u32,
+    pub slowest_check_us: u64,
+    #[serde(default)]
+    pub longest_reading_us: u64,
+    #[serde(default)]
+    pub profiled: bool,
+}
+
+#[derive(Deserialize)]
+pub struct Overview {
+    pub at_us: Micros,
+    pub claimed: u64,
+    pub paid: u64,
+    pub overturned: u64,
+    pub open_games: u64,
+    pub issued: u64,
+    pub burned: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Account {
+    pub key: Name,
+    pub balance: u64,
+    pub escrowed: u64,
+    pub stake: u64,
+    pub locked: u64,
+    pub total_issued: u64,
+    #[serde(default)]
+    pub unread_price: u64,
+}

@@ -1,0 +1,52 @@
+//! Who wins a game, and when.
+
+use serde_json::json;
+
+use crate::doctor::*;
+
+#[test]
+fn an_honest_server_or_watcher_that_loses_is_caught() {
+    let id = field(json!({ "kind": "read", "by": "timeout" }), "/id");
+    change(json!({ "kind": "contest", "id": id }), json!({ "lie": null })).breaks("right-stands");
+    change(json!({ "role": "false_challenger" }), json!({ "role": "watcher" }))
+        .breaks("right-stands");
+}
+
+#[test]
+fn a_forfeit_is_excused_only_by_an_absence_longer_than_was_promised() {
+    let away_for = |seconds: i64| {
+        let mut history =
+            change(json!({ "role": "false_challenger" }), json!({ "role": "watcher" }));
+        for (kind, at_us) in [("fault", 0), ("heal", seconds * 1_000_000)] {
+            let on = ["challengers-0"];
+            history.0.push(
+                json!({ "kind": kind, "do": "cut", "on": on, "at_us": at_us, "done_us": at_us }),
+            );
+        }
+        history
+    };
+    away_for(1).breaks("right-stands");
+    assert_eq!(away_for(2).report().violations, [""; 0]);
+}
+
+#[test]
+fn a_wrong_answer_that_becomes_final_is_caught() {
+    let watcher = field(json!({ "role": "watcher" }), "/key");
+    let wrong = json!({ "lie": "anywhere", "watchers": [watcher] });
+    change(json!({ "kind": "contest", "lie": null }), wrong).breaks("wrong-falls");
+}
+
+#[test]
+fn a_deadline_that_is_short_or_not_kept_to_is_caught() {
+    change(event("demanded"), json!({ "events": { "deadline_ms": 1200 } })).breaks("deadlines");
+    change(event("dismissed"), json!({ "log_time_ms": 1200 })).breaks("deadlines");
+    change(act("dissect", "accepted"), refusing("late")).breaks("deadlines");
+    let proven = json!({ "events": { "event": "settled", "by": "step" } });
+    change(proven, json!({ "events": { "by": "timeout" } })).breaks("deadlines");
+}
+
+#[test]
+fn a_game_that_goes_on_too_long_is_caught() {
+    change(won_by_step(), json!({ "games": { "rounds": 9 } })).breaks("rounds");
+    change(kind("overview"), json!({ "open_games": 1 })).breaks("rounds");
+}
