@@ -62,6 +62,13 @@ impl Node {
         self.argv.extend([format!("--{name}"), value.to_string()]);
         self
     }
+
+    /// Gives another value to a flag that its command has.
+    pub fn change_flag(&mut self, name: &str, value: impl fmt::Display) {
+        let flag = format!("--{name}");
+        let old = self.argv.iter_mut().skip_while(|word| **word != flag).nth(1);
+        *old.expect("the command has this flag") = value.to_string();
+    }
 }
 
 impl Role {

@@ -1,8 +1,6 @@
 //! Starting, disturbing and stopping the processes of a local cluster.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -11,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::Node;
+use crate::{Node, Role};
 
 /// Set for a child whose stdin is a pipe from its supervisor.
 const TETHERED: &str = "TOLLGATE_TETHERED";
@@ -158,7 +156,7 @@ impl Drop for Supervisor {
     fn drop(&mut self) {
         // The judges go last, so that servers can still file what they have sold.
         let (judges, parties) =
-            self.processes.drain(..).partition(|process| process.node.role == crate::Role::Judge);
+            self.processes.drain(..).partition(|process| process.node.role == Role::Judge);
         stop(parties);
         stop(judges);
     }
@@ -201,15 +199,8 @@ impl Process {
 }
 
 fn is_ready(node: &Node) -> bool {
-    let status_line = || -> std::io::Result<[u8; 12]> {
-        let address = node.http.trim_start_matches("http://");
-        let mut stream = TcpStream::connect(address)?;
-        stream.set_read_timeout(Some(Duration::from_secs(1)))?;
-        stream.write_all(format!("GET /readyz HTTP/1.1\r\nHost: {address}\r\n\r\n").as_bytes())?;
-        let mut line = [0; 12];
-        stream.read_exact(&mut line).map(|()| line)
-    };
-    status_line().is_ok_and(|line| line.ends_with(b" 200"))
+    let request = ureq::get(format!("{}/readyz", node.http)).config().proxy(None);
+    request.timeout_global(Some(Duration::from_secs(1))).build().call().is_ok()
 }
 
 fn last_line(log: &Path) -> String {
@@ -220,7 +211,6 @@ fn last_line(log: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Role;
 
     fn supervise(dir: &Path, script: &str) -> Supervisor {
         let mut supervisor = Supervisor::new(dir.join("logs")).unwrap();

@@ -5,10 +5,11 @@
 
 use std::fmt;
 use std::num::NonZeroUsize;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tollgate_adversary::{Cheat, Play, Plot};
 use tollgate_catalog::Catalog;
@@ -18,7 +19,6 @@ use tollgate_protocol::{
     Act, AnswerId, AnswerNo, Course, Duty, Lengths, Task, Token, Turn, encoded_len,
 };
 
-use crate::lock;
 use crate::plan::{Contest, Plan};
 use crate::workload::Workload;
 
@@ -122,7 +122,7 @@ fn timed<Item, Done: Send>(
     work: impl Fn(Item) -> Done + Sync,
 ) -> (Vec<Done>, f64) {
     let (items, started) = (Mutex::new(items), Instant::now());
-    let share = || Vec::from_iter(std::iter::from_fn(|| lock(&items).next()).map(&work));
+    let share = || Vec::from_iter(std::iter::from_fn(|| items.lock().next()).map(&work));
     let done = std::thread::scope(|scope| {
         let threads: Vec<_> = (0..cores).map(|_| scope.spawn(share)).collect();
         threads.into_iter().flat_map(|thread| thread.join().expect("no work panics")).collect()

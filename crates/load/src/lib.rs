@@ -22,8 +22,3 @@ pub use plan::{Share, Split};
 pub use share::{ShareOptions, play};
 pub use site::Cores;
 pub use workload::Workload;
-
-/// A lock is poisoned only by a panic, after which the run means nothing.
-fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panics")
-}

@@ -7,19 +7,18 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use tollgate_client::Client;
-use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, By, Course, PartyKey, Side, Status};
+use tollgate_protocol::{
+    AnswerId, AnswerRef, AnswerView, By, Course, GameView, PartyKey, Side, Status,
+};
 
 use super::Run;
 use super::backlog::Backlog;
 use super::census::Census;
-use super::tally::Violations;
-use crate::control::Stub;
-use crate::lock;
+use super::violations::Broken;
+use crate::control::{Purchased, Stub};
 use crate::plan::Member;
 
 pub const READS_AT_ONCE: usize = 512;
-pub const HONEST_FORFEIT: &str = "honest forfeit";
-pub const WRONG_VERDICT: &str = "wrong verdict";
 
 /// The judge is given up on if it answers no read for this long.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -41,6 +40,9 @@ struct Truth {
     is_watched: bool,
 }
 
+/// A violation, and what to say of the answer that shows it.
+type Flaw = (Broken, &'static str);
+
 struct Auditor<'a> {
     run: &'a Run,
     /// The watchers and servers that are away for no longer than they are promised to survive.
@@ -53,7 +55,7 @@ impl Run {
     pub(super) async fn audit(self: &Arc<Self>, backlog: &Backlog) -> Findings {
         let (auditor, mut findings) = (Auditor::new(self), Findings::default());
         let bought =
-            Vec::from_iter(lock(&self.tally).stubs.iter().map(|(id, stub)| (*id, *stub, true)));
+            Vec::from_iter(self.tally.lock().stubs.iter().map(|(id, stub)| (*id, *stub, true)));
         let made_up = backlog.sample.iter().map(|&(id, stub)| (id, stub, false));
         let read = |(id, stub, is_bought)| {
             let client = self.client.clone();
@@ -64,14 +66,15 @@ impl Run {
         let mut reads = stream::iter(bought.into_iter().chain(made_up))
             .map(read)
             .buffer_unordered(READS_AT_ONCE);
-        let silent =
-            || lock(&self.tally).violations.add("run", "the judge stopped answering".to_owned());
+        let silent = || self.violate(Broken::Run, "the judge stopped answering");
         while let Some(read) = timeout(PATIENCE, reads.next()).await.transpose() {
             let Ok(Ok((id, stub, is_bought, view))) = read else {
                 silent();
                 return findings;
             };
-            auditor.check(id, stub, view.as_ref(), &mut lock(&self.tally).violations);
+            for (kind, what) in auditor.check(id, stub, view.as_ref()) {
+                self.violate(kind, format!("answer {id} {what}"));
+            }
             if let Some(view) = view.filter(|_| is_bought) {
                 findings.overturned += u64::from(matches!(view.status, Status::Overturned(_)));
                 findings.finals += u64::from(view.status == Status::Final);
@@ -95,16 +98,16 @@ impl Run {
         }
         if lost > 0 {
             let what = format!("{lost} answers of the backlog are gone");
-            lock(&self.tally).violations.add("rollback", what);
+            self.violate(Broken::Rollback, what);
         }
     }
 }
 
 impl<'a> Auditor<'a> {
     fn new(run: &'a Run) -> Self {
-        let (plan, tally) = (&run.plan, lock(&run.tally));
+        let (plan, tally) = (&run.plan, run.tally.lock());
         let key = |member| run.cast.identity(member).key();
-        let truth = |purchase: &crate::control::Purchased| {
+        let truth = |purchase: &Purchased| {
             let contest = &tally.fights.get(&purchase.ticket)?.contest;
             let is_watched =
                 contest.watchers.iter().any(|&it| !plan.is_away_too_long(Member::Watcher(it)));
@@ -122,52 +125,56 @@ impl<'a> Auditor<'a> {
         }
     }
 
-    fn check(
-        &self,
-        id: AnswerId,
-        stub: Stub,
-        view: Option<&AnswerView>,
-        violations: &mut Violations,
-    ) {
-        let mut violate = |kind, what: &str| violations.add(kind, format!("answer {id} {what}"));
+    /// All that is wrong with an answer that should be as `stub` has it.
+    fn check(&self, id: AnswerId, stub: Stub, view: Option<&AnswerView>) -> Vec<Flaw> {
         let Some(view) = view.filter(|view| Stub::of(&view.receipt) == stub) else {
-            return violate("rollback", "is not as its receipt has it");
+            return vec![(Broken::Rollback, "is not as its receipt has it")];
         };
-        let Truth { is_wrong, is_watched } = self.truths.get(&id).copied().unwrap_or_default();
-        match view.status {
-            Status::Overturned(_) if is_wrong => {}
-            Status::Overturned(By::Timeout) if !self.protected.contains(&view.server) => {}
-            Status::Overturned(By::Timeout) => violate(HONEST_FORFEIT, "is right, and timed out"),
-            Status::Overturned(_) => violate(WRONG_VERDICT, "is right, and was overturned"),
-            Status::Final if is_watched => violate(WRONG_VERDICT, "is wrong, and became final"),
-            Status::Final if view.now < view.receipt.window_closes_at => {
-                violate("status", "is final, and its window is open");
-            }
-            Status::Pending if is_watched => violate("unfinished", "is wrong, and still pending"),
-            Status::Pending if self.run.plan.workload.outlasts_windows() => {
-                violate("unfinished", "is still pending");
-            }
-            Status::Final | Status::Pending => {}
-        }
         let course = Course::new(&self.run.manifest.graph, self.run.cluster.genesis.settings.arity);
+        let mut flaws = Vec::from_iter(self.check_status(id, view));
         for game in &view.games.items {
             if game.rounds > course.round_bound(view.lengths) {
-                violate("rounds", "has a game that went on past the bound");
+                flaws.push((Broken::Rounds, "has a game that went on past the bound"));
             }
-            let is_honest = self.watchers.contains(&game.challenger);
-            match game.verdict.map(|verdict| (verdict.winner, verdict.by)) {
-                None if view.status == Status::Pending => violate("unfinished", "has an open game"),
-                None => violate("status", "is settled, and has an open game"),
-                Some((Side::Server, By::Timeout)) if is_honest => {
-                    if self.protected.contains(&game.challenger) {
-                        violate(HONEST_FORFEIT, "had a watcher time out");
-                    }
-                }
-                Some((Side::Server, _)) if is_honest => {
-                    violate(WRONG_VERDICT, "had a watcher lose")
-                }
-                Some(_) => {}
+            flaws.extend(self.check_verdict(view.status, game));
+        }
+        flaws
+    }
+
+    fn check_status(&self, id: AnswerId, view: &AnswerView) -> Option<Flaw> {
+        let Truth { is_wrong, is_watched } = self.truths.get(&id).copied().unwrap_or_default();
+        Some(match view.status {
+            Status::Overturned(_) if is_wrong => return None,
+            Status::Overturned(By::Timeout) if !self.protected.contains(&view.server) => {
+                return None;
             }
+            Status::Overturned(By::Timeout) => (Broken::HonestForfeit, "is right, and timed out"),
+            Status::Overturned(_) => (Broken::WrongVerdict, "is right, and was overturned"),
+            Status::Final if is_watched => (Broken::WrongVerdict, "is wrong, and became final"),
+            Status::Final if view.now < view.receipt.window_closes_at => {
+                (Broken::Status, "is final, and its window is open")
+            }
+            Status::Pending if is_watched => (Broken::Unfinished, "is wrong, and still pending"),
+            Status::Pending if self.run.plan.workload.outlasts_windows() => {
+                (Broken::Unfinished, "is still pending")
+            }
+            Status::Final | Status::Pending => return None,
+        })
+    }
+
+    fn check_verdict(&self, status: Status, game: &GameView) -> Option<Flaw> {
+        let is_honest = self.watchers.contains(&game.challenger);
+        match game.verdict.map(|verdict| (verdict.winner, verdict.by)) {
+            None if status == Status::Pending => Some((Broken::Unfinished, "has an open game")),
+            None => Some((Broken::Status, "is settled, and has an open game")),
+            Some((Side::Server, By::Timeout)) if is_honest => {
+                let is_protected = self.protected.contains(&game.challenger);
+                is_protected.then_some((Broken::HonestForfeit, "had a watcher time out"))
+            }
+            Some((Side::Server, _)) if is_honest => {
+                Some((Broken::WrongVerdict, "had a watcher lose"))
+            }
+            Some(_) => None,
         }
     }
 }

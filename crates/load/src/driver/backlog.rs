@@ -12,14 +12,14 @@ use rand::RngExt;
 use serde_json::json;
 use tokio::time::Instant;
 use tollgate_client::{Client, Party};
-use tollgate_protocol::{AnswerId, Claim, LogTime, Order, PartyKey, Receipt, Root, Token};
+use tollgate_protocol::{AnswerId, Claim, PartyKey, Receipt, Root, Token};
 use tollgate_vm::tokens_root;
 
-use super::census::Filed;
+use super::census::Fingerprint;
 use super::{PROGRESS_INTERVAL, Run};
 use crate::control::Stub;
 use crate::history::describe;
-use crate::plan::{Member, TARIFF, Ticket};
+use crate::plan::{Member, Ticket};
 
 const GROUP: u64 = 64;
 const GROUPS_AT_ONCE: usize = 48;
@@ -29,7 +29,7 @@ const SAMPLE: u64 = 10_000;
 #[derive(Default)]
 pub struct Backlog {
     /// Every answer, in the order of their numbers.
-    pub answers: Vec<Filed>,
+    pub answers: Vec<Fingerprint>,
     pub sample: Vec<(AnswerId, Stub)>,
     /// What each user was charged for the answers that are not in the sample.
     pub unsampled_prices: BTreeMap<PartyKey, u64>,
@@ -49,7 +49,7 @@ impl Run {
             (Backlog::default(), Instant::now(), Instant::now());
         while let Some(receipts) = groups.next().await {
             for (user, receipt) in receipts?? {
-                backlog.answers.push(Filed::of(&receipt));
+                backlog.answers.push(Fingerprint::of(&receipt));
                 if receipt.answer.0 % total.div_ceil(SAMPLE) == 0 {
                     backlog.sample.push((receipt.id, Stub::of(&receipt)));
                     let line = move || json!({ "kind": "backlog", "receipt": describe::receipt(&receipt) });
@@ -64,7 +64,7 @@ impl Run {
                 shown = Instant::now();
             }
         }
-        backlog.answers.sort_unstable_by_key(Filed::answer);
+        backlog.answers.sort_unstable_by_key(Fingerprint::answer);
         Ok(backlog)
     }
 
@@ -96,14 +96,7 @@ impl Run {
         let (output_root, cache_root) =
             (tokens_root(&output), Root::from(random.random::<[u8; 32]>()));
         let root = manifest.image.final_root(&wish.task, output_len, output_root, cache_root);
-        let order = Order {
-            nonce: ticket.nonce(),
-            server: server.key(),
-            model: manifest.root(),
-            task: wish.task,
-            tariff: TARIFF,
-            expires_at: LogTime(u64::MAX),
-        };
+        let order = wish.order(ticket, server.key(), manifest.root());
         let order = self.cast.identity(Member::User(wish.user)).sign(self.client.cluster(), order);
         (server, Claim { order, output_len, output_root, cache_root, root }, wish.prompt, output)
     }

@@ -11,7 +11,6 @@ use tokio::time::{Instant, sleep};
 
 use super::{POLL, Run};
 use crate::clock::Moment;
-use crate::lock;
 use crate::plan::{Plan, Split};
 use crate::site::{Host, Site};
 use crate::workload::{Fault, Harm, Target};
@@ -109,7 +108,7 @@ impl Run {
 
     /// One that is cut off may think that it leads, but it orders nothing.
     fn leader(&self) -> Option<Host> {
-        let leader = lock(&self.monitor).leader(Instant::now() - FRESH);
+        let leader = self.monitor.lock().leader(Instant::now() - FRESH);
         leader.map(Host::Replica).filter(|host| self.is_unharmed(*host))
     }
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -15,8 +15,9 @@ use tokio::task::JoinSet;
 use tollgate_protocol::AnswerNo;
 
 use super::Run;
+use super::violations::Broken;
 use crate::control::{Briefing, Cue, NOTE_MARK, Note};
-use crate::lock;
+use crate::history::describe;
 use crate::plan::Share;
 use crate::site::{Host, Site};
 
@@ -91,23 +92,21 @@ impl Run {
         };
         let briefing = briefings.get(&share).context("no such share")?;
         cue(&mut writer, Cue::Briefing(Box::new(briefing.clone()))).await?;
-        let (client, at) = (share.to_string(), self.clock.now());
-        self.scribe.record(move || {
-            json!({ "kind": "client", "client": client, "at_us": at, "clock_error_us": clock_error_us })
-        });
+        let line = describe::client(share, self.clock.now(), clock_error_us);
+        self.scribe.record(|| line);
 
-        let life = lock(&self.tally).begin_life(share);
+        let life = self.tally.lock().begin_life(share);
         let listen = async {
             loop {
                 let note = self.next_note(&mut reader).await?;
-                lock(&self.tally).handle_note(life, note);
+                self.tally.lock().handle_note(life, note);
             }
         };
         let ended = tokio::select! {
             ended = listen => ended,
             ended = self.cue_phases(&mut writer) => ended,
         };
-        lock(&self.tally).end_life(life);
+        self.tally.lock().end_life(life);
         ended
     }
 
@@ -125,7 +124,7 @@ impl Run {
         loop {
             let mut line = vec![];
             reader.read_until(b'\n', &mut line).await?;
-            anyhow::ensure!(line.pop() == Some(b'\n'), "the share has gone");
+            ensure!(line.pop() == Some(b'\n'), "the share has gone");
             match line.strip_prefix(&[NOTE_MARK]) {
                 Some(note) => return Ok(serde_json::from_slice(note)?),
                 None => self.scribe.copy(line),
@@ -137,9 +136,7 @@ impl Run {
         self.phase.send_modify(|phase| phase.is_over = true);
         let farewells = self.until(|tally| tally.lives.iter().all(|life| life.is_over));
         if tokio::time::timeout(FAREWELL, farewells).await.is_err() {
-            lock(&self.tally)
-                .violations
-                .add("run", "a share did not hand over its notes".to_owned());
+            self.violate(Broken::Run, "a share did not hand over its notes");
         }
         let at = self.clock.now();
         self.scribe.record(move || json!({ "kind": "end", "at_us": at }));

@@ -5,24 +5,26 @@ mod backlog;
 mod census;
 mod faults;
 mod figures;
+mod http;
 mod hub;
 mod monitor;
+mod options;
 mod prepare;
 mod report;
 mod sampler;
 mod surge;
 mod tally;
 mod viewer;
+mod violations;
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use serde_json::json;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -30,61 +32,26 @@ use tokio::time::sleep;
 use tollgate_catalog::Catalog;
 use tollgate_client::Client;
 use tollgate_model::Model;
-use tollgate_protocol::{Identity, Manifest, Settings};
+use tollgate_protocol::{Identity, Manifest};
 use tollgate_wire::Cluster;
 
 use self::monitor::Monitor;
+pub use self::options::{Options, Venue};
 pub use self::report::Report;
 use self::tally::Tally;
 use self::viewer::Viewer;
+use self::violations::Broken;
 use crate::clock::{Clock, Moment};
 use crate::control::{Conduct, Phase};
 use crate::history::{Scribe, Tap};
-use crate::lock;
 use crate::plan::{Cast, Plan, Split};
-use crate::site::{Cores, Host, Site};
+use crate::site::Site;
 use crate::workload::{Harm, Workload};
 
 const POLL: Duration = Duration::from_millis(50);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Time for every share to hear when time 0 is.
 const COUNTDOWN: Duration = Duration::from_millis(300);
-
-/// How to run a workload.
-pub struct Options {
-    /// Where the judge and the parties are.
-    pub venue: Venue,
-    /// How many processes each side has.
-    pub split: Split,
-    /// How the parties behave.
-    pub conduct: Conduct,
-    /// Where to write the history, if one is wanted.
-    pub history: Option<PathBuf>,
-    /// Whether an explorer is to run too, with a viewer. It needs [`Venue::Here`].
-    pub explorer: bool,
-}
-
-/// Where a run takes place.
-pub enum Venue {
-    /// The driver starts every process, on this machine.
-    Here {
-        /// For keys, data and logs. It must hold no cluster yet.
-        dir: PathBuf,
-        /// Which processes run where.
-        cores: Cores,
-        /// The judge's, but for the clocks that the workload sets.
-        settings: Settings,
-    },
-    /// The judge is running already, and someone else starts the shares.
-    Elsewhere {
-        /// The judge.
-        cluster: Box<Cluster>,
-        /// Funds the parties.
-        operator: Box<Identity>,
-        /// Where shares call in.
-        listen: SocketAddr,
-    },
-}
 
 /// All that the driver's tasks have in common.
 struct Run {
@@ -112,7 +79,7 @@ struct Curtain(Arc<Mutex<Option<Site>>>);
 
 impl Drop for Curtain {
     fn drop(&mut self) {
-        drop(lock(&self.0).take());
+        drop(self.0.lock().take());
     }
 }
 
@@ -138,11 +105,11 @@ pub async fn drive(workload: Workload, options: Options) -> Result<Report> {
 
     let zero = run.clock.now() + COUNTDOWN;
     run.scribe.record(move || json!({ "kind": "start", "at_us": zero }));
-    lock(&run.monitor).forget_cpu();
+    run.monitor.lock().forget_cpu();
     run.phase.send_modify(|phase| phase.zero = Some(zero));
     tasks.spawn(run.clone().sample_reads());
     let ended = run.see_through(zero).await;
-    let judge = lock(&run.monitor).report();
+    let judge = run.monitor.lock().report();
     run.dismiss_shares().await;
     tasks.shutdown().await;
 
@@ -201,9 +168,13 @@ impl Run {
         Ok((Arc::new(run), operator, listen))
     }
 
+    fn violate(&self, kind: Broken, what: impl Into<String>) {
+        self.tally.lock().violations.add(kind, what);
+    }
+
     /// Does something to the processes, if they are the driver's.
     fn on_site<T>(&self, work: impl FnOnce(&mut Site) -> T) -> Option<T> {
-        tokio::task::block_in_place(|| lock(&self.site).as_mut().map(work))
+        tokio::task::block_in_place(|| self.site.lock().as_mut().map(work))
     }
 
     /// Fails if a process ends by itself before `work` does.
@@ -218,14 +189,13 @@ impl Run {
     }
 
     async fn until(&self, holds: impl Fn(&Tally) -> bool) {
-        while !holds(&lock(&self.tally)) {
+        while !holds(&self.tally.lock()) {
             sleep(POLL).await;
         }
     }
 
     async fn back_up(&self) -> Result<()> {
-        let hosts: BTreeSet<Host> = faults::exposed(&self.plan, self.split, Harm::Restore);
-        for host in hosts {
+        for host in faults::exposed(&self.plan, self.split, Harm::Restore) {
             self.on_site(|site| site.back_up(host)).transpose()?;
         }
         // Freezing the leader for that may have brought on an election.
@@ -244,7 +214,7 @@ impl Run {
                 Ok(())
             };
             tokio::try_join!(self.make_faults(zero), self.surge(zero), parties)?;
-            let last = lock(&self.tally).last_answer();
+            let last = self.tally.lock().last_answer();
             while self.plan.workload.outlasts_windows()
                 && Some(self.client.overview().await.first_open) <= last
             {
@@ -260,7 +230,7 @@ impl Run {
             () = self.show_progress(zero) => Ok(()),
         };
         if let Err(why) = ended {
-            lock(&self.tally).violations.add("run", format!("{why:#}"));
+            self.violate(Broken::Run, format!("{why:#}"));
         }
         self.clock.now()
     }
@@ -273,8 +243,8 @@ impl Run {
                 continue;
             }
             let (log_time_s, rss_mib) =
-                (self.client.now().0 as f64 / 1e3, lock(&self.monitor).rss_mib());
-            let progress = lock(&self.tally).beat(elapsed.as_secs_f64(), log_time_s, rss_mib);
+                (self.client.now().0 as f64 / 1e3, self.monitor.lock().rss_mib());
+            let progress = self.tally.lock().beat(elapsed.as_secs_f64(), log_time_s, rss_mib);
             eprintln!("{progress}");
         }
     }

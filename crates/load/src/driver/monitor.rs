@@ -7,13 +7,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_wire::ReplicaId;
 
-use super::Run;
-use crate::lock;
+use super::{Run, http};
 use crate::site::{Host, Usage};
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -113,14 +110,15 @@ impl Run {
         join_all((0..self.cluster.replicas.len() as ReplicaId).map(watch)).await;
     }
 
-    pub(super) async fn look_at(&self, replica: ReplicaId) {
+    async fn look_at(&self, replica: ReplicaId) {
         let pid = self.on_site(|site| site.pid(Host::Replica(replica))).flatten();
         if let Some((pid, usage)) = pid.and_then(|pid| Some((pid, Usage::of(pid)?))) {
-            lock(&self.monitor).handle_usage(replica, pid, usage);
+            self.monitor.lock().handle_usage(replica, pid, usage);
         }
         let (address, sent) = (&self.cluster.replicas[replica as usize].http, self.clock.now());
-        let Ok(Ok(status)) = timeout(TIMEOUT, fetch_status(address)).await else { return };
-        lock(&self.monitor).handle_status(replica, status.clone());
+        let asking = http::get::<Status>(address, "/v1/status");
+        let Ok(Ok(status)) = timeout(TIMEOUT, asking).await else { return };
+        self.monitor.lock().handle_status(replica, status.clone());
         let (Status { role, term, log_time_ms, applied, .. }, returned) =
             (&status, self.clock.now());
         let line = json!({
@@ -132,11 +130,4 @@ impl Run {
         });
         self.scribe.record(|| line);
     }
-}
-
-async fn fetch_status(address: &str) -> anyhow::Result<Status> {
-    let (mut stream, mut response) = (TcpStream::connect(address).await?, String::new());
-    stream.write_all(b"GET /v1/status HTTP/1.0\r\n\r\n").await?;
-    stream.read_to_string(&mut response).await?;
-    Ok(serde_json::from_str(response.split_once("\r\n\r\n").unwrap_or_default().1)?)
 }

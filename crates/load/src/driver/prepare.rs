@@ -1,5 +1,7 @@
 //! All that the judge must hold before time 0.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
@@ -19,10 +21,7 @@ const STAKE: Credits = Credits(1 << 42);
 const FUNDED_AT_ONCE: usize = 4096;
 
 impl Run {
-    pub(super) async fn prepare(
-        self: &std::sync::Arc<Self>,
-        operator: Identity,
-    ) -> Result<Backlog> {
+    pub(super) async fn prepare(self: &Arc<Self>, operator: Identity) -> Result<Backlog> {
         self.record_plan();
         // None of this belongs in the history.
         let client = Client::connect(&self.cluster);
@@ -47,16 +46,19 @@ impl Run {
         if !self.scribe.keeps_history() {
             return;
         }
-        let record = |line| self.scribe.record(|| line);
-        let (genesis, graph) = (&self.cluster.genesis, &self.manifest.graph);
-        record(json!({
+        let run = json!({
             "kind": "run",
             "version": 1,
             "workload": self.plan.workload,
-            "genesis": genesis,
-            "nodes_per_position": graph.nodes_per_position(),
-        }));
-        let key = |member| self.cast.identity(member).key();
+            "genesis": self.cluster.genesis,
+            "nodes_per_position": self.manifest.graph.nodes_per_position(),
+        });
+        self.scribe.record(|| run);
+        self.record_parties();
+        self.record_contests();
+    }
+
+    fn record_parties(&self) {
         for (share, members) in self.plan.shares(self.split) {
             for member in members {
                 let role = match member {
@@ -65,19 +67,22 @@ impl Run {
                     Member::Watcher(_) => "watcher",
                     Member::FalseChallenger { .. } => "false_challenger",
                 };
-                let client = share.to_string();
-                record(
-                    json!({ "kind": "party", "key": key(member), "role": role, "client": client }),
-                );
+                let (key, client) = (self.cast.identity(member).key(), share.to_string());
+                let line = json!({ "kind": "party", "key": key, "role": role, "client": client });
+                self.scribe.record(|| line);
             }
         }
-        let watchers: Vec<_> =
-            (0..self.plan.workload.watchers).map(Member::Watcher).map(key).collect();
+    }
+
+    fn record_contests(&self) {
+        let (genesis, graph) = (&self.cluster.genesis, &self.manifest.graph);
+        let key = |watcher| self.cast.identity(Member::Watcher(watcher)).key();
+        let watchers: Vec<_> = (0..self.plan.workload.watchers).map(key).collect();
         for contest in self.plan.contests() {
             let wish = self.plan.wish(contest.ticket, self.manifest.vocabulary);
             let lengths = Lengths { prompt: wish.task.prompt_len, output: wish.task.max_tokens };
             let quote = Quote::new(&genesis.settings, genesis.terms, &self.manifest, lengths);
-            record(json!({
+            let line = json!({
                 "kind": "contest",
                 "id": self.cast.id(genesis.cluster, self.manifest.root(), &wish),
                 "storm": contest.storm,
@@ -89,7 +94,8 @@ impl Run {
                 "collateral": quote.collateral(TARIFF.price(lengths)),
                 "positions": lengths.positions(),
                 "most_steps": Course::new(graph, genesis.settings.arity).most_steps(lengths),
-            }));
+            });
+            self.scribe.record(|| line);
         }
     }
 

@@ -7,15 +7,16 @@ use serde::Serialize;
 use tollgate_protocol::MAX_ACT_BYTES;
 
 use super::Run;
-use super::audit::{Findings, HONEST_FORFEIT, WRONG_VERDICT};
+use super::audit::Findings;
 use super::figures::{Figure, Spread, Wait, longest_outage_s};
 use super::monitor::JudgeReport;
 use super::tally::{Beat, Fight, Tally};
+use super::violations::Broken;
 use crate::clock::Moment;
 use crate::control::{Ending, Purchased, Spent};
-use crate::lock;
 use crate::plan::{Share, Ticket};
 use crate::site::Site;
+use crate::workload::Storm;
 
 const SLOWEST_CHECK_US: u64 = 1000;
 
@@ -63,7 +64,7 @@ impl Run {
         judge: JudgeReport,
         findings: Findings,
     ) -> Report {
-        let mut tally = lock(&self.tally);
+        let mut tally = self.tally.lock();
         let missing = self.unfinished_purchases(&tally, zero, ended);
         note_violations(&mut tally, &judge, missing.len());
         let tally = &*tally;
@@ -81,27 +82,15 @@ impl Run {
             contested.map(|it| receipt(tally, it)).chain(receipts.iter().copied()).collect();
         let (ms, fights) = (|wait: Wait| wait.seconds() * 1e3, || tally.fights.values());
 
-        let shares = spending(tally);
+        let shares = tally.spending();
         let players =
             || shares.iter().filter(|(share, _)| is_server_or_watcher(**share)).map(|it| it.1);
-        let refused_outright = tally.filings.values().filter(|filed| filed.stub.is_none()).count();
         Report {
             violations: tally.violations.list(),
-            answers: Answers {
-                acknowledged: tally.acknowledged.len(),
-                refused: refused_outright as u64
-                    + shares.values().map(|it| it.busy_claims).sum::<u64>(),
-                wrong: fights().filter(|fight| fight.contest.cheat.is_some()).count(),
-                caught_at_purchase: fights()
-                    .filter(|fight| is_caught_at_purchase(tally, fight))
-                    .count(),
-                overturned: findings.overturned,
-                r#final: findings.finals,
-                backlog: self.plan.workload.backlog,
-            },
+            answers: self.count_answers(tally, findings),
             games: findings.games,
-            honest_forfeits: tally.violations.count(HONEST_FORFEIT),
-            wrong_verdicts: tally.violations.count(WRONG_VERDICT),
+            honest_forfeits: tally.violations.count(Broken::HonestForfeit),
+            wrong_verdicts: tally.violations.count(Broken::WrongVerdict),
             verdict_s: Spread::of(
                 fights().filter_map(|it| verdict(tally, it, zero)).map(Wait::seconds),
             ),
@@ -115,12 +104,27 @@ impl Run {
             purchase_ms: Spread::of(purchases.map(ms)),
             longest_outage_s: Figure(longest_outage_s(&claims)),
             judge,
-            replicas_pinned: lock(&self.site).as_ref().is_some_and(Site::has_pinned_replicas),
+            replicas_pinned: self.site.lock().as_ref().is_some_and(Site::has_pinned_replicas),
             party_cpu_s: Figure(players().map(|spent| spent.cpu_s).sum()),
             replays: players().map(|spent| spent.replays).sum(),
             shares: shares.iter().map(|(share, spent)| (share.to_string(), *spent)).collect(),
             run_s: Figure(ended.since(zero).as_secs_f64()),
             timeline: tally.timeline.clone(),
+        }
+    }
+
+    fn count_answers(&self, tally: &Tally, findings: Findings) -> Answers {
+        let fights = || tally.fights.values();
+        let refused_outright = tally.filings.values().filter(|filed| filed.stub.is_none()).count();
+        let told_to_wait: u64 = tally.lives.iter().map(|life| life.spent.busy_claims).sum();
+        Answers {
+            acknowledged: tally.acknowledged.len(),
+            refused: refused_outright as u64 + told_to_wait,
+            wrong: fights().filter(|fight| fight.contest.cheat.is_some()).count(),
+            caught_at_purchase: fights().filter(|it| is_caught_at_purchase(tally, it)).count(),
+            overturned: findings.overturned,
+            r#final: findings.finals,
+            backlog: self.plan.workload.backlog,
         }
     }
 
@@ -139,7 +143,7 @@ impl Run {
 
     /// Each storm, from its first challenge until it was settled.
     fn storm_spans(&self, tally: &Tally, zero: Moment) -> Vec<Wait> {
-        let span = |(index, storm): (u32, &crate::workload::Storm)| {
+        let span = |(index, storm): (u32, &Storm)| {
             let lag =
                 if storm.false_challengers == 0 { storm.honest_lag_s } else { Default::default() };
             let from = zero + storm.challenge_s.0.0 + lag.0;
@@ -159,19 +163,19 @@ fn note_violations(tally: &mut Tally, judge: &JudgeReport, unfinished_purchases:
         match ending {
             Ending::Rejected(_) if is_wrong => {}
             Ending::Rejected(why) | Ending::Unserved(why) => {
-                violations.add("purchase", format!("answer {id} was not delivered: {why}"));
+                violations.add(Broken::Purchase, format!("answer {id} was not delivered: {why}"));
             }
             Ending::Bought(_) => {}
         }
     }
     if unfinished_purchases > 0 {
-        violations.add("unfinished", format!("{unfinished_purchases} purchases never ended"));
+        violations.add(Broken::Unfinished, format!("{unfinished_purchases} purchases never ended"));
     }
     if judge.largest_check_bytes > MAX_ACT_BYTES as u64 {
-        violations.add("check", format!("one took up {} bytes", judge.largest_check_bytes));
+        violations.add(Broken::Check, format!("one took up {} bytes", judge.largest_check_bytes));
     }
     if judge.slowest_check_us > SLOWEST_CHECK_US {
-        violations.add("check", format!("one took {} us", judge.slowest_check_us));
+        violations.add(Broken::Check, format!("one took {} us", judge.slowest_check_us));
     }
 }
 
@@ -209,37 +213,17 @@ fn is_server_or_watcher(share: Share) -> bool {
     matches!(share, Share::Servers(_) | Share::Storm(_) | Share::Watchers(_))
 }
 
-/// What each share spent, over all its restarts.
-fn spending(tally: &Tally) -> BTreeMap<Share, Spent> {
-    let mut shares = BTreeMap::<_, Spent>::new();
-    for life in &tally.lives {
-        let (total, spent) = (shares.entry(life.share).or_default(), life.spent);
-        total.cpu_s += spent.cpu_s;
-        total.replays += spent.replays;
-        total.batches += spent.batches;
-        total.resent_batches += spent.resent_batches;
-        total.busy_claims += spent.busy_claims;
-        total.busy_challenges += spent.busy_challenges;
-        total.busy_moves += spent.busy_moves;
-    }
-    shares
-}
-
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Answers { acknowledged, refused, wrong, overturned, r#final, .. } = self.answers;
+        let Self { games, replays, party_cpu_s: Figure(party_cpu_s), .. } = self;
+        let Answers { acknowledged, refused, wrong, overturned, r#final: paid, .. } = self.answers;
         let JudgeReport { largest_check_bytes, slowest_check_us, longest_reading_us, .. } =
             self.judge;
         writeln!(
             f,
-            "answers            {acknowledged} acknowledged, {refused} refusals, {} final",
-            r#final
+            "answers            {acknowledged} acknowledged, {refused} refusals, {paid} final"
         )?;
-        writeln!(
-            f,
-            "disputes           {wrong} wrong, {overturned} overturned, {} games",
-            self.games
-        )?;
+        writeln!(f, "disputes           {wrong} wrong, {overturned} overturned, {games} games")?;
         writeln!(f, "verdict, s         {}", self.verdict_s)?;
         if let Some(Figure(seconds)) = self.after_first_move_s {
             writeln!(f, "  after first move {seconds:.2}")?;
@@ -254,11 +238,7 @@ impl fmt::Display for Report {
         if let (Some(cpu_s), Some(mib)) = (self.judge.cpu_s, self.judge.peak_rss_mib) {
             writeln!(f, "worst replica      {cpu_s:.1} s of CPU, {mib:.0} MiB")?;
         }
-        writeln!(
-            f,
-            "parties            {:.1} s of CPU, {} replays",
-            self.party_cpu_s.0, self.replays
-        )?;
+        writeln!(f, "parties            {party_cpu_s:.1} s of CPU, {replays} replays")?;
         match &self.violations[..] {
             [] => write!(f, "every promise held"),
             violations => write!(f, "violations\n  {}", violations.join("\n  ")),

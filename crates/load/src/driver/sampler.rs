@@ -4,19 +4,20 @@
 //! is cut off, just woken or just restarted.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{AnswerId, AnswerRef, Query, Reply, Status};
 use tollgate_wire::{Dial, Judge, ReplicaId};
 
+use super::violations::Broken;
 use super::{POLL, Run};
 use crate::control::Stub;
-use crate::lock;
 
 /// Longer than most pauses, so that a read is waiting when the replica wakes.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -49,7 +50,7 @@ impl Run {
     /// The newest answer, which a stale replica lacks; or the one that was last overturned, which it
     /// holds to be pending; or any.
     fn choose(&self, random: &mut ChaCha8Rng) -> Option<(AnswerId, Stub)> {
-        let tally = lock(&self.tally);
+        let tally = self.tally.lock();
         let newest = *tally.acknowledged.last()?;
         let id = match random.random_range(0..3) {
             0 => newest,
@@ -60,18 +61,18 @@ impl Run {
     }
 
     async fn read(&self, judge: &dyn Judge, id: AnswerId, stub: Stub, settled: &Settled) {
-        let earlier = lock(settled).get(&id).copied();
+        let earlier = settled.lock().get(&id).copied();
         let query = Query::Answer { answer: AnswerRef::Id(id), games_from: 0 };
         let Ok(Reply::Answer(view)) = judge.query(query).await else { return };
         let Some(view) = view.filter(|view| Stub::of(&view.receipt) == stub) else {
             let what = format!("a read did not find answer {id} as its receipt has it");
-            return lock(&self.tally).violations.add("rollback", what);
+            return self.violate(Broken::Rollback, what);
         };
         if let Some(earlier) = earlier.filter(|earlier| *earlier != view.status) {
             let what = format!("answer {id} was read as {earlier}, and later as {}", view.status);
-            lock(&self.tally).violations.add("status", what);
+            self.violate(Broken::Status, what);
         } else if view.status != Status::Pending {
-            lock(settled).insert(id, view.status);
+            settled.lock().insert(id, view.status);
         }
     }
 }

@@ -11,15 +11,14 @@ use futures::future::join_all;
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 use tollgate_model::{Commitment, Engine, Kernels};
-use tollgate_protocol::{Claim, Identity, LogTime, Order, Root, Token};
+use tollgate_protocol::{Claim, Identity, Root, Token};
 use tollgate_vm::tokens_root;
 
 use super::Run;
 use crate::clock::Moment;
 use crate::control::Stub;
 use crate::history::Tap;
-use crate::lock;
-use crate::plan::{Member, TARIFF, Ticket, Wish};
+use crate::plan::{Member, Ticket, Wish};
 
 /// The judge is fair between connections, so one alone would not crowd anyone.
 const CLIENTS: u32 = 16;
@@ -92,21 +91,14 @@ impl Run {
         sale: Arc<Sale>,
     ) -> Result<()> {
         let Sale { ref wish, ref output, cache_root, root } = *sale;
-        let order = Order {
-            nonce: Ticket::Surge(index).nonce(),
-            server: seller.party.key(),
-            model: self.manifest.root(),
-            task: wish.task.clone(),
-            tariff: TARIFF,
-            expires_at: LogTime(u64::MAX),
-        };
+        let order = wish.order(Ticket::Surge(index), seller.party.key(), self.manifest.root());
         let order = seller.user.sign(self.client.cluster(), order);
         let (output_len, output_root) = (output.len() as u32, tokens_root(output));
         let claim = Claim { order, output_len, output_root, cache_root, root };
-        lock(&self.tally).surged += 1;
+        self.tally.lock().surged += 1;
         let receipt = seller.party.claim(&claim, &wish.prompt, output).await;
         let receipt = receipt.context("the judge refused a claim of the surge")?.body;
-        lock(&self.tally).acknowledge(receipt.id, Stub::of(&receipt));
+        self.tally.lock().acknowledge(receipt.id, Stub::of(&receipt));
         Ok(())
     }
 }

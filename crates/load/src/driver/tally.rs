@@ -5,12 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use tollgate_protocol::{AnswerId, AnswerNo};
 
+use super::violations::{Broken, Violations};
 use crate::clock::Moment;
 use crate::control::{Ending, Filed, Note, Purchased, Spent, Stub};
 use crate::plan::{Contest, Plan, Share, Split, Ticket};
-
-/// One broken thing often breaks thousands of answers alike.
-const LISTED_OF_A_KIND: usize = 10;
 
 #[derive(Default)]
 pub struct Tally {
@@ -62,31 +60,6 @@ pub struct Fight {
     pub cleared: Option<Moment>,
 }
 
-#[derive(Default)]
-pub struct Violations(BTreeMap<&'static str, (usize, Vec<String>)>);
-
-impl Violations {
-    pub fn add(&mut self, kind: &'static str, what: String) {
-        let (count, listed) = self.0.entry(kind).or_default();
-        *count += 1;
-        if listed.len() < LISTED_OF_A_KIND {
-            listed.push(format!("{kind}: {what}"));
-        }
-    }
-
-    pub fn count(&self, kind: &str) -> usize {
-        self.0.get(kind).map_or(0, |(count, _)| *count)
-    }
-
-    pub fn list(&self) -> Vec<String> {
-        let of_kind = |(kind, (count, listed)): (_, &(usize, Vec<String>))| {
-            let more = count - listed.len();
-            listed.clone().into_iter().chain((more > 0).then(|| format!("{kind}: and {more} more")))
-        };
-        self.0.iter().flat_map(of_kind).collect()
-    }
-}
-
 impl Tally {
     pub fn new(plan: &Plan, split: Split) -> Self {
         let fight =
@@ -114,7 +87,7 @@ impl Tally {
             Note::Spent(spent) => self.lives[life].spent = spent,
             Note::Released(at) => _ = self.released.get_or_insert(at),
             Note::DoneBuying => self.done_buying += 1,
-            Note::Violation(what) => self.violations.add("party", what),
+            Note::Violation(what) => self.violations.add(Broken::Party, what),
             Note::Filed(filed) => {
                 filed.stub.into_iter().for_each(|stub| self.acknowledge(filed.id, stub));
                 // A claim may be filed again, after a restart or by another server.
@@ -145,7 +118,7 @@ impl Tally {
         match self.stubs.insert(id, stub) {
             None => self.acknowledged.push(id),
             Some(earlier) if earlier != stub => {
-                self.violations.add("rollback", format!("answer {id} has had two receipts"));
+                self.violations.add(Broken::Rollback, format!("answer {id} has had two receipts"));
             }
             Some(_) => {}
         }
@@ -177,6 +150,22 @@ impl Tally {
 
     pub fn last_answer(&self) -> Option<AnswerNo> {
         self.stubs.values().map(|stub| stub.answer).max()
+    }
+
+    /// What each share spent, over all its restarts.
+    pub fn spending(&self) -> BTreeMap<Share, Spent> {
+        let mut shares = BTreeMap::<_, Spent>::new();
+        for life in &self.lives {
+            let (total, spent) = (shares.entry(life.share).or_default(), life.spent);
+            total.cpu_s += spent.cpu_s;
+            total.replays += spent.replays;
+            total.batches += spent.batches;
+            total.resent_batches += spent.resent_batches;
+            total.busy_claims += spent.busy_claims;
+            total.busy_challenges += spent.busy_challenges;
+            total.busy_moves += spent.busy_moves;
+        }
+        shares
     }
 
     /// Adds a beat to the timeline, and puts it into words.

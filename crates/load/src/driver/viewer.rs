@@ -3,11 +3,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
 use serde_json::Value;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
+
+use super::http;
 
 /// As often as the liveliest page asks.
 const REFRESH: Duration = Duration::from_millis(500);
@@ -44,17 +43,11 @@ impl Viewer {
 
     async fn read(&mut self, path: &str) -> Option<Value> {
         let started = Instant::now();
-        let body = self.get(path).await.ok().filter(|body| body["error"].is_null());
+        let body = http::get::<Value>(self.explorer, &format!("/api/{path}")).await;
+        let body = body.ok().filter(|body| body["error"].is_null());
         *if body.is_some() { &mut self.served } else { &mut self.failed } += 1;
         self.slowest = self.slowest.max(started.elapsed());
         body
-    }
-
-    async fn get(&self, path: &str) -> Result<Value> {
-        let (mut stream, mut response) = (TcpStream::connect(self.explorer).await?, String::new());
-        stream.write_all(format!("GET /api/{path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
-        stream.read_to_string(&mut response).await?;
-        Ok(serde_json::from_str(response.split_once("\r\n\r\n").context("no body")?.1)?)
     }
 }
 

@@ -8,6 +8,7 @@ use tollgate_protocol::{
 use tollgate_wire::{Bulletin, Cursor, Response, Unavailable};
 
 use crate::clock::Moment;
+use crate::plan::Share;
 
 /// What became of one attempt to hand in a batch.
 #[derive(Clone)]
@@ -217,6 +218,11 @@ fn event(event: &Event) -> Value {
             merge(json!({ "event": "settled", "answer": answer }), status(*it))
         }
     }
+}
+
+pub fn client(share: Share, at: Moment, clock_error_us: u64) -> Value {
+    let client = share.to_string();
+    json!({ "kind": "client", "client": client, "at_us": at, "clock_error_us": clock_error_us })
 }
 
 pub fn overview(at: Moment, overview: &Overview) -> Value {

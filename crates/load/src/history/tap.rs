@@ -2,13 +2,14 @@
 //! it was made, and the production code need know nothing of it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use tollgate_protocol::{ClusterId, Query, Reply, Topics};
@@ -20,7 +21,6 @@ use super::Scribe;
 use super::describe::{self, Fate};
 use super::flight::Flight;
 use crate::clock::{Clock, Moment};
-use crate::lock;
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -63,16 +63,16 @@ impl Tap {
         loop {
             sleep(POLL).await;
             let now = self.clerk.clock.now();
-            let overdue = self.streams().into_iter().filter(|it| lock(&it.flight).is_overdue(now));
+            let overdue = self.streams().into_iter().filter(|it| it.flight.lock().is_overdue(now));
             overdue.for_each(|stream| stream.record_all(&Fate::Waiting));
-            if self.streams().iter().all(|stream| lock(&stream.flight).is_empty()) {
+            if self.streams().iter().all(|stream| stream.flight.lock().is_empty()) {
                 return;
             }
         }
     }
 
     fn streams(&self) -> Vec<Arc<Unanswered>> {
-        lock(&self.streams).iter().filter_map(Weak::upgrade).collect()
+        self.streams.lock().iter().filter_map(Weak::upgrade).collect()
     }
 }
 
@@ -121,7 +121,7 @@ impl Unanswered {
     }
 
     fn record_all(&self, fate: &Fate) {
-        let flight = std::mem::take(&mut *lock(&self.flight));
+        let flight = std::mem::take(&mut *self.flight.lock());
         flight.into_batches().for_each(|batch| self.record(batch, fate.clone()));
     }
 }
@@ -141,17 +141,17 @@ impl Judge for Tapped {
         let (clerk, replica) = (self.tap.clerk.clone(), self.replica);
         let unanswered = Arc::new(Unanswered { clerk, replica, flight: Mutex::default() });
         let sending = Arc::downgrade(&unanswered);
-        lock(&self.tap.streams).push(sending.clone());
+        self.tap.streams.lock().push(sending.clone());
         let is_closed = self.tap.is_closed.clone();
         let submissions = submissions.filter(move |_| ready(!is_closed.load(Ordering::Relaxed)));
         let submissions = submissions.inspect(move |Submission { id, batch }| {
             if let Some(stream) = sending.upgrade() {
-                lock(&stream.flight).handle_send(*id, batch.clone(), stream.clerk.clock.now());
+                stream.flight.lock().handle_send(*id, batch.clone(), stream.clerk.clock.now());
             }
         });
         let record = move |Ack { id, response }: &Ack| {
             let now = unanswered.clerk.clock.now();
-            if let Some(batch) = lock(&unanswered.flight).handle_ack(*id, now) {
+            if let Some(batch) = unanswered.flight.lock().handle_ack(*id, now) {
                 unanswered.record(batch, Fate::Answered(response.clone()));
             }
         };

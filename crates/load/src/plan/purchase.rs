@@ -5,10 +5,10 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use rand_distr::{Gamma, LogNormal, Zipf};
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{Sampling, Task, Token};
+use tollgate_protocol::{LogTime, Order, PartyKey, Root, Sampling, Task, Token};
 use tollgate_vm::tokens_root;
 
-use super::Plan;
+use super::{Plan, TARIFF};
 use crate::workload::LengthLaw;
 
 /// How many answers in a row the backlog gets from one server, so that its batches are full.
@@ -44,6 +44,14 @@ pub struct Wish {
     pub server: u32,
     pub prompt: Vec<Token>,
     pub task: Task,
+}
+
+impl Wish {
+    /// For a claim that the driver files itself. It never expires, however long that takes.
+    pub fn order(&self, ticket: Ticket, server: PartyKey, model: Root) -> Order {
+        let (nonce, task, expires_at) = (ticket.nonce(), self.task.clone(), LogTime(u64::MAX));
+        Order { nonce, server, model, task, tariff: TARIFF, expires_at }
+    }
 }
 
 impl Plan {

@@ -1,15 +1,15 @@
 //! Holds a storm's servers back, so that the judge must have all its games open at once.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tollgate_advocate::Courier;
 use tollgate_client::{Listener, Party};
 use tollgate_protocol::Act;
 
 use super::Stage;
 use crate::control::Note;
-use crate::lock;
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -35,7 +35,7 @@ impl Dam {
                 tokio::time::sleep(POLL).await;
             }
             scribe.note(Note::Released(clock.now()));
-            let held = lock(&keeper.held).take();
+            let held = keeper.held.lock().take();
             for (party, acts, listener) in held.into_iter().flatten() {
                 keeper.beyond.send(&party, acts, &listener);
             }
@@ -46,7 +46,7 @@ impl Dam {
 
 impl Courier for Dam {
     fn send(&self, party: &Party, acts: Vec<Act>, listener: &Arc<dyn Listener>) {
-        match &mut *lock(&self.held) {
+        match &mut *self.held.lock() {
             Some(held) => held.push((party.clone(), acts, listener.clone())),
             None => self.beyond.send(party, acts, listener),
         }

@@ -4,6 +4,7 @@ mod challengers;
 mod dam;
 mod link;
 mod servers;
+mod targets;
 mod timekeeper;
 mod users;
 

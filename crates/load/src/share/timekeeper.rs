@@ -9,12 +9,11 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde_json::json;
 use tokio::time::Instant;
 
 use crate::clock::{Clock, Moment};
 use crate::control::{Cue, Note};
-use crate::history::Scribe;
+use crate::history::{Scribe, describe};
 use crate::plan::Share;
 
 const READINGS: usize = 16;
@@ -59,11 +58,9 @@ impl Timekeeper {
         loop {
             thread::sleep(INTERVAL);
             let Some(()) = self.reset() else { return };
-            let (client, at, error_us) = (share.to_string(), self.clock.now(), self.error_us());
+            let (at, error_us) = (self.clock.now(), self.error_us());
             if std::mem::replace(&mut confessed_us, error_us) < error_us {
-                scribe.record(move || {
-                    json!({ "kind": "client", "client": client, "at_us": at, "clock_error_us": error_us })
-                });
+                scribe.record(move || describe::client(share, at, error_us));
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod cores;
 mod relay;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -9,14 +10,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fmt, fs, io};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use tollgate_catalog::ModelName;
 use tollgate_cluster::{Layout, Node, Ports, Role, Supervisor};
 use tollgate_protocol::{Settings, Terms};
 use tollgate_wire::{Cluster, Founding, REPLICAS, ReplicaId};
 
-pub use self::cores::{Cores, Usage};
+pub use self::cores::Cores;
 use self::relay::Relays;
+pub use self::usage::Usage;
 use crate::plan::Share;
 use crate::workload::Harm;
 
@@ -67,7 +69,7 @@ impl Site {
         cuttable: BTreeSet<Host>,
     ) -> Result<Self> {
         let is_used = Founding::cluster_path(dir).exists();
-        anyhow::ensure!(!is_used, "{} holds a cluster already; name an empty --dir", dir.display());
+        ensure!(!is_used, "{} holds a cluster already; name an empty --dir", dir.display());
         let (program, mut ports) = (std::env::current_exe()?, Ports::starting_at(0)?);
         let layout = Layout::open(dir, program.clone(), &mut ports, settings, Terms::default())?;
         let supervisor = Supervisor::new(layout.dir().join("logs"))?;
@@ -86,8 +88,7 @@ impl Site {
         for (replica, mut node) in site.layout.judges().into_iter().enumerate() {
             let view = site.layout.dir().join(format!("{}.toml", node.name));
             site.view(Host::Replica(replica as ReplicaId))?.write(&view)?;
-            let path = node.argv.iter_mut().skip_while(|word| *word != "--cluster").nth(1);
-            *path.context("a replica has a cluster file")? = view.display().to_string();
+            node.change_flag("cluster", view.display());
             site.cores.lend(replica, || site.supervisor.start(node))?;
         }
         site.supervisor.wait_ready(STARTUP_PATIENCE)?;
@@ -159,9 +160,8 @@ impl Site {
         self.harms.get(&host).is_some_and(|harms| !harms.is_empty())
     }
 
-    pub fn is_down(&self, host: Host) -> bool {
-        let is_fatal = |harm: &Harm| !matches!(harm, Harm::Pause | Harm::Cut);
-        self.harms.get(&host).is_some_and(|harms| harms.iter().any(is_fatal))
+    fn is_down(&self, host: Host) -> bool {
+        self.harms.get(&host).is_some_and(|harms| harms.iter().any(|it| it.ends_the_process()))
     }
 
     pub fn harm(&mut self, host: Host, harm: Harm) -> Result<()> {
@@ -173,7 +173,7 @@ impl Site {
             Harm::Kill | Harm::Wipe | Harm::Restore | Harm::Lose => self.supervisor.kill(&name)?,
         }
         let data = self.layout.data(&name);
-        if matches!(harm, Harm::Wipe | Harm::Restore | Harm::Lose) && data.exists() {
+        if harm.takes_the_disk() && data.exists() {
             // Deleting gigabytes now would slow the other replicas, whose disk this is too.
             self.discarded_disks += 1;
             fs::rename(&data, self.layout.data(&format!("discarded-{}", self.discarded_disks)))?;
@@ -214,9 +214,9 @@ impl Site {
     pub fn check_alive(&mut self) -> Result<()> {
         let Some((name, status)) = self.supervisor.reap().pop() else { return Ok(()) };
         let log = fs::read_to_string(self.supervisor.log(&name)).unwrap_or_default();
-        let last_words: Vec<_> = log.lines().rev().take(4).collect();
-        let last_words: Vec<_> = last_words.into_iter().rev().collect();
-        anyhow::bail!("{name} ended by itself ({status}): {}", last_words.join(" / "))
+        let lines = Vec::from_iter(log.lines());
+        let last_words = &lines[lines.len().saturating_sub(4)..];
+        bail!("{name} ended by itself ({status}): {}", last_words.join(" / "))
     }
 }
 

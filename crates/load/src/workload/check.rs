@@ -89,12 +89,12 @@ impl Workload {
 }
 
 fn lost_disks(fault: &Fault) -> u64 {
-    match (fault.harm, fault.on) {
-        (Harm::Pause | Harm::Cut | Harm::Kill, _) => 0,
-        (_, Target::StormServers | Target::Watchers) => 0,
-        (_, Target::Leader) => 1,
-        (_, Target::Followers) => fault.count.into(),
-        (_, Target::Judges) => REPLICAS as u64,
+    match fault.on {
+        _ if !fault.harm.takes_the_disk() => 0,
+        Target::StormServers | Target::Watchers => 0,
+        Target::Leader => 1,
+        Target::Followers => fault.count.into(),
+        Target::Judges => REPLICAS as u64,
     }
 }
 

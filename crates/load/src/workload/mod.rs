@@ -146,6 +146,16 @@ impl Surge {
     }
 }
 
+impl Harm {
+    pub fn ends_the_process(self) -> bool {
+        !matches!(self, Self::Pause | Self::Cut)
+    }
+
+    pub fn takes_the_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::Restore | Self::Lose)
+    }
+}
+
 impl Fault {
     /// When it is over, counted from time 0.
     pub fn end(&self) -> Duration {

@@ -19,12 +19,12 @@ const PAGERS: usize = 8;
 
 /// What the driver remembers of an answer. There can be many millions.
 #[derive(Clone, Copy)]
-pub struct Filed {
+pub struct Fingerprint {
     stub: Stub,
     id_tail: [u8; 8],
 }
 
-impl Filed {
+impl Fingerprint {
     pub fn of(receipt: &Receipt) -> Self {
         Self { stub: Stub::of(receipt), id_tail: tail(receipt.id) }
     }
@@ -50,7 +50,7 @@ pub struct Census {
 impl Census {
     /// `filed` must be in the order of their numbers.
     pub async fn take<F: Future<Output = Reply>>(
-        filed: &[Filed],
+        filed: &[Fingerprint],
         ask: impl Fn(Query) -> F,
     ) -> Self {
         let parts = filed.chunks(filed.len().div_ceil(PAGERS).max(1));
@@ -58,14 +58,14 @@ impl Census {
     }
 
     async fn page_through<F: Future<Output = Reply>>(
-        mut rest: &[Filed],
+        mut rest: &[Fingerprint],
         ask: &impl Fn(Query) -> F,
     ) -> Self {
         let mut pages = vec![];
         while let Some(first) = rest.first() {
             let query = Query::Transcripts(Scope::From(first.answer()));
             let Reply::Transcripts(page) = ask(query).await else { break };
-            let is_covered = |it: &Filed| page.next.is_none_or(|next| it.answer().0 < next);
+            let is_covered = |it: &Fingerprint| page.next.is_none_or(|next| it.answer().0 < next);
             let (covered, later) = rest.split_at(rest.partition_point(is_covered));
             let (mut absent, mut lost) = (vec![], 0);
             for filed in covered {
@@ -82,7 +82,7 @@ impl Census {
 
     /// For answers that have just been found to have no transcript.
     async fn account_for<F: Future<Output = Reply>>(
-        absent: &[&Filed],
+        absent: &[&Fingerprint],
         ask: &impl Fn(Query) -> F,
     ) -> Self {
         if absent.is_empty() {
@@ -92,7 +92,7 @@ impl Census {
         let Reply::Overview(Overview { now, settings, .. }) = ask(Query::Overview).await else {
             return Self { pruned: 0, lost: absent.len() };
         };
-        let is_pruned = async |filed: &&Filed| {
+        let is_pruned = async |filed: &&Fingerprint| {
             let query = Query::Answer { answer: AnswerRef::No(filed.answer()), games_from: 0 };
             let Reply::Answer(Some(view)) = ask(query).await else { return false };
             Stub::of(&view.receipt) == filed.stub

@@ -17,14 +17,14 @@ const FIRST_KEPT: AnswerNo = AnswerNo(400);
 const LAST_PRUNED: AnswerNo = AnswerNo(FIRST_KEPT.0 - 1);
 
 /// Files an answer each millisecond, and waits until those before [`FIRST_KEPT`] are pruned.
-fn backlog() -> (Arena, Vec<Filed>) {
+fn backlog() -> (Arena, Vec<Fingerprint>) {
     let manifest = tollgate_player::manifest(&Model::new(Weights::tiny()).unwrap(), "tiny");
     let (challenge_window_ms, retention_ms) = (10_000, KEPT_MS - 10_000);
     let settings = Settings { challenge_window_ms, retention_ms, ..Settings::default() };
     let mut arena = Arena::new(manifest, settings);
     let file = |at_ms| {
         arena.wait_until(LogTime(at_ms));
-        Filed::of(&claim(&mut arena))
+        Fingerprint::of(&claim(&mut arena))
     };
     let filed = (0..ANSWERS).map(file).collect();
     arena.wait_until(LogTime(LAST_PRUNED.0 + KEPT_MS));
