@@ -1,10 +1,9 @@
 //! Many runs, spread over threads.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::thread;
+use std::{fmt, iter, thread};
 
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -79,9 +78,8 @@ impl Campaign {
         let (next, end) = (AtomicU64::new(0), AtomicU64::new(self.runs));
         let outcomes = Mutex::new(BTreeMap::new());
         let work = || {
-            while let Some(run) =
-                Some(next.fetch_add(1, Relaxed)).filter(|&it| it < end.load(Relaxed))
-            {
+            let runs = iter::repeat_with(|| next.fetch_add(1, Relaxed));
+            for run in runs.take_while(|&run| run < end.load(Relaxed)) {
                 let outcome = self.make(run);
                 if self.stops_early && outcome.violation.is_some() {
                     end.fetch_min(run + 1, Relaxed);

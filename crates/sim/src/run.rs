@@ -64,7 +64,7 @@ pub fn simulate(seed: u64) -> Story {
     Node::all().for_each(|node| run.kill(node, Outage::PowerCut));
     run.world.network.close();
     let mut story = std::mem::take(&mut run.world.history.lock().story);
-    story.tally.insert("simulated seconds", story.now_ms / 1000);
+    story.count_many("simulated seconds", story.now_ms / 1000);
     story
 }
 
@@ -120,8 +120,8 @@ impl Run {
         if let Some(replica) = self.world.network.service::<Replica>(node) {
             let mut readings = replica.status().readings.into_iter();
             let installed = readings.find(|reading| reading.name == "snapshots_installed");
-            let tally = &mut self.world.history.lock().story.tally;
-            *tally.entry("snapshots installed").or_default() += installed.map_or(0, |it| it.value);
+            let story = &mut self.world.history.lock().story;
+            story.count_many("snapshots installed", installed.map_or(0, |it| it.value));
         }
         self.world.network.handle_death(node, outage);
         self.machines[node.index()].process = None;

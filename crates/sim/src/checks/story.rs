@@ -28,7 +28,11 @@ impl Story {
     }
 
     pub fn count(&mut self, what: &'static str) {
-        *self.tally.entry(what).or_default() += 1;
+        self.count_many(what, 1);
+    }
+
+    pub fn count_many(&mut self, what: &'static str, count: u64) {
+        *self.tally.entry(what).or_default() += count;
     }
 
     pub fn fail(&mut self, promise: Promise, evidence: String) {

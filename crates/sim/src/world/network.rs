@@ -143,12 +143,12 @@ impl Call {
             !caller.is_dead && !callee.is_dead && conditions.can_talk(caller.node, callee.node);
         self.stuck_ms = if is_clear { 0 } else { self.stuck_ms + step_ms };
         // A ping's interval and its timeout, as each service sets them.
-        self.stuck_ms
-            < match (caller.node.replica(), callee.node.replica()) {
-                (Some(_), _) => 4000,
-                (None, None) => 6000,
-                (None, Some(_)) => 60_000,
-            }
+        let patience_ms = match (caller.node.replica(), callee.node.replica()) {
+            (Some(_), _) => 4000,
+            (None, None) => 6000,
+            (None, Some(_)) => 60_000,
+        };
+        self.stuck_ms < patience_ms
     }
 }
 
