@@ -61,14 +61,20 @@ impl Bench {
 
     /// Runs a workload that must pass, with every wrong answer overturned.
     fn pass(&self, workload: &Value) -> Value {
-        let output = self.load(workload).output().unwrap();
-        let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
-        assert!(output.status.success(), "{said}");
+        succeed(&mut self.load(workload));
         let report = self.report();
         assert_eq!(report["violations"], json!([]));
         assert_eq!(report["answers"]["overturned"], report["answers"]["wrong"]);
         report
     }
+}
+
+/// Runs a driver that must end well, and returns its progress.
+fn succeed(load: &mut Command) -> String {
+    let output = load.output().unwrap();
+    let [said, summary] = [output.stderr, output.stdout].map(|it| String::from_utf8(it).unwrap());
+    assert!(output.status.success(), "{said}{summary}");
+    said
 }
 
 /// Reads the driver's progress until a line has `words` in it, and returns those so far.
@@ -116,9 +122,7 @@ fn every_promise_holds_while_tokens_are_pruned_and_replicas_come_back_on_any_dis
     ]);
     // One more than the history has lines for.
     let mut load = bench.load(&smoke_with(json!({ "backlog": 10_001, "faults": faults })));
-    let output = load.args(["--retention", "100ms"]).output().unwrap();
-    let said = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success(), "{said}");
+    let said = succeed(load.args(["--retention", "100ms"]));
     assert!(said.contains("10001 answers have outlasted their tokens"), "{said}");
 }
 
@@ -200,8 +204,6 @@ fn every_promise_holds_through_every_kind_of_fault() {
 #[test]
 fn a_viewer_of_the_explorer_is_served_during_a_run() {
     let bench = Bench::new();
-    let output = bench.load(&workload("smoke.json")).arg("--explorer").output().unwrap();
-    let said = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success(), "{said}");
+    let said = succeed(bench.load(&workload("smoke.json")).arg("--explorer"));
     assert!(said.contains("the explorer served") && !said.contains("served 0 "), "{said}");
 }

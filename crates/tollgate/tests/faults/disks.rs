@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Resource, Rlimit, prlimit};
 use tollgate_cluster::Node;
 
-use crate::judges::{ALL, Disk, Judges};
+use crate::judges::{ALL, Disk, Judges, short_log};
 use crate::traffic::Traffic;
 use crate::until;
 
@@ -20,8 +20,8 @@ fn limitable(_: usize, mut node: Node) -> Node {
 
 /// Leaves room for messages only: every file that matters is already longer than this.
 fn fill_disk(judges: &Judges, replica: usize) {
-    let pid = Pid::from_raw(judges.supervisor.nodes().nth(replica).unwrap().pid as i32);
-    prlimit(pid, Resource::Fsize, Rlimit { current: Some(64 << 10), maximum: None }).unwrap();
+    let limit = Rlimit { current: Some(64 << 10), maximum: None };
+    prlimit(Some(judges.pid(replica)), Resource::Fsize, limit).unwrap();
 }
 
 /// The third replica's acknowledgement is needed for every commit, so any that it gave without
@@ -80,7 +80,7 @@ async fn a_corrupt_log_stops_its_replica_and_emptying_the_disk_mends_it() {
 /// A flipped bit may lie where nothing reads it, or in a tail that is dropped and fetched again. So
 /// the replica may carry on, but only with the same state as the others.
 async fn rot_largest_files(count: usize, places: &[usize]) {
-    let mut judges = Judges::start_with(|_, node| node.flag("log-retention-mib", 1)).await;
+    let mut judges = Judges::start_with(short_log).await;
     let traffic = Traffic::start(&judges).await;
     let [.., victim] = judges.by_rank(ALL).await;
     let checkpoints = || judges.status(victim)?["checkpoints"].as_u64();

@@ -48,6 +48,10 @@ pub fn settings() -> Settings {
     }
 }
 
+pub fn short_log(_: usize, node: Node) -> Node {
+    node.flag("log-retention-mib", 1)
+}
+
 impl Judges {
     pub async fn start() -> Self {
         Self::start_with(|_, node| node).await
@@ -95,6 +99,13 @@ impl Judges {
         }
     }
 
+    /// Waits until `replica` has written four times as much log as it keeps under [`short_log`].
+    pub async fn purges_its_log(&self, replica: usize) {
+        let log_bytes = || self.status(replica)?["log_bytes"].as_u64();
+        let enough = log_bytes().unwrap() + (4 << 20);
+        until("the log to be purged", async || (log_bytes()? > enough).then_some(())).await;
+    }
+
     /// Waits until `replica` says that it cannot rejoin for want of peers.
     pub async fn stuck(&self, replica: usize) {
         until(&format!("replica {replica} to say what it waits for"), async || {
@@ -127,8 +138,7 @@ impl Judges {
 
     /// Asks `replica` to stop, and waits until it has, cleanly.
     pub async fn stop(&mut self, replica: usize) {
-        let pid = self.supervisor.nodes().nth(replica).unwrap().pid;
-        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::TERM).unwrap();
+        kill_process(self.pid(replica), Signal::TERM).unwrap();
         assert!(until("a clean end", async || self.ended(replica)).await.success());
     }
 
@@ -184,6 +194,10 @@ impl Judges {
         let mut ended = self.supervisor.reap();
         assert!(ended.iter().all(|(node, _)| *node == name(replica)), "{ended:?}");
         ended.pop().map(|(_, status)| status)
+    }
+
+    pub fn pid(&self, replica: usize) -> Pid {
+        Pid::from_raw(self.supervisor.nodes().nth(replica).unwrap().pid as i32).unwrap()
     }
 
     pub fn log(&self, replica: usize) -> String {

@@ -2,9 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use crate::judges::{ALL, Disk, Judges};
+use crate::judges::{ALL, Disk, Judges, short_log};
 use crate::traffic::Traffic;
-use crate::until;
 
 /// Time for several elections, had anyone been willing to vote.
 pub const ELECTIONS: Duration = Duration::from_secs(3);
@@ -67,7 +66,7 @@ async fn a_replica_with_an_empty_or_old_disk_neither_votes_nor_answers_before_it
     judges.boot(follower, Disk::Empty);
     judges.resume(&laggards);
     traffic.is_held_for(ELECTIONS).await;
-    let newest = traffic.history().answers.values().last().unwrap().receipt.id;
+    let newest = traffic.newest();
     for replica in [leader, follower] {
         judges.stuck(replica).await;
     }
@@ -83,14 +82,12 @@ async fn a_replica_with_an_empty_or_old_disk_neither_votes_nor_answers_before_it
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replicas_too_far_behind_for_the_log_catch_up_by_snapshot_and_then_hold_the_only_copies() {
-    let mut judges = Judges::start_with(|_, node| node.flag("log-retention-mib", 1)).await;
+    let mut judges = Judges::start_with(short_log).await;
     let traffic = Traffic::start(&judges).await;
     let [a, b, keeper, empty, old] = judges.by_rank(ALL).await;
     judges.back_up(&[old]).await;
     judges.kill(&[empty, old]);
-    let log_bytes = || judges.status(keeper)?["log_bytes"].as_u64();
-    let enough = log_bytes().unwrap() + (4 << 20);
-    until("the log to be purged", async || (log_bytes()? > enough).then_some(())).await;
+    judges.purges_its_log(keeper).await;
 
     judges.boot(empty, Disk::Empty);
     judges.boot(old, Disk::Old);
@@ -101,8 +98,8 @@ async fn replicas_too_far_behind_for_the_log_catch_up_by_snapshot_and_then_hold_
     judges.kill(&[a, b]);
     traffic.flows().await;
     judges.kill(&ALL);
-    for (replica, disk) in [(a, Disk::Empty), (b, Disk::Empty)] {
-        judges.boot(replica, disk);
+    for replica in [a, b] {
+        judges.boot(replica, Disk::Empty);
     }
     for replica in [keeper, empty, old] {
         judges.boot(replica, Disk::Intact);

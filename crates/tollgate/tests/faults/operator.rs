@@ -93,9 +93,8 @@ async fn two_lost_replicas_are_replaced_at_new_addresses_and_one_that_wakes_is_s
     let old_cluster = judges.cluster();
     old_cluster.write(&old_file).unwrap();
     let mut old = judges.layout.judges().swap_remove(sleeper);
-    let flag = old.argv.iter().position(|word| word == "--cluster").unwrap();
-    old.argv[flag + 1] = old_file.display().to_string();
-    *old.argv.last_mut().unwrap() = judges.layout.data("old").display().to_string();
+    old.change_flag("cluster", old_file.display());
+    old.change_flag("data", judges.layout.data("old").display());
     judges.kill(&[sleeper]);
     judges.supervisor.start(Node { name: "old".to_owned(), ..old }).unwrap();
     judges.serving(&ALL).await;
@@ -114,7 +113,7 @@ async fn two_lost_replicas_are_replaced_at_new_addresses_and_one_that_wakes_is_s
     let log = judges.supervisor.log("old");
     let told = async || fs::read_to_string(&log).ok()?.contains("has been replaced").then_some(());
     until("the replaced process to be turned away", told).await;
-    let newest = traffic.history().answers.values().last().unwrap().receipt.id;
+    let newest = traffic.newest();
     let code = |path: &str| get(&old_cluster.replicas[sleeper].http, path).unwrap().0;
     // It wakes to old heartbeats in its socket, and must not take them for a leader's.
     let is_shut_out = || {

@@ -2,24 +2,21 @@
 
 use tollgate_protocol::{AnswerNo, Settings};
 
-use crate::judges::{ALL, Disk, Judges, settings};
+use crate::judges::{ALL, Disk, Judges, settings, short_log};
 use crate::traffic::{OUTPUT, PROMPT, Traffic};
 use crate::{patiently, until};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replicas_that_were_away_while_tokens_were_pruned_keep_every_answer_and_agree() {
     let settings = Settings { retention_ms: 100, ..settings() };
-    let mut judges =
-        Judges::start_under(settings, |_, node| node.flag("log-retention-mib", 1)).await;
+    let mut judges = Judges::start_under(settings, short_log).await;
     let traffic = Traffic::start(&judges).await;
     let client = traffic.parties.client.clone();
     let [leader, _, keeper, empty, old] = judges.by_rank(ALL).await;
     judges.back_up(&[old]).await;
     judges.kill(&[empty, old]);
     let held = Vec::from_iter(traffic.history().answers.keys().copied());
-    let log_bytes = || judges.status(keeper)?["log_bytes"].as_u64();
-    let enough = log_bytes().unwrap() + (4 << 20);
-    until("the log to be purged", async || (log_bytes()? > enough).then_some(())).await;
+    judges.purges_its_log(keeper).await;
     let are_pruned = async || client.transcripts_of(held.clone()).await.is_empty().then_some(());
     until("what those two held to be pruned", are_pruned).await;
 

@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News, Party};
 use tollgate_model::{Model, Weights};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, By, Claim, Course, Credits, Event, Identity, LogTime, Manifest,
-    Order, Query, Refusal, Reply, Root, Sampling, Status, Tariff, Task, Token, Topics,
+    Act, AnswerId, AnswerNo, AnswerRef, By, Claim, Course, Credits, Event, Identity, LogTime,
+    Manifest, Order, Query, Refusal, Reply, Root, Sampling, Status, Tariff, Task, Token, Topics,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Dial, new_identity, random};
@@ -72,6 +72,11 @@ impl Traffic {
 
     pub fn history(&self) -> MutexGuard<'_, History> {
         self.parties.history()
+    }
+
+    /// The last answer that has been acknowledged.
+    pub fn newest(&self) -> AnswerId {
+        self.history().answers.values().last().unwrap().receipt.id
     }
 
     pub fn receipts(&self) -> usize {

@@ -79,7 +79,7 @@ async fn a_restored_judge_has_all_that_was_acknowledged_before_the_backup_and_no
     let kept = traffic.history().answers.clone();
     judges.operate(&["backup", &file]).unwrap();
     traffic.flows().await;
-    let lost = traffic.history().answers.values().last().unwrap().receipt.id;
+    let lost = traffic.newest();
     let restore = ["restore", &file, "--data", &data];
     assert!(judges.operate(&restore).unwrap_err().contains("a replica is running"));
     traffic.audit(&mut judges, &ALL).await;

@@ -1,17 +1,16 @@
 //! The explorer, in a real browser.
 
-use std::path::Path;
 use std::process::Command;
 
 use crate::evidence::verify;
 use crate::local::{Local, get};
+use crate::source;
 
 const HOSTILE_NAME: &str = "<img/src=x/onerror=alert(1)>";
 
 #[test]
 fn a_browser_follows_a_cheat_from_the_playground_to_its_instruction_and_runs_no_hostile_text() {
-    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let modules = package.join("../../target/sdks/node/node_modules");
+    let modules = source("target/sdks/node/node_modules");
     let path = std::env::var_os("PATH").unwrap_or_default();
     let chromium =
         std::env::split_paths(&path).map(|dir| dir.join("chromium")).find(|it| it.exists());
@@ -23,7 +22,7 @@ fn a_browser_follows_a_cheat_from_the_playground_to_its_instruction_and_runs_no_
     rename(&mut local, "cheater-0", HOSTILE_NAME);
 
     let status = Command::new("node")
-        .arg(package.join("tests/market/explorer/browse.cjs"))
+        .arg(source("crates/tollgate/tests/market/explorer/browse.cjs"))
         .env("NODE_PATH", modules)
         .env("CHROMIUM", chromium)
         .env("CLUSTER_DIR", dir.path())
@@ -40,7 +39,7 @@ fn a_strange_address_gets_an_error_and_does_the_explorer_no_harm() {
     let dir = tempfile::tempdir().unwrap();
     let local = Local::up(dir.path(), "");
     let status = |path: &str| get(&format!("{}/{path}", local.roster.explorer)).unwrap().0;
-    let (id, most) = (local.chat("server-0")["id"].as_str().unwrap().to_owned(), u64::MAX);
+    let (id, most) = (local.buy("server-0"), u64::MAX);
     for path in [
         format!("api/answers/{most}"),
         format!("api/answers/{most}0/text"),
@@ -59,6 +58,6 @@ fn a_strange_address_gets_an_error_and_does_the_explorer_no_harm() {
 fn rename(local: &mut Local, server: &str, name: &str) {
     local.wipe(server);
     let node = local.roster.nodes.iter_mut().find(|node| node.name == server).unwrap();
-    *node.argv.iter_mut().skip_while(|word| *word != "--name").nth(1).unwrap() = name.to_owned();
+    node.change_flag("name", name);
     local.restart(server, &[]);
 }

@@ -112,6 +112,11 @@ impl<'a> Local<'a> {
         serde_json::from_str(&response.unwrap().body_mut().read_to_string().unwrap()).unwrap()
     }
 
+    /// The same, for its id alone.
+    pub fn buy(&self, server: &str) -> String {
+        self.chat(server)["id"].as_str().unwrap().to_owned()
+    }
+
     /// What a replica says of an answer once it is final or overturned.
     pub fn settled(&self, id: &str) -> Value {
         let url = format!("{}/v1/answers/{id}", self.node("judge-0").http);

@@ -62,7 +62,7 @@ fn a_server_that_is_late_with_a_move_shows_its_allowance_spent() {
     let server = |name| level(&local, "server-0", name);
     assert_eq!((server("allowance_seconds"), server("deadline_seconds")), (3600.0, f64::INFINITY));
 
-    let id = local.chat("server-0")["id"].as_str().unwrap().to_owned();
+    let id = local.buy("server-0");
     signal(local.node("server-0").pid, Signal::STOP);
     let game = Hand::join(&local).challenge(&id);
     let log_time = || level(&local, "judge-0", "judge_log_time_seconds");

@@ -47,7 +47,7 @@ fn the_python_example_follows_the_feed_past_the_death_of_its_replica() {
 
     let first = next();
     local.wipe("judge-0");
-    let id = local.chat("cheater-0")["id"].as_str().unwrap().to_owned();
+    let id = local.buy("cheater-0");
     let heard = [first, next(), next()];
     python.kill().and_then(|()| python.wait()).unwrap();
     assert!(heard[0].starts_with("following"), "{heard:?}");

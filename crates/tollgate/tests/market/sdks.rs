@@ -1,17 +1,16 @@
 //! OpenAI's own clients, and LangChain's, unchanged against a running cluster.
 
-use std::path::Path;
 use std::process::Command;
 
 use serde_json::json;
 use tollgate_wire::{new_identity, write_key};
 
 use crate::local::Local;
+use crate::source;
 
 #[test]
 fn the_python_node_and_langchain_clients_work_unchanged() {
-    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let sdks = package.join("../../target/sdks");
+    let sdks = source("target/sdks");
     if !sdks.join("installed").exists() {
         return crate::skip("the OpenAI clients are missing; run .ci/install-sdks");
     }
@@ -26,7 +25,7 @@ fn the_python_node_and_langchain_clients_work_unchanged() {
 
     for (program, script) in [("python3", "check.py"), ("node", "check.cjs")] {
         let status = Command::new(program)
-            .arg(package.join("tests/market/sdks").join(script))
+            .arg(source("crates/tollgate/tests/market/sdks").join(script))
             .env("PYTHONPATH", sdks.join("python"))
             .env("NODE_PATH", sdks.join("node/node_modules"))
             .env("NO_PROXY", "127.0.0.1")

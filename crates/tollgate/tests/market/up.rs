@@ -23,7 +23,7 @@ fn a_cluster_is_ready_when_it_says_so_and_resumes_with_its_answers_and_its_api_k
             assert_eq!(get(&format!("{}/{probe}", node.http)).unwrap().0, 200, "{}", node.name);
         }
     }
-    let id = local.chat("server-1")["id"].as_str().unwrap().to_owned();
+    let id = local.buy("server-1");
     let balance = local.json("balance");
     let refusal =
         |flags| String::from_utf8(tollgate(dir.path(), flags).output().unwrap().stderr).unwrap();
