@@ -12,6 +12,7 @@ use crate::gguf::{self, Gguf, GgufError};
 const ONE: u64 = 1 << FRACTION_BITS;
 const EMBEDDING: &str = "token_embd.weight";
 const OUTPUT: &str = "output.weight";
+const ROPE_FACTORS: &str = "rope_freqs.weight";
 
 /// A model that has every tensor that its dimensions call for, and no other.
 pub(crate) struct Llama<'a> {
@@ -45,7 +46,7 @@ impl<'a> Llama<'a> {
         }
         let mut named = gguf.tensors()?;
         let shape = shape(gguf, &named)?;
-        let rope = rope(gguf, &shape, named.remove("rope_freqs.weight"))?;
+        let rope = rope(gguf, &shape, named.remove(ROPE_FACTORS))?;
         let mut tensors = HashMap::new();
         for (role, name, size) in expected_tensors(&shape) {
             tensors.insert(role, sized(&name, named.remove(name.as_str()), size)?);
@@ -107,7 +108,7 @@ fn rope(gguf: &Gguf, shape: &Shape, factors: Option<gguf::Tensor>) -> Result<Rop
     }
     let mut factors_q32 = vec![ONE.cast_signed(); dimensions / 2];
     if factors.is_some() {
-        sized("rope_freqs.weight", factors, (1, dimensions / 2))?.read_row(0, &mut factors_q32)?;
+        sized(ROPE_FACTORS, factors, (1, dimensions / 2))?.read_row(0, &mut factors_q32)?;
     }
     let stretch = u128::from(linear_stretch(gguf)?);
     let stretched = |factor: i64| {
@@ -178,7 +179,7 @@ fn sized<'a>(
 
 /// A setting that is stored as a float and cannot be negative, in Q32.
 fn fixed(gguf: &Gguf, key: &str) -> Result<Option<u64>, GgufError> {
-    let convert = |bits| from_f32(bits, FRACTION_BITS).and_then(|value| value.try_into().ok());
+    let convert = |bits| from_f32(bits).and_then(|value| value.try_into().ok());
     gguf.float_bits(key)?.map(|bits| convert(bits).ok_or_else(|| out_of_range(key))).transpose()
 }
 

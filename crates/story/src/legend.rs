@@ -35,11 +35,6 @@ impl Legend {
         Self { per_position, layers }
     }
 
-    /// What the node at `index` does, if that is known.
-    pub fn node(self, index: NodeIndex) -> Option<Node> {
-        Some(Node::at(index, self.layers?))
-    }
-
     /// The position that the node at `index` belongs to.
     pub fn position(self, index: NodeIndex) -> u32 {
         index.0 / self.per_position
@@ -47,7 +42,10 @@ impl Legend {
 
     /// Such as "attend at position 12, layer 7".
     pub fn name(self, index: NodeIndex) -> String {
-        self.node(index).map_or_else(|| format!("node {}", index.0), |node| node.to_string())
+        match self.layers {
+            Some(layers) => Node::at(index, layers).to_string(),
+            None => format!("node {}", index.0),
+        }
     }
 
     /// An interval in the units that its dissection is cut in.
@@ -64,16 +62,16 @@ impl Legend {
 
     /// Such as "positions 3 to 9", "position 4", "nodes 0 to 6" or "step 12".
     pub fn span(self, interval: Interval) -> String {
-        let (unit, range) = match (self.measure(interval), interval) {
-            ((Scale::Node, range), Interval::Nodes { start, .. })
-                if range.len() == self.per_position as usize =>
-            {
-                return format!("position {}", self.position(start));
-            }
-            ((Scale::Position, range), _) => ("position", range),
-            ((Scale::Node, range), _) => ("node", range),
-            ((Scale::Step, range), _) => ("step", range),
+        let (unit, range) = match self.measure(interval) {
+            (Scale::Position, range) => ("position", range),
+            (Scale::Node, range) => ("node", range),
+            (Scale::Step, range) => ("step", range),
         };
+        if let Interval::Nodes { start, end } = interval
+            && end.0 - start.0 == self.per_position
+        {
+            return format!("position {}", self.position(start));
+        }
         match range.len() {
             1 => format!("{unit} {}", range.start),
             _ => format!("{unit}s {} to {}", range.start, range.end - 1),

@@ -62,7 +62,7 @@ impl Encoding {
 }
 
 fn single(block: &[u8], values: &mut [i64]) -> Option<()> {
-    let value = from_f32(u32::from_le_bytes(*block.first_chunk()?), FRACTION_BITS)?;
+    let value = from_f32(u32::from_le_bytes(*block.first_chunk()?))?;
     fill(values, |_| value)
 }
 

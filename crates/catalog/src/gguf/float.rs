@@ -5,16 +5,16 @@ pub(crate) const FRACTION_BITS: u32 = 32;
 
 /// A half-precision value in Q32, exactly; none if it is infinite or not a number.
 pub(crate) fn from_f16(bits: u16) -> Option<i64> {
-    to_fixed::<5, 10>(bits.into(), FRACTION_BITS)
+    to_fixed::<5, 10>(bits.into())
 }
 
-/// A single-precision value with `fraction_bits` fractional bits, halves rounded away from zero;
-/// none if it is infinite, not a number, or beyond 63 bits.
-pub(crate) fn from_f32(bits: u32, fraction_bits: u32) -> Option<i64> {
-    to_fixed::<8, 23>(bits, fraction_bits)
+/// A single-precision value in Q32, halves rounded away from zero; none if it is infinite, not a
+/// number, or beyond 63 bits.
+pub(crate) fn from_f32(bits: u32) -> Option<i64> {
+    to_fixed::<8, 23>(bits)
 }
 
-fn to_fixed<const EXPONENT: u32, const MANTISSA: u32>(bits: u32, fraction: u32) -> Option<i64> {
+fn to_fixed<const EXPONENT: u32, const MANTISSA: u32>(bits: u32) -> Option<i64> {
     let exponent_max = (1 << EXPONENT) - 1;
     let mantissa = i64::from(bits & ((1 << MANTISSA) - 1));
     let (exponent, significand) = match (bits >> MANTISSA) & exponent_max {
@@ -23,11 +23,11 @@ fn to_fixed<const EXPONENT: u32, const MANTISSA: u32>(bits: u32, fraction: u32) 
         exponent => (exponent, mantissa | 1 << MANTISSA),
     };
     let bias = exponent_max / 2;
-    let magnitude = match (exponent + fraction).checked_sub(bias + MANTISSA) {
+    let magnitude = match (exponent + FRACTION_BITS).checked_sub(bias + MANTISSA) {
         Some(left) if left + MANTISSA >= 63 => return None,
         Some(left) => significand << left,
         None => {
-            let right = (bias + MANTISSA - exponent - fraction).min(62);
+            let right = (bias + MANTISSA - exponent - FRACTION_BITS).min(62);
             (significand + (1 << (right - 1))) >> right
         }
     };
@@ -49,12 +49,12 @@ mod tests {
 
     #[test]
     fn single_precision_rounds_halves_away_from_zero_and_refuses_what_does_not_fit() {
-        assert_eq!(from_f32(0x4020_0000, 0), Some(3), "2.5");
-        assert_eq!(from_f32(0xc020_0000, 0), Some(-3), "-2.5");
-        assert_eq!(from_f32(0x401f_ffff, 0), Some(2), "just under 2.5");
-        assert_eq!(from_f32(0x0000_0001, 32), Some(0), "the smallest subnormal");
-        assert_eq!(from_f32(0x4eff_ffff, 32), Some(0xff_ffff << 39), "just under 2^31");
-        assert_eq!(from_f32(0x4f00_0000, 32), None, "2^31");
-        assert_eq!(from_f32(0x7fc0_0000, 32), None, "not a number");
+        assert_eq!(from_f32(0x3020_0000), Some(3), "2.5 units");
+        assert_eq!(from_f32(0xb020_0000), Some(-3), "-2.5 units");
+        assert_eq!(from_f32(0x301f_ffff), Some(2), "just under 2.5 units");
+        assert_eq!(from_f32(0x0000_0001), Some(0), "the smallest subnormal");
+        assert_eq!(from_f32(0x4eff_ffff), Some(0xff_ffff << 39), "just under 2^31");
+        assert_eq!(from_f32(0x4f00_0000), None, "2^31");
+        assert_eq!(from_f32(0x7fc0_0000), None, "not a number");
     }
 }

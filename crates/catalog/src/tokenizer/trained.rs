@@ -163,8 +163,8 @@ impl Spelling {
 fn check_token_ids(gguf: &Gguf) -> Result<(), GgufError> {
     let vocabulary = gguf.array_len("tokenizer.ggml.tokens")?.unwrap_or(0);
     for name in ["bos", "eos", "eot", "eom", "unknown"] {
-        if gguf.count(&format!("tokenizer.ggml.{name}_token_id"))?.unwrap_or(2).max(2) >= vocabulary
-        {
+        let id = gguf.count(&format!("tokenizer.ggml.{name}_token_id"))?.unwrap_or(0);
+        if id.max(2) >= vocabulary {
             return Err(damaged(format!("its {name} token is outside the vocabulary")));
         }
     }

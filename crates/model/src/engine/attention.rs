@@ -1,63 +1,106 @@
-//! Attention: two products, with a softmax between them.
+//! Attention with one key head: two products, with a softmax between them.
 
 use std::cell::Cell;
-use std::ops::Range;
 
-use super::batch::Slot;
 use super::cache::Head;
-use super::grid::{Block, Grid};
-use super::threads::Pass;
-use super::{Engine, Run, elementwise};
-use crate::kernels::{COLUMN_STEP, Isa, Vectors};
-use crate::spec::fixed;
+use super::grid::Grid;
+use super::{Slot, elementwise};
+use crate::kernels::{COLUMN_STEP, Isa, Vectors, vectorised};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 use crate::spec::tables::Tables;
 
-/// The queries that share one reading of a head's keys and values: a full tile of the kernels.
-const QUERIES_TOGETHER: usize = 12;
+/// What one thread needs for one head. All but the last have a row for each query.
+#[derive(Default)]
+struct Buffers {
+    queries: Grid<i16>,
+    sums: Grid<i32>,
+    weights: Grid<i16>,
+    reciprocals: Vec<i32>,
+    /// A key and a value, on their way to the cache.
+    cached: Grid<i16>,
+}
 
-/// One layer's attention for some of a batch's positions.
-pub struct Attention<'a> {
-    pub layer: usize,
-    pub runs: &'a [&'a mut Run],
+thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
+
+/// For each of some consecutive positions of a run, the group of queries that share a key head.
+pub struct Queries<'a> {
+    pub isa: Isa,
+    pub shape: &'a Shape,
     pub slots: &'a [Slot],
-    pub queries: &'a Grid<i16>,
 }
 
-impl Attention<'_> {
-    pub fn run(&self, engine: &Engine, pass: &Pass, means: &mut Grid<i32>) {
-        let shape = engine.model.shape();
-        let (size, group) = (shape.padded_head(), shape.group());
-        let bands = self.bands((QUERIES_TOGETHER / group).max(1));
-        let mut blocks = means.blocks(bands, 0..shape.query_width(), group * size);
-        // One head's blocks in a row find its keys and values still in the cache.
-        blocks.sort_by_key(|block| (self.slots[block.rows.start].run, block.columns.start));
-        pass.for_each(cycles(shape, self.slots), &mut blocks, |block| {
-            let run = &self.runs[self.slots[block.rows.start].run];
-            let head = run.cache.head(self.layer, block.columns.start / (group * size));
-            let mut buffers = BUFFERS.take();
-            let queries = Queries { slots: &self.slots[block.rows.clone()], group, size };
-            buffers.gather(self.queries, block);
-            buffers.weigh(engine.isa, &queries, head);
-            buffers.average(engine.isa, &queries, head, &mut block.parts);
-            BUFFERS.set(buffers);
-        });
+impl Queries<'_> {
+    /// Fills each slot's `means` from its group of rotated queries.
+    pub fn attend<'g>(
+        &self,
+        groups: impl Iterator<Item = &'g [i16]>,
+        head: &Head,
+        means: &mut [&mut [i32]],
+    ) {
+        let mut buffers = BUFFERS.take();
+        buffers.queries.reshape(self.slots.len(), self.shape.group_width());
+        for (row, group) in buffers.queries.rows_mut(0..self.slots.len()).zip(groups) {
+            row.copy_from_slice(group);
+        }
+        self.weigh(&mut buffers, head);
+        self.mix(&mut buffers, head, means);
+        BUFFERS.set(buffers);
     }
 
-    /// Neighbouring slots of one run, at most `most` at a time.
-    fn bands(&self, most: usize) -> impl Iterator<Item = Range<usize>> {
-        let runs = self.slots.chunk_by(|a, b| a.run == b.run && a.position + 1 == b.position);
-        runs.flat_map(move |slots| slots.chunks(most)).scan(0, |end, band| {
-            *end += band.len();
-            Some(*end - band.len()..*end)
-        })
+    /// Scores every query against every key, and takes each one's softmax over the keys it sees.
+    fn weigh(&self, buffers: &mut Buffers, head: &Head) {
+        let Buffers { queries, sums: scores, weights, reciprocals, .. } = buffers;
+        let (count, size) = (self.count(), self.shape.padded_head());
+        let padded = self.horizon().next_multiple_of(PANEL_ROWS);
+        let queries = Vectors { values: queries.rows_from(0), stride: size, count, columns: size };
+        scores.reshape(1, count * padded);
+        self.isa.multiply(head.keys(padded), queries, scores.row_mut(0));
+
+        weights.reshape(count, padded);
+        reciprocals.clear();
+        let (tables, group) = (Tables::get(), self.shape.group());
+        let rows = scores.row_mut(0).chunks_mut(padded).zip(weights.rows_mut(0..count));
+        reciprocals.extend(rows.enumerate().map(|(query, (scores, weights))| {
+            let visible = self.slots[query / group].position + 1;
+            vectorised!(self.isa, elementwise::softmax(tables, scores, visible, weights))
+        }));
+    }
+
+    /// Fills `means` with each query's weighted mean of the values, a panel of dimensions at a time.
+    fn mix(&self, buffers: &mut Buffers, head: &Head, means: &mut [&mut [i32]]) {
+        let Buffers { sums, weights, reciprocals, .. } = buffers;
+        let (count, columns) = (self.count(), self.horizon().next_multiple_of(COLUMN_STEP));
+        let weights =
+            Vectors { values: weights.rows_from(0), stride: weights.width(), count, columns };
+        sums.reshape(1, count * PANEL_ROWS);
+        for (index, panel) in head.values(columns).enumerate() {
+            self.isa.multiply(panel, weights, sums.row_mut(0));
+            let sums = sums.row(0).as_chunks().0.iter().zip(&*reciprocals);
+            let means = means.iter_mut().flat_map(|part| part.chunks_mut(self.shape.padded_head()));
+            vectorised!(self.isa, {
+                for ((sums, &reciprocal), means) in sums.zip(means) {
+                    means.as_chunks_mut().0[index] = elementwise::means(sums, reciprocal);
+                }
+            });
+        }
+    }
+
+    fn count(&self) -> usize {
+        self.slots.len() * self.shape.group()
+    }
+
+    /// How many positions the last query sees.
+    fn horizon(&self) -> usize {
+        self.slots[0].position + self.slots.len()
     }
 }
 
-/// The attention of a run's one position in a batch, from its projections on. Each key head's part
-/// is then independent of all else, the cache's new row included.
+/// The one position that a run has in a batch, from its projections on. Each key head's part is
+/// then independent of all else, the cache's new row included.
 pub struct Newest<'a> {
+    pub isa: Isa,
+    pub shape: &'a Shape,
     pub slot: Slot,
     pub rotations: &'a [i32],
     /// All its projected keys, and then its values.
@@ -67,122 +110,21 @@ pub struct Newest<'a> {
 impl Newest<'_> {
     /// Adds the position to key head `number`, and replaces the projected queries of its `group`
     /// with their means.
-    pub fn attend(
-        &self,
-        isa: Isa,
-        shape: &Shape,
-        number: usize,
-        head: &mut Head,
-        group: &mut [i32],
-    ) {
+    pub fn attend(&self, number: usize, head: &mut Head, group: &mut [i32]) {
+        let Self { isa, shape, slot, rotations, projected } = *self;
         let (size, mut buffers) = (shape.padded_head(), BUFFERS.take());
-        let keys = &self.projected[number * size..];
+        let (keys, values) = projected[number * size..].split_at(shape.kv_width());
         buffers.queries.reshape(1, group.len());
         buffers.cached.reshape(1, 2 * size);
         let (queries, cached) = (buffers.queries.row_mut(0), buffers.cached.row_mut(0));
-        isa.vectorised(
-            #[inline(always)]
-            || {
-                elementwise::rotate_queries(self.rotations, group, queries);
-                let values = &keys[shape.kv_width()..];
-                elementwise::rotate_keys_and_narrow_values(self.rotations, keys, values, cached);
-                head.write(self.slot.position, &cached[..size], &cached[size..]);
-            },
-        );
-        let queries = Queries { slots: &[self.slot], group: shape.group(), size };
-        buffers.weigh(isa, &queries, head);
-        buffers.average(isa, &queries, head, &mut [group]);
+        vectorised!(isa, {
+            elementwise::rotate_queries(rotations, group, queries);
+            elementwise::rotate_keys_and_narrow_values(rotations, keys, values, cached);
+            head.write(slot.position, &cached[..size], &cached[size..]);
+        });
+        let queries = Queries { isa, shape, slots: &[slot] };
+        queries.weigh(&mut buffers, head);
+        queries.mix(&mut buffers, head, &mut [group]);
         BUFFERS.set(buffers);
-    }
-}
-
-/// About how long one layer's attention takes.
-pub fn cycles(shape: &Shape, slots: &[Slot]) -> usize {
-    slots.iter().map(|slot| slot.position + PANEL_ROWS).sum::<usize>() * shape.query_width() / 8
-}
-
-/// For each of some consecutive positions, the group of queries that share one head.
-struct Queries<'a> {
-    slots: &'a [Slot],
-    group: usize,
-    size: usize,
-}
-
-impl Queries<'_> {
-    fn count(&self) -> usize {
-        self.slots.len() * self.group
-    }
-
-    /// How many positions the last query sees.
-    fn horizon(&self) -> usize {
-        self.slots[0].position + self.slots.len()
-    }
-}
-
-/// What one thread needs for one block. Each has a row for each query.
-#[derive(Default)]
-struct Buffers {
-    queries: Grid<i16>,
-    sums: Grid<i32>,
-    weights: Grid<i16>,
-    reciprocals: Vec<i32>,
-    /// Only one row: a key and a value, on their way to the cache.
-    cached: Grid<i16>,
-}
-
-thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
-
-impl Buffers {
-    fn gather(&mut self, all: &Grid<i16>, block: &Block<i32>) {
-        self.queries.reshape(block.rows.len(), block.columns.len());
-        for (slot, group) in block.rows.clone().zip(self.queries.rows_mut(0..block.rows.len())) {
-            group.copy_from_slice(&all.row(slot)[block.columns.clone()]);
-        }
-    }
-
-    /// Scores every query against every key, and takes each one's softmax over the keys it sees.
-    fn weigh(&mut self, isa: Isa, queries: &Queries, head: &Head) {
-        let (count, size) = (queries.count(), queries.size);
-        let padded = queries.horizon().next_multiple_of(PANEL_ROWS);
-        let vectors =
-            Vectors { values: self.queries.rows_from(0), stride: size, count, columns: size };
-        self.sums.reshape(1, count * padded);
-        isa.multiply(head.keys(padded), vectors, self.sums.row_mut(0));
-
-        self.weights.reshape(count, padded);
-        self.reciprocals.clear();
-        let tables = Tables::get();
-        let rows = self.sums.row_mut(0).chunks_mut(padded).zip(self.weights.rows_mut(0..count));
-        for (query, (scores, weights)) in rows.enumerate() {
-            let visible = queries.slots[query / queries.group].position + 1;
-            self.reciprocals.push(isa.vectorised(
-                #[inline(always)]
-                || elementwise::softmax(tables, scores, visible, weights),
-            ));
-        }
-    }
-
-    /// Fills `means` with each query's weighted mean of the values.
-    fn average(&mut self, isa: Isa, queries: &Queries, head: &Head, means: &mut [&mut [i32]]) {
-        let (count, columns) = (queries.count(), queries.horizon().next_multiple_of(COLUMN_STEP));
-        let (values, stride) = (self.weights.rows_from(0), self.weights.width());
-        self.sums.reshape(1, count * PANEL_ROWS);
-        for (index, panel) in head.values(columns).enumerate() {
-            isa.multiply(panel, Vectors { values, stride, count, columns }, self.sums.row_mut(0));
-            let sums = self.sums.row(0).as_chunks::<PANEL_ROWS>().0.iter().zip(&self.reciprocals);
-            let heads = means.iter_mut().flat_map(|part| part.chunks_mut(queries.size));
-            isa.vectorised(
-                #[inline(always)]
-                || {
-                    for ((sums, &reciprocal), means) in sums.zip(heads) {
-                        let mut panel = [0; PANEL_ROWS];
-                        for row in 0..PANEL_ROWS {
-                            panel[row] = fixed::attention_mean(sums[row], reciprocal);
-                        }
-                        means.as_chunks_mut().0[index] = panel;
-                    }
-                },
-            );
-        }
     }
 }

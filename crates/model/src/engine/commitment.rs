@@ -11,6 +11,7 @@ use tollgate_vm::tokens_root;
 
 use super::grid::cut;
 use super::{Engine, Run};
+use crate::kernels::vectorised;
 use crate::spec::layout::PANEL_ROWS;
 
 /// Rows are gathered a panel at a time, or fewer if those would not stay in cache until hashed.
@@ -38,7 +39,7 @@ impl Engine {
     }
 
     /// The root of each of some of the cache's rows. A row never changes once its position is done.
-    pub fn row_roots(&self, run: &Run, positions: Range<usize>) -> Vec<Root> {
+    pub(crate) fn row_roots(&self, run: &Run, positions: Range<usize>) -> Vec<Root> {
         let layout = self.model.cache_layout();
         // Gathering and hashing take about a cycle a byte.
         let cycles = positions.len() * layout.row_stride;
@@ -48,10 +49,8 @@ impl Engine {
         let mut roots = vec![Root::zeroed(); positions.len()];
         let pieces = cut(positions, together).zip(roots.chunks_mut(together));
         pass.for_each(cycles, pieces, |(positions, roots)| {
-            let rows = self.isa.vectorised(
-                #[inline(always)]
-                || run.cache.rows(positions, layout.row_stride / size_of::<i16>()),
-            );
+            let stride = layout.row_stride / size_of::<i16>();
+            let rows = vectorised!(self.isa, run.cache.rows(positions, stride));
             roots.copy_from_slice(&Tree::floor_of(cast_slice(&rows), layout.row_depth()));
         });
         roots

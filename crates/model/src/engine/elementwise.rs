@@ -1,16 +1,26 @@
 //! The specification's formulas over whole vectors, in loops that the compiler vectorises.
 //!
-//! Everything here is inlined into [`Isa::vectorised`](crate::kernels::Isa::vectorised).
+//! Everything here is inlined into [`vectorised`](crate::kernels::vectorised).
+
+use tollgate_vm::Token;
 
 use crate::kernels::ColumnPair;
 use crate::spec::fixed::{self, ACTIVATION_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 use crate::spec::tables::Tables;
-use crate::weights::Matrix;
+use crate::weights::Weights;
+
+/// What becomes of a product.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effect {
+    Replace,
+    Add,
+}
 
 #[inline(always)]
-pub fn embed(embedding: Matrix, row: usize, residual: &mut [i32]) {
+pub fn embed(weights: &Weights, token: Token, residual: &mut [i32]) {
+    let (embedding, row) = (weights.embedding(), weights.shape().embedding_row(token));
     let first = row / PANEL_ROWS * PANEL_ROWS;
     let panel: &[ColumnPair<i8>] = embedding.slice(first..first + PANEL_ROWS).panels.as_chunks().0;
     let (panel, scale) = (panel.as_chunks::<{ PANEL_ROWS / 2 }>().0, embedding.scales[row]);
@@ -40,6 +50,28 @@ pub fn narrow(activations: &[i32], input: &mut [i16]) -> u32 {
     shift
 }
 
+/// Turns the `sums` of a matrix's rows into activations.
+///
+/// A panel at a time: there is often only one, which a loop of unknown length would leave to its
+/// scalar tail.
+#[inline(always)]
+pub fn scale(sums: &[i32], scales: &[i32], input_shift: u32, effect: Effect, results: &mut [i32]) {
+    let shift = fixed::product_shift(input_shift);
+    let panels = sums.as_chunks::<PANEL_ROWS>().0.iter().zip(scales.as_chunks::<PANEL_ROWS>().0);
+    for ((sums, scales), results) in panels.zip(results.as_chunks_mut::<PANEL_ROWS>().0) {
+        let mut products = [0; PANEL_ROWS];
+        for row in 0..PANEL_ROWS {
+            products[row] = fixed::multiply(sums[row], scales[row], shift);
+        }
+        if effect == Effect::Add {
+            for row in 0..PANEL_ROWS {
+                products[row] = results[row].saturating_add(products[row]);
+            }
+        }
+        *results = products;
+    }
+}
+
 #[inline(always)]
 pub fn normalise(shape: &Shape, residual: &[i32], gains: &[i32], normalised: &mut [i32]) {
     let mut squares = 0_u64;
@@ -54,7 +86,8 @@ pub fn normalise(shape: &Shape, residual: &[i32], gains: &[i32], normalised: &mu
 
 /// Fills the first half of `rotations` with cosines and the second with sines.
 #[inline(always)]
-pub fn rotations(tables: &Tables, position: usize, frequencies: &[u32], rotations: &mut [i32]) {
+pub fn rotations(weights: &Weights, position: usize, rotations: &mut [i32]) {
+    let (tables, frequencies) = (Tables::get(), weights.frequencies());
     let (cosines, sines) = rotations.split_at_mut(frequencies.len());
     for ((cosine, sine), &frequency) in cosines.iter_mut().zip(sines).zip(frequencies) {
         (*cosine, *sine) = fixed::rotation(tables, position, frequency);
@@ -122,6 +155,16 @@ pub fn softmax(tables: &Tables, scores: &mut [i32], visible: usize, weights: &mu
         sum = sum.wrapping_add(*weight as u32);
     }
     fixed::attention_reciprocal(sum)
+}
+
+/// A panel of weighted `sums` of values, divided by the sum of their weights.
+#[inline(always)]
+pub fn means(sums: &[i32; PANEL_ROWS], reciprocal: i32) -> [i32; PANEL_ROWS] {
+    let mut means = [0; PANEL_ROWS];
+    for row in 0..PANEL_ROWS {
+        means[row] = fixed::attention_mean(sums[row], reciprocal);
+    }
+    means
 }
 
 /// Replaces each gate with its activation.

@@ -2,16 +2,17 @@
 //!
 //! Every scale belongs to one token and every sum wraps. So the engine may batch, thread and
 //! vectorise as it likes, and still leave the bytes that the reference leaves.
+//!
+//! The forward pass is [`Batch::forward`]. [`lone`] has a second, for one position on many threads.
+//! Both are made of [`elementwise`], [`attention`] and the [kernels](crate::kernels)' one product.
 
 mod attention;
 mod batch;
 mod cache;
 mod commitment;
 mod elementwise;
-mod exchange;
 mod grid;
 mod lone;
-mod projection;
 mod run;
 mod shares;
 mod threads;
@@ -20,13 +21,13 @@ use std::sync::Arc;
 
 use tollgate_vm::{NodeIndex, Sampling, Task, Token, tokens_root};
 
-use self::batch::{Batch, Slot};
+use self::batch::{BAND, Batch};
 pub use self::commitment::Commitment;
 pub use self::run::{Run, TaskError};
-use self::threads::Threads;
-use crate::kernels::{Isa, Kernels};
+use self::threads::{Pass, Threads};
+use crate::kernels::{Isa, Kernels, product_cycles};
 use crate::model::Model;
-use crate::spec::graph::{Node, NodeKind};
+use crate::spec::graph::NodeKind;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::memory::Scratch;
 
@@ -36,6 +37,15 @@ pub struct Engine {
     model: Arc<Model>,
     isa: Isa,
     threads: Threads,
+}
+
+/// One position in a batch.
+#[derive(Clone, Copy)]
+struct Slot {
+    /// An index into the batch's runs.
+    run: usize,
+    position: usize,
+    token: Token,
 }
 
 impl Engine {
@@ -53,7 +63,7 @@ impl Engine {
 
     /// The size of batch beyond which a position gets no cheaper.
     pub fn batch_positions(&self) -> usize {
-        projection::BAND * self.threads.count().div_ceil(2).min(4)
+        BAND * self.threads.count().div_ceil(2).min(4)
     }
 
     /// Does one batch: a position of each unfinished run, and then, first come first served and
@@ -61,14 +71,14 @@ impl Engine {
     ///
     /// To abandon a run, drop it.
     pub fn advance(&self, runs: &mut [&mut Run], max_positions: usize) {
-        let (slots, sampling) = plan(runs, max_positions);
+        let (slots, samplers) = plan(runs, max_positions);
         if slots.is_empty() {
             return;
         }
         self.make_room(runs, &slots);
-        let tokens = self.draw(runs, &slots, sampling);
+        let tokens = self.forward(runs, &slots, samplers);
 
-        for slot in &slots[sampling..] {
+        for slot in &slots[samplers..] {
             runs[slot.run].finish_position(slot.position);
         }
         for (slot, token) in slots.iter().zip(tokens) {
@@ -83,18 +93,22 @@ impl Engine {
         runs.iter_mut().for_each(|run| run.cache.resize(run.position()));
     }
 
-    /// Takes `slots` through the graph, and returns the tokens of the first few, which sample.
-    fn draw(&self, runs: &mut [&mut Run], slots: &[Slot], sampling: usize) -> Vec<Token> {
-        if let (&[slot], 1) = (slots, sampling) {
-            let cycles = projection::cycles(self.model.weights().bytes().len(), 1);
-            let pass = self.threads.begin_pass(cycles);
+    /// Takes `slots` through the graph, and returns the tokens of the `samplers` that come first.
+    fn forward(&self, runs: &mut [&mut Run], slots: &[Slot], samplers: usize) -> Vec<Token> {
+        if let (&[slot], 1) = (slots, samplers) {
+            let pass = self.begin_pass(1);
             if pass.threads() > 1 {
                 return vec![lone::decode(self, &pass, runs[slot.run], slot)];
             }
         }
-        let mut batch = Batch::new(self, runs, slots, sampling);
+        let mut batch = Batch::new(self, runs, slots, samplers);
         batch.forward();
         batch.sample()
+    }
+
+    /// Begins to take so many `slots` through the graph.
+    fn begin_pass(&self, slots: usize) -> Pass<'_> {
+        self.threads.begin_pass(product_cycles(self.model.weights().bytes().len(), slots))
     }
 
     /// Gives each slot a row of its run's cache. A cache that grows is copied to fresh memory, whose
@@ -121,28 +135,25 @@ impl Engine {
 
     /// Takes `run` and its `scratch` from boundary `index`, where they must be, to the next.
     pub fn apply(&self, run: &mut Run, scratch: &mut Scratch, index: NodeIndex) {
-        let Node { position, layer, kind } = self.model.shape().node(index);
-        let needs_logits =
-            matches!(kind, NodeKind::OutputNorm | NodeKind::Logits | NodeKind::Sample);
-        if run.is_finished() || needs_logits && run.sampled_at(position).is_none() {
+        let (shape, node) = (self.model.shape(), self.model.shape().node(index));
+        let position = node.position;
+        if run.is_finished() || node.kind.serves_sampling() && run.sampled_at(position).is_none() {
             return;
         }
         run.cache.extend(position + 1);
-        if kind == NodeKind::Finish {
-            run.finish_position(position);
-            *scratch = Scratch::zero(self.model.scratch_layout());
-            return;
-        }
-        let (slots, runs) = ([Slot { run: 0, position, token: run.token(position) }], &mut [run]);
-        let mut batch = Batch::new(self, runs, &slots, 1);
-        batch.load(scratch);
-        if kind == NodeKind::Sample {
-            let token = batch.sample()[0];
-            drop(batch);
-            runs[0].push_output(token);
-        } else {
-            batch.apply(kind, layer, 1);
-            batch.store(scratch);
+        match node.kind {
+            NodeKind::Sample => {
+                let logits = &scratch.logits[..shape.vocabulary];
+                run.push_output(run.sampler(position).sample(self.isa, logits));
+            }
+            NodeKind::Finish => {
+                run.finish_position(position);
+                *scratch = Scratch::zero(self.model.scratch_layout());
+            }
+            _ => {
+                let slot = Slot { run: 0, position, token: run.token(position) };
+                Batch::new(self, &mut [run], &[slot], 1).apply(node, scratch);
+            }
         }
     }
 
@@ -185,18 +196,18 @@ impl Engine {
 fn plan(runs: &[&mut Run], max_positions: usize) -> (Vec<Slot>, usize) {
     let unfinished = runs.iter().filter(|run| !run.is_finished()).count();
     let mut spare = max_positions.saturating_sub(unfinished);
-    let (mut sampling, mut others) = (Vec::new(), Vec::new());
+    let (mut samplers, mut others) = (Vec::new(), Vec::new());
     for (index, run) in runs.iter().enumerate() {
         let mut position = run.position();
         for token in run.upcoming().take(spare.saturating_add(1)) {
             let slots =
-                if run.sampled_at(position).is_some() { &mut sampling } else { &mut others };
+                if run.sampled_at(position).is_some() { &mut samplers } else { &mut others };
             slots.push(Slot { run: index, position, token });
             position += 1;
         }
         spare -= (position - run.position()).saturating_sub(1);
     }
-    let count = sampling.len();
-    sampling.append(&mut others);
-    (sampling, count)
+    let count = samplers.len();
+    samplers.append(&mut others);
+    (samplers, count)
 }

@@ -1,12 +1,14 @@
 //! One run's state.
 
-use tollgate_vm::{MAX_STOP_TOKENS, NodeIndex, Task, Token, tokens_root};
+use tollgate_vm::{MAX_STOP_TOKENS, NodeIndex, Sampling, Task, Token, tokens_root};
 
 use super::cache::Cache;
+use crate::kernels::{Isa, vectorised};
 use crate::model::Model;
 use crate::spec::memory::{Memory, Scratch};
 use crate::spec::sampling;
 use crate::spec::shape::Shape;
+use crate::spec::tables::Tables;
 
 /// A task that a model cannot run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -116,15 +118,6 @@ impl Run {
         self.claimed = Some(claimed);
     }
 
-    /// The first index at which the output that [`Self::expect`] was given is known to be wrong:
-    /// it has another token there, or should have stopped, or should not have.
-    pub fn first_wrong_token(&self) -> Option<usize> {
-        let (claimed, output) = (self.claimed.as_ref()?, self.output());
-        let agreed = claimed.iter().zip(output).take_while(|(a, b)| a == b).count();
-        let may_be_right = agreed == output.len() && self.finished == (agreed == claimed.len());
-        (!may_be_right).then_some(agreed)
-    }
-
     /// The tokens, known or expected, of the positions that can be run together next.
     pub(super) fn upcoming(&self) -> impl Iterator<Item = Token> {
         let claimed = self.claimed.as_deref().unwrap_or_default();
@@ -144,6 +137,12 @@ impl Run {
         (position + 1).checked_sub(self.task.prompt_len as usize)
     }
 
+    /// How `position`, which must be one that samples, chooses its token.
+    pub(super) fn sampler(&self, position: usize) -> Sampler {
+        let index = self.sampled_at(position).expect("the position samples");
+        Sampler { sampling: self.task.sampling, index }
+    }
+
     pub(super) fn push_output(&mut self, token: Token) {
         self.tokens.push(token);
     }
@@ -152,6 +151,19 @@ impl Run {
     pub(super) fn finish_position(&mut self, position: usize) {
         self.position = position + 1;
         self.finished = sampling::is_complete(&self.task, self.output());
+    }
+}
+
+/// All that one token of the output depends on, besides its logits.
+pub(super) struct Sampler {
+    sampling: Sampling,
+    index: usize,
+}
+
+impl Sampler {
+    pub fn sample(&self, isa: Isa, logits: &[i32]) -> Token {
+        let tables = Tables::get();
+        vectorised!(isa, sampling::sample(tables, logits, &self.sampling, self.index))
     }
 }
 

@@ -17,7 +17,7 @@ impl Avx2 {
     }
 
     #[inline(always)]
-    pub(super) fn vectorised<T>(self, work: impl FnOnce() -> T) -> T {
+    pub(super) fn enable<T>(self, work: impl FnOnce() -> T) -> T {
         #[target_feature(enable = "avx2")]
         fn enabled<T>(work: impl FnOnce() -> T) -> T {
             work()
@@ -42,13 +42,14 @@ impl Avx2 {
     }
 
     pub(super) fn multiply_twins<W: Element>(self, twins: Twins<W>) {
-        // SAFETY: `self` proves the instruction set, and twins share their one vector.
+        // SAFETY: `self` proves the instruction set, and twins are alike, with one vector.
         twins.for_each_tile(|tiles| unsafe { run::<W, 2, 4, 1>(tiles) });
     }
 }
 
 /// # Safety
-/// The tiles are alike, `COUNT` is theirs, and `ACROSS` is 2 or 4.
+/// The processor has AVX2. Every tile has `COUNT` vectors, and as many pairs as the first.
+/// `ACROSS` is 2 or 4.
 #[target_feature(enable = "avx2")]
 unsafe fn run<W: Element, const TILES: usize, const ACROSS: usize, const COUNT: usize>(
     tiles: [&Tile<W>; TILES],

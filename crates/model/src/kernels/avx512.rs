@@ -22,7 +22,7 @@ impl Avx512 {
     }
 
     #[inline(always)]
-    pub(super) fn vectorised<T>(self, work: impl FnOnce() -> T) -> T {
+    pub(super) fn enable<T>(self, work: impl FnOnce() -> T) -> T {
         #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
         fn enabled<T>(work: impl FnOnce() -> T) -> T {
             work()
@@ -53,13 +53,13 @@ impl Avx512 {
     }
 
     pub(super) fn multiply_twins<W: Element>(self, twins: Twins<W>) {
-        // SAFETY: `self` proves the instruction set, and twins share their one vector.
+        // SAFETY: `self` proves the instruction set, and twins are alike, with one vector.
         twins.for_each_tile(|tiles| unsafe { run::<W, 2, 1, 2>(tiles) });
     }
 }
 
 /// # Safety
-/// The tiles are alike, `COUNT` is theirs.
+/// The processor has the features. Every tile has `COUNT` vectors, and as many pairs as the first.
 #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
 unsafe fn run<W: Element, const TILES: usize, const COUNT: usize, const SETS: usize>(
     tiles: [&Tile<W>; TILES],

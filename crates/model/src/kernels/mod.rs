@@ -42,6 +42,24 @@ pub struct Vectors<'a> {
     pub columns: usize,
 }
 
+/// About how long a product takes. Fetching a weight costs as much as using it for eight vectors.
+pub fn product_cycles(weights: usize, vectors: usize) -> usize {
+    weights * (vectors + 8) / 64
+}
+
+/// Evaluates `$work` compiled for the instruction set `$isa`, as far as what it calls is
+/// `#[inline(always)]`. The specification's own formulas are vectorised this way, so there is no
+/// second copy of them to drift.
+macro_rules! vectorised {
+    ($isa:expr, $work:expr) => {
+        $isa.enable(
+            #[inline(always)]
+            || $work,
+        )
+    };
+}
+pub(crate) use vectorised;
+
 /// A set of native kernels. All give the same bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kernels {
@@ -111,16 +129,14 @@ impl Isa {
         vectors: Vectors,
         sums: &mut [i32],
     ) {
+        // With one vector, the first half of the panels is read beside the second.
         let twins = if vectors.count == 1 { sums.len() / (2 * PANEL_ROWS) } else { 0 };
         let (both, panels) = panels.split_at(twins * vectors.columns);
         let (their_sums, sums) = sums.split_at_mut(twins * 2 * PANEL_ROWS);
         if twins > 0 {
             let halves = both.split_at(both.len() / 2).into();
-            self.multiply_twins(
-                halves,
-                vectors,
-                their_sums.split_at_mut(twins * PANEL_ROWS).into(),
-            );
+            let their_sums = their_sums.split_at_mut(twins * PANEL_ROWS).into();
+            self.multiply_twins(halves, vectors, their_sums);
         }
         let product = Checked::new(panels, vectors, sums);
         match self {
@@ -154,17 +170,15 @@ impl Isa {
         }
     }
 
-    /// Runs `work` compiled for this instruction set, if it and all that it calls is
-    /// `#[inline(always)]`. The specification's own formulas are vectorised this way, so there is
-    /// no second copy of them to drift.
+    /// See [`vectorised`], which sees to it that `work` is inlined.
     #[inline(always)]
-    pub fn vectorised<T>(self, work: impl FnOnce() -> T) -> T {
+    pub fn enable<T>(self, work: impl FnOnce() -> T) -> T {
         match self {
             Self::Scalar => work(),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx2(isa) => isa.vectorised(work),
+            Self::Avx2(isa) => isa.enable(work),
             #[cfg(target_arch = "x86_64")]
-            Self::Avx512(isa) => isa.vectorised(work),
+            Self::Avx512(isa) => isa.enable(work),
         }
     }
 }

@@ -114,7 +114,7 @@ pub unsafe fn run<
     for pass in 0..PANEL_ROWS / (ACROSS * R::LANES) {
         let row = pass * ACROSS * R::LANES;
         // SAFETY: a `Checked`'s panels and vectors have `pairs` pairs, a multiple of the step, and
-        // each vector has a panel's worth of sums. A prefetch may name any address.
+        // the rest is the caller's promise.
         unsafe {
             let mut sums = [[[[R::splat(0); ACROSS]; COUNT]; SETS]; TILES];
             for step in 0..tiles[0].pairs / STEP_PAIRS {
@@ -158,7 +158,7 @@ impl<W: Element> Tile<W> {
     ) {
         for vector in 0..COUNT {
             for register in 0..ACROSS {
-                // SAFETY: the caller's.
+                // SAFETY: each of the tile's `COUNT` vectors has sums for all of a panel's rows.
                 unsafe {
                     let mut sum = sums[0][vector][register];
                     for set in 1..SETS {
@@ -182,7 +182,8 @@ impl<W: Element> Tile<W> {
         row: usize,
         sums: &mut [[R; ACROSS]; COUNT],
     ) {
-        // SAFETY: the caller's.
+        // SAFETY: the panel and each of the `COUNT` vectors have this pair, and the registers end
+        // within the panel's rows. A prefetch may name any address.
         unsafe {
             let columns = self.panel.add(pair).cast::<W>().add(2 * row);
             let ahead = if COUNT == 1 { LONE_PREFETCH_BYTES } else { PREFETCH_BYTES };

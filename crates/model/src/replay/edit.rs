@@ -84,7 +84,7 @@ impl Model {
                 wide(&scratch.residual, shape.width)
             }
             NodeKind::AttentionNorm | NodeKind::FeedNorm => input(shape.width),
-            NodeKind::Qkv => wide(&scratch.product, shape.query_width() + 2 * shape.kv_width()),
+            NodeKind::Qkv => wide(&scratch.product, shape.qkv_width()),
             NodeKind::Rotate => cached(node.layer * cache.layer_bytes, cache.layer_bytes),
             NodeKind::Attend => input(shape.query_width()),
             NodeKind::GateUp => wide(&scratch.product, 2 * shape.padded_hidden()),

@@ -50,7 +50,7 @@ struct Author<'r> {
 impl<'r> Author<'r> {
     fn node(&self, kind: NodeKind) {
         let (layer, scratch) = (&self.weights.layers[0], self.scratch);
-        if matches!(kind, NodeKind::OutputNorm | NodeKind::Logits | NodeKind::Sample) {
+        if kind.serves_sampling() {
             self.halt_within_prompt();
         }
         match kind {

@@ -29,11 +29,11 @@ pub enum NodeKind {
     Activate,
     /// Projects the hidden vector and adds it to the residual stream.
     Down,
-    /// RMSNorm before the logits. Does nothing before the prompt's last position.
+    /// RMSNorm before the logits.
     OutputNorm,
-    /// Projects to logits. Does nothing before the prompt's last position.
+    /// Projects to logits.
     Logits,
-    /// Appends a token to the output. Does nothing before the prompt's last position.
+    /// Appends a token to the output.
     Sample,
     /// Applies the stop rule, and zeroes scratch.
     Finish,
@@ -58,6 +58,12 @@ impl NodeKind {
 
     /// A position's nodes after its layers.
     pub const CLOSING: [Self; 4] = [Self::OutputNorm, Self::Logits, Self::Sample, Self::Finish];
+
+    /// Whether it is needed only where a token is sampled, and so does nothing before the prompt's
+    /// last position.
+    pub const fn serves_sampling(self) -> bool {
+        matches!(self, Self::OutputNorm | Self::Logits | Self::Sample)
+    }
 
     /// What people call it.
     pub const fn name(self) -> &'static str {

@@ -103,7 +103,7 @@ impl WeightLayout {
         let embedding = regions.matrix(shape.padded_vocabulary(), width);
         let layer = |_| LayerLayout {
             attention_norm: regions.take::<i32>(width),
-            qkv: regions.matrix(shape.query_width() + 2 * shape.kv_width(), width),
+            qkv: regions.matrix(shape.qkv_width(), width),
             attention_output: regions.matrix(width, shape.query_width()),
             feed_norm: regions.take::<i32>(width),
             gate_up: regions.matrix(2 * hidden, width),
@@ -171,7 +171,6 @@ impl ScratchLayout {
     /// Lays out the scratch of `shape`.
     pub fn new(shape: &Shape) -> Self {
         let (width, hidden) = (shape.padded_width(), shape.padded_hidden());
-        let qkv = shape.query_width() + 2 * shape.kv_width();
         let longest_list = shape.context.max(shape.vocabulary).next_multiple_of(PANEL_ROWS);
         let mut regions = Regions { end: 0 };
         Self {
@@ -179,7 +178,7 @@ impl ScratchLayout {
             input: regions.take::<i16>(width.max(hidden).max(shape.query_width())),
             input_shift: regions.take::<u32>(1),
             query: regions.take::<i16>(shape.query_width()),
-            product: regions.take::<i32>(width.max(2 * hidden).max(qkv)),
+            product: regions.take::<i32>(width.max(2 * hidden).max(shape.qkv_width())),
             logits: regions.take::<i32>(shape.padded_vocabulary()),
             work: regions.take::<i32>(2 * PANEL_ROWS + longest_list),
             bytes: regions.end,

@@ -25,7 +25,7 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
     cache.resize(node.position + 1, vec![0; shape.layers * 2 * shape.kv_width()]);
 
     match node.kind {
-        NodeKind::Embed => embed(shape, weights.embedding(), token as usize, scratch),
+        NodeKind::Embed => embed(weights.embedding(), shape.embedding_row(token), scratch),
         NodeKind::AttentionNorm => normalise(shape, layer.attention_norm, scratch),
         NodeKind::Qkv => project(layer.qkv, scratch),
         NodeKind::Rotate => rotate(weights, node, scratch, &mut cache[node.position]),
@@ -49,9 +49,7 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
     }
 }
 
-/// A token outside the vocabulary counts as the last one in it, so that no prompt can trap a run.
-fn embed(shape: &Shape, embedding: Matrix, token: usize, scratch: &mut Scratch) {
-    let row = token.min(shape.vocabulary - 1);
+fn embed(embedding: Matrix, row: usize, scratch: &mut Scratch) {
     for (column, value) in scratch.residual.iter_mut().enumerate() {
         let weight = embedding.weight(row, column).into();
         *value = fixed::multiply(weight, embedding.scales[row], SCALE_BITS - ACTIVATION_BITS);

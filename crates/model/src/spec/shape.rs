@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::{LEAF_BYTES, MAX_DEPTH};
+use tollgate_vm::Token;
 
 use super::layout::{CacheLayout, PANEL_ROWS, WeightLayout};
 
@@ -146,8 +147,23 @@ impl Shape {
         self.kv_heads * self.padded_head()
     }
 
+    /// The stored length of all of a position's queries, keys and values in one layer.
+    pub const fn qkv_width(&self) -> usize {
+        self.query_width() + 2 * self.kv_width()
+    }
+
     /// How many query heads share a key head.
     pub const fn group(&self) -> usize {
         self.heads / self.kv_heads
+    }
+
+    /// The stored length of the queries that share a key head.
+    pub const fn group_width(&self) -> usize {
+        self.group() * self.padded_head()
+    }
+
+    /// A token outside the vocabulary counts as the last one in it, so that no prompt can trap a run.
+    pub fn embedding_row(&self, token: Token) -> usize {
+        (token as usize).min(self.vocabulary - 1)
     }
 }

@@ -83,7 +83,7 @@ fn a_right_answer_is_replayed_in_one_batch() {
         (finished(&engine, &task(&prompt, WARM, 30), &prompt), start(&engine, &prompt, 30));
     replay.expect(original.output().to_vec());
     engine.advance(&mut [&mut replay], usize::MAX);
-    assert!(replay.is_finished() && replay.first_wrong_token().is_none());
+    assert!(replay.is_finished() && replay.output() == original.output());
     assert_eq!(engine.commit(&replay), engine.commit(&original));
 }
 
@@ -105,9 +105,8 @@ fn one_batch_finds_the_first_wrong_token_and_the_replay_ends_right_anyway() {
         let mut replay = start(&engine, &prompt, 30);
         replay.expect(claimed);
         engine.advance(&mut [&mut replay], usize::MAX);
-        assert_eq!(replay.first_wrong_token(), Some(wrong));
+        assert_eq!(replay.output(), &right[..right.len().min(wrong + 1)]);
         engine.finish(&mut replay);
-        assert_eq!(replay.first_wrong_token(), Some(wrong));
         assert_eq!(engine.commit(&replay), engine.commit(&original));
     }
 }

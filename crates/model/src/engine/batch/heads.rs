@@ -1,74 +1,103 @@
 //! The nodes of a batch that write the caches and read them.
 
+use std::ops::Range;
+
 use super::{Batch, Grids};
-use crate::engine::attention::{self, Attention, Newest};
-use crate::engine::elementwise;
+use crate::engine::attention::{Newest, Queries};
+use crate::engine::{Slot, elementwise};
+use crate::kernels::vectorised;
+use crate::spec::layout::PANEL_ROWS;
+use crate::spec::shape::Shape;
+
+/// The queries that share one reading of a head's keys and values: a full tile of the kernels.
+const QUERIES_TOGETHER: usize = 12;
 
 impl Batch<'_, '_> {
-    pub(super) fn rotate(&mut self, layer: usize, live: usize) {
-        let (engine, all) = (self.engine, self.slots.len());
+    pub(super) fn rotate_and_attend(&mut self, layer: usize) {
+        let is_one_each = self.slots.iter().map(|slot| slot.run).eq(0..self.runs.len());
+        let is_decoding = is_one_each && self.samplers == self.slots.len();
+        if is_decoding && self.samplers >= self.pass.threads() {
+            return self.rotate_and_attend_run_by_run(layer);
+        }
+        self.rotate(layer);
+        self.attend(layer);
+    }
+
+    /// Rotates the queries of live slots, and caches the keys and values of all.
+    pub(super) fn rotate(&mut self, layer: usize) {
+        let (isa, live, all) = (self.isa, self.live, self.slots.len());
         let Grids { query, product, rotations, cached, .. } = &mut self.grids;
         let cycles = all * (query.width() + cached.width());
         let rows = query.rows_mut(0..all).zip(cached.rows_mut(0..all)).enumerate();
         self.pass.for_each(cycles, rows, |(slot, (query, cached))| {
             let (queries, rest) = product.row(slot).split_at(query.len());
-            let (rotations, (keys, values)) =
-                (rotations.row(slot), rest.split_at(cached.len() / 2));
-            engine.isa.vectorised(
-                #[inline(always)]
-                || {
-                    if slot < live {
-                        elementwise::rotate_queries(rotations, queries, query);
-                    }
-                    elementwise::rotate_keys_and_narrow_values(rotations, keys, values, cached);
-                },
-            );
-        });
-        engine.isa.vectorised(
-            #[inline(always)]
-            || {
-                for (index, slot) in self.slots.iter().enumerate() {
-                    self.runs[slot.run].cache.write(layer, slot.position, cached.row(index));
+            let (keys, values) = rest.split_at(cached.len() / 2);
+            let rotations = rotations.row(slot);
+            vectorised!(isa, {
+                if slot < live {
+                    elementwise::rotate_queries(rotations, queries, query);
                 }
-            },
-        );
+                elementwise::rotate_keys_and_narrow_values(rotations, keys, values, cached);
+            });
+        });
+        vectorised!(isa, {
+            for (index, slot) in self.slots.iter().enumerate() {
+                self.runs[slot.run].cache.write(layer, slot.position, cached.row(index));
+            }
+        });
     }
 
-    pub(super) fn attend(&mut self, layer: usize, live: usize) {
-        let (slots, queries) = (&self.slots[..live], &self.grids.query);
-        Attention { layer, runs: self.runs, slots, queries }.run(
-            self.engine,
-            &self.pass,
-            &mut self.grids.product,
-        );
-        self.set_inputs(live, self.engine.model.shape().query_width(), |_, _| {});
+    /// A piece of work is one key head, for a few neighbouring slots.
+    pub(super) fn attend(&mut self, layer: usize) {
+        let (isa, shape, slots) = (self.isa, self.weights.shape(), &self.slots[..self.live]);
+        let Grids { query, product, .. } = &mut self.grids;
+        let bands = neighbours(slots, (QUERIES_TOGETHER / shape.group()).max(1));
+        let mut blocks = product.blocks(bands, 0..shape.query_width(), shape.group_width());
+        // One head's blocks in a row find its keys and values still in the cache.
+        blocks.sort_by_key(|block| (slots[block.rows.start].run, block.columns.start));
+        self.pass.for_each(cycles(shape, slots), &mut blocks, |block| {
+            let run = &self.runs[slots[block.rows.start].run];
+            let head = run.cache.head(layer, block.columns.start / shape.group_width());
+            let groups = block.rows.clone().map(|slot| &query.row(slot)[block.columns.clone()]);
+            let queries = Queries { isa, shape, slots: &slots[block.rows.clone()] };
+            queries.attend(groups, head, &mut block.parts);
+        });
+        self.set_inputs(shape.query_width(), |_, _| {});
     }
 
-    /// Whether every run is decoding one position, and there are enough of them to go round.
-    pub(super) fn suits_run_by_run(&self) -> bool {
-        let is_one_each = self.slots.iter().map(|slot| slot.run).eq(0..self.runs.len());
-        is_one_each && self.sampling == self.slots.len() && self.sampling >= self.pass.threads()
-    }
-
-    /// Rotates and attends in one step, where the two would make the threads meet three times.
-    pub(super) fn attend_run_by_run(&mut self, layer: usize) {
-        let (isa, shape, slots) = (self.engine.isa, self.engine.model.shape(), self.slots);
+    /// Where every run decodes one position and there are enough to go round, a piece of work is a
+    /// run. The threads then meet once, where the two nodes would make them meet three times.
+    fn rotate_and_attend_run_by_run(&mut self, layer: usize) {
+        let (isa, shape, slots) = (self.isa, self.weights.shape(), self.slots);
         let Grids { input, input_shift, product, rotations, .. } = &mut self.grids;
         let rows = product.rows_mut(0..slots.len()).zip(input.rows_mut(0..slots.len()));
         let runs = self.runs.iter_mut().zip(rows.zip(input_shift)).enumerate();
-        self.pass.for_each(attention::cycles(shape, slots), runs, |(index, (run, row))| {
+        self.pass.for_each(cycles(shape, slots), runs, |(index, (run, row))| {
             let ((product, input), shift) = row;
             let (means, projected) = product.split_at_mut(shape.query_width());
-            let newest = Newest { slot: slots[index], rotations: rotations.row(index), projected };
+            let (slot, rotations) = (slots[index], rotations.row(index));
+            let newest = Newest { isa, shape, slot, rotations, projected };
             let heads = &mut run.cache.heads_mut()[layer * shape.kv_heads..];
-            let groups = means.chunks_mut(shape.group() * shape.padded_head());
-            for (number, (group, head)) in groups.zip(heads).enumerate() {
-                newest.attend(isa, shape, number, head, group);
+            for (number, (group, head)) in
+                means.chunks_mut(shape.group_width()).zip(heads).enumerate()
+            {
+                newest.attend(number, head, group);
             }
-            *shift = isa.vectorised(
-                #[inline(always)]
-                || elementwise::narrow(means, input),
-            );
+            *shift = vectorised!(isa, elementwise::narrow(means, input));
         });
     }
+}
+
+/// Cuts `slots` into consecutive positions of one run, at `most` so many at a time.
+fn neighbours(slots: &[Slot], most: usize) -> impl Iterator<Item = Range<usize>> {
+    let runs = slots.chunk_by(|a, b| a.run == b.run && a.position + 1 == b.position);
+    runs.flat_map(move |slots| slots.chunks(most)).scan(0, |end, band| {
+        *end += band.len();
+        Some(*end - band.len()..*end)
+    })
+}
+
+/// About how long one layer's attention takes.
+fn cycles(shape: &Shape, slots: &[Slot]) -> usize {
+    slots.iter().map(|slot| slot.position + PANEL_ROWS).sum::<usize>() * shape.query_width() / 8
 }

@@ -3,14 +3,15 @@
 //! Every step of a pass has a place of its own, written once. So nobody waits for a thread that is
 //! behind: it finds its pieces taken and their results there, and catches up.
 
+use std::hint::black_box;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::shares::{self, Share, share_of};
-use super::threads::wait_until;
+use crate::engine::shares::{self, Share, share_of};
+use crate::engine::threads::wait_until;
 use crate::spec::layout::PANEL_ROWS;
 use crate::weights::Matrix;
 
@@ -44,8 +45,10 @@ pub struct Exchange {
 }
 
 impl Exchange {
-    /// Readies it for a pass of so many `steps`, which have so many `results` in all.
-    pub fn reset(&mut self, threads: usize, steps: usize, results: usize) {
+    /// Readies it for a pass, given how many results each of its `steps` has.
+    pub fn reset(&mut self, threads: usize, steps: impl Iterator<Item = usize>) {
+        let (steps, results) =
+            steps.fold((0, 0), |(count, sum), results| (count + 1, sum + results));
         (self.threads, self.is_over) = (threads, AtomicBool::new(false));
         self.shares.clear();
         self.shares.resize_with(steps * threads, Share::default);
@@ -92,8 +95,8 @@ impl Member<'_> {
         mut work: impl FnMut(Range<usize>, &mut [i32]),
     ) {
         let Exchange { threads, shares, done, .. } = self.exchange;
-        let (shares, pieces) =
-            (&shares[self.step * threads..][..*threads], results.len().div_ceil(length));
+        let shares = &shares[self.step * threads..][..*threads];
+        let pieces = results.len().div_ceil(length);
         let mut finish = |piece: usize| {
             let columns = piece * length..results.len().min((piece + 1) * length);
             work(columns.clone(), &mut results[columns.clone()]);
@@ -114,18 +117,10 @@ impl Member<'_> {
     }
 
     /// Waits for all of the step's `results`, and goes on to the next unless the pass is over.
-    ///
-    /// Decoding is bound by memory, so the wait is spent on this thread's share of what is `ahead`.
     pub fn collect(&mut self, results: &mut [i32], ahead: &[Matrix]) -> Option<()> {
-        let Exchange { threads, done, is_over, .. } = self.exchange;
+        let Exchange { done, is_over, .. } = self.exchange;
         let is_ready = || done[self.step].0.load(Acquire) == results.len() || is_over.load(Relaxed);
-        let stretches = ahead.iter().flat_map(|matrix| {
-            let own = share_of(matrix.rows() / PANEL_ROWS, self.thread, *threads);
-            matrix.slice(own.start * PANEL_ROWS..own.end * PANEL_ROWS).panels.chunks(STRETCH_BYTES)
-        });
-        for stretch in stretches.take(AHEAD_BYTES / STRETCH_BYTES).take_while(|_| !is_ready()) {
-            std::hint::black_box(stretch.iter().step_by(LINE_BYTES).fold(0, |all, it| all | it));
-        }
+        self.read_ahead(ahead, is_ready);
         wait_until(is_ready);
         if is_over.load(Relaxed) {
             return None;
@@ -135,11 +130,22 @@ impl Member<'_> {
         (self.step, self.results) = (self.step + 1, later);
         // Asking for every line first lets the misses overlap.
         let lines = |it: &Results| it.0[0].load(Relaxed) | it.0[LINE_BYTES / 8].load(Relaxed);
-        std::hint::black_box(these.iter().map(lines).fold(0, |all, it| all | it));
+        black_box(these.iter().map(lines).fold(0, |all, it| all | it));
         let panels = cast_slice_mut::<_, u64>(results).as_chunks_mut().0;
         for (panel, shared) in panels.iter_mut().zip(these) {
             *panel = shared.0.each_ref().map(|word| word.load(Relaxed));
         }
         Some(())
+    }
+
+    /// Decoding is bound by memory, so a wait is spent fetching this thread's share of `matrices`.
+    fn read_ahead(&self, matrices: &[Matrix], is_ready: impl Fn() -> bool) {
+        let stretches = matrices.iter().flat_map(|matrix| {
+            let own = share_of(matrix.rows() / PANEL_ROWS, self.thread, self.threads());
+            matrix.slice(own.start * PANEL_ROWS..own.end * PANEL_ROWS).panels.chunks(STRETCH_BYTES)
+        });
+        for stretch in stretches.take(AHEAD_BYTES / STRETCH_BYTES).take_while(|_| !is_ready()) {
+            black_box(stretch.iter().step_by(LINE_BYTES).fold(0, |all, it| all | it));
+        }
     }
 }

@@ -1,0 +1,110 @@
+//! The nodes of a batch that multiply a matrix by its inputs.
+
+use std::cell::Cell;
+use std::ops::Range;
+
+use super::{Batch, Grids};
+use crate::engine::elementwise::{self, Effect};
+use crate::engine::grid::{Block, Grid, cut};
+use crate::kernels::{Isa, Vectors, product_cycles, vectorised};
+use crate::spec::layout::PANEL_ROWS;
+use crate::weights::Matrix;
+
+/// The positions that share one reading of the weights: enough to hide memory behind arithmetic,
+/// and few enough for their inputs to stay in the second-level cache.
+pub const BAND: usize = 96;
+
+/// Blocks for each thread. With many, the last to finish keeps the others waiting less.
+const BLOCKS_PER_THREAD: usize = 8;
+
+/// The grid that a product goes to.
+#[derive(Clone, Copy)]
+enum Target {
+    Product,
+    Residual,
+    Logits,
+}
+
+impl Batch<'_, '_> {
+    pub(super) fn project(&mut self, matrix: Matrix) {
+        self.multiply(matrix, 0..matrix.rows(), self.live, Target::Product);
+    }
+
+    pub(super) fn project_into_residual(&mut self, matrix: Matrix) {
+        self.multiply(matrix, 0..matrix.rows(), self.live, Target::Residual);
+    }
+
+    pub(super) fn project_into_logits(&mut self, matrix: Matrix) {
+        self.multiply(matrix, 0..matrix.rows(), self.live, Target::Logits);
+    }
+
+    /// Only live slots need queries, but the cache needs every slot's keys and values.
+    pub(super) fn project_qkv(&mut self, qkv: Matrix) {
+        let (queries, all) = (self.weights.shape().query_width(), self.slots.len());
+        if self.live == all {
+            return self.project(qkv);
+        }
+        self.multiply(qkv, 0..queries, self.live, Target::Product);
+        self.multiply(qkv, queries..qkv.rows(), all, Target::Product);
+    }
+
+    /// Some `rows` of `matrix`, times the inputs of so many `slots` from the first.
+    fn multiply(&mut self, matrix: Matrix, rows: Range<usize>, slots: usize, target: Target) {
+        if slots == 0 {
+            return;
+        }
+        let Grids { residual, input, input_shift, product, logits, .. } = &mut self.grids;
+        let (results, effect) = match target {
+            Target::Product => (product, Effect::Replace),
+            Target::Residual => (residual, Effect::Add),
+            Target::Logits => (logits, Effect::Replace),
+        };
+        let cycles = product_cycles(rows.len() * matrix.columns, slots);
+        let bands = slots.div_ceil(BAND);
+        let blocks_across = match self.pass.threads_for(cycles) {
+            1 => 1,
+            threads => (threads * BLOCKS_PER_THREAD).div_ceil(bands),
+        };
+        let across = rows.len().div_ceil(blocks_across).next_multiple_of(PANEL_ROWS);
+        let mut blocks = results.blocks(cut(0..slots, slots.div_ceil(bands)), rows, across);
+        let projection = Projection { isa: self.isa, matrix, input, input_shift, effect };
+        self.pass.for_each(cycles, &mut blocks, |block| projection.fill(block));
+    }
+}
+
+/// What all the blocks of one product have in common.
+struct Projection<'a> {
+    isa: Isa,
+    matrix: Matrix<'a>,
+    input: &'a Grid<i16>,
+    input_shift: &'a [u32],
+    effect: Effect,
+}
+
+impl Projection<'_> {
+    /// A block's rows are slots, and its columns are rows of the matrix.
+    fn fill(&self, block: &mut Block<i32>) {
+        thread_local!(static SUMS: Cell<Grid<i32>> = Cell::default());
+        let mut sums = SUMS.take();
+        let vectors = Vectors {
+            values: self.input.rows_from(block.rows.start),
+            stride: self.input.width(),
+            count: block.rows.len(),
+            columns: self.matrix.columns,
+        };
+        let shifts = &self.input_shift[block.rows.clone()];
+        // A band's worth of sums at a time, so that they are scaled before they leave the cache.
+        for rows in cut(block.columns.clone(), BAND / vectors.count * PANEL_ROWS) {
+            let (start, matrix) = (rows.start - block.columns.start, self.matrix.slice(rows));
+            sums.reshape(1, vectors.count * matrix.rows());
+            self.isa.multiply(matrix.panels.as_chunks().0, vectors, sums.row_mut(0));
+            let sums = sums.row(0).chunks_exact(matrix.rows());
+            vectorised!(self.isa, {
+                for ((sums, &shift), part) in sums.zip(shifts).zip(&mut block.parts) {
+                    elementwise::scale(sums, matrix.scales, shift, self.effect, &mut part[start..]);
+                }
+            });
+        }
+        SUMS.set(sums);
+    }
+}

@@ -1,0 +1,53 @@
+//! The nodes of a batch that prepare each slot's vector for a matrix.
+
+use super::{Batch, Grids};
+use crate::engine::elementwise;
+use crate::kernels::vectorised;
+use crate::spec::tables::Tables;
+
+impl Batch<'_, '_> {
+    pub(super) fn embed(&mut self) {
+        let cycles = self.live * self.weights.shape().width * 4;
+        let rows = self.slots.iter().zip(self.grids.residual.rows_mut(0..self.live));
+        self.pass.for_each(cycles, rows, |(slot, residual)| {
+            vectorised!(self.isa, elementwise::embed(self.weights, slot.token, residual));
+        });
+    }
+
+    pub(super) fn normalise(&mut self, gains: &[i32]) {
+        let shape = self.weights.shape();
+        self.set_inputs(
+            gains.len(),
+            #[inline(always)]
+            |residual, product| elementwise::normalise(shape, residual, gains, product),
+        );
+    }
+
+    pub(super) fn activate(&mut self) {
+        let (hidden, tables) = (self.weights.shape().padded_hidden(), Tables::get());
+        self.set_inputs(
+            hidden,
+            #[inline(always)]
+            |_, product| {
+                let (gates, ups) = product.split_at_mut(hidden);
+                elementwise::activate(tables, gates, ups);
+            },
+        );
+    }
+
+    /// For each live slot, lets `make` turn its residual stream and product into `length`
+    /// activations at the start of the product, and narrows those into its input.
+    #[inline(always)]
+    pub(super) fn set_inputs(&mut self, length: usize, make: impl Fn(&[i32], &mut [i32]) + Sync) {
+        let (isa, live) = (self.isa, self.live);
+        let Grids { residual, input, input_shift, product, .. } = &mut self.grids;
+        let rows = product.rows_mut(0..live).zip(input.rows_mut(0..live)).zip(input_shift);
+        self.pass.for_each(live * length * 2, rows.enumerate(), |(slot, row)| {
+            let ((product, input), shift) = row;
+            *shift = vectorised!(isa, {
+                make(residual.row(slot), product);
+                elementwise::narrow(&product[..length], input)
+            });
+        });
+    }
+}
