@@ -90,8 +90,8 @@ fn shapes() -> impl Strategy<Value = Shape> {
 #[derive(Clone, Copy, Debug)]
 pub struct Recipe {
     pub shape: Shape,
-    seed: u64,
-    hostile: bool,
+    pub seed: u64,
+    pub hostile: bool,
 }
 
 impl Recipe {

@@ -110,16 +110,3 @@ fn one_batch_finds_the_first_wrong_token_and_the_replay_ends_right_anyway() {
         assert_eq!(engine.commit(&replay), engine.commit(&original));
     }
 }
-
-#[test]
-fn callers_that_share_an_engines_threads_do_not_disturb_each_other() {
-    let (alone, prompt) = (tiny(), prompt(0, 200, 256));
-    let task = task(&prompt, WARM, 20);
-    let expected = alone.commit(&finished(&alone, &task, &prompt));
-    let shared = Engine::new(alone.model().clone(), tollgate_model::Kernels::best(), 3);
-    let work = || (0..10).all(|_| shared.commit(&finished(&shared, &task, &prompt)) == expected);
-    std::thread::scope(|scope| {
-        let callers = [(); 4].map(|()| scope.spawn(work));
-        assert!(callers.into_iter().all(|caller| caller.join().unwrap()));
-    });
-}

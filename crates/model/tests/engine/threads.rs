@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tollgate_model::{Engine, Kernels, Model, Run, Shape, Weights};
 use tollgate_vm::Sampling;
 
-use crate::cases::{self, prompt, task};
+use crate::cases::{self, Recipe, prompt, task};
 
 const WARM: Sampling = Sampling { temperature_q16: 50_000, top_p_q16: 60_000, seed: 7 };
 
@@ -52,6 +52,18 @@ fn decoding_gives_the_same_bits_on_any_number_of_threads_even_beyond_the_cores()
     }
 }
 
+/// The shapes of `agreement` are too small for one position to wake a helper.
+#[test]
+fn a_lone_position_gives_the_same_bits_on_many_threads_whatever_the_weights() {
+    let one_key_head = Shape { heads: 13, kv_heads: 1, head_size: 70, tied_output: true, ..SHAPE };
+    let wide_heads = Shape { heads: 5, kv_heads: 5, head_size: 250, hidden: 90, ..SHAPE };
+    for (seed, shape) in (0..).zip([SHAPE, one_key_head, wide_heads]) {
+        let model = Recipe { shape, seed, hostile: true }.model();
+        let engine = Engine::new(model.clone(), Kernels::best(), 3);
+        assert!(finished(&engine, 1) == finished(&cases::engine(&model), 1), "{shape:?}");
+    }
+}
+
 #[test]
 fn callers_that_decode_on_the_same_helpers_do_not_disturb_each_other() {
     let model = model();
@@ -60,5 +72,19 @@ fn callers_that_decode_on_the_same_helpers_do_not_disturb_each_other() {
     std::thread::scope(|scope| {
         let callers = [(); 4].map(|()| scope.spawn(|| finished(&shared, 2)));
         assert!(callers.into_iter().all(|caller| caller.join().unwrap() == expected));
+    });
+}
+
+#[test]
+fn callers_that_share_an_engines_threads_do_not_disturb_each_other() {
+    let (alone, prompt) = (cases::engine(&Arc::new(Model::tiny())), prompt(0, 200, 256));
+    let task = task(&prompt, WARM, 20);
+    let expected = alone.commit(&cases::finished(&alone, &task, &prompt));
+    let shared = Engine::new(alone.model().clone(), Kernels::best(), 3);
+    let work =
+        || (0..10).all(|_| shared.commit(&cases::finished(&shared, &task, &prompt)) == expected);
+    std::thread::scope(|scope| {
+        let callers = [(); 4].map(|()| scope.spawn(work));
+        assert!(callers.into_iter().all(|caller| caller.join().unwrap()));
     });
 }
