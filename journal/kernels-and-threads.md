@@ -207,3 +207,17 @@ they do not keep to their own shares, some of which may stay in a third-level ca
 is now the limit.
 
 **The gain cost another goal**: sixteen buyers no longer get three times one buyer's tokens. See [selling.md](selling.md).
+
+## Read again
+
+The tuning had left the batch's forward pass as a loop over a table of nodes, with one match on a node's kind inside another. Both
+passes are now written out from top to bottom, in the names that the reference and the routines use: `Batch::forward` and `lone`'s
+`Walk::forward`. The price is that the order of a layer's nodes is stated once more. The two were not merged behind a trait: one hands
+steps out and the other collects them, so a trait would have shared a dozen lines and hidden the difference (reasoned).
+
+Wall times on a busy machine could not tell the old from the new, so instructions were counted with callgrind, on the AVX2 kernels.
+On `tiny`, on one thread, a pass takes 0.1 to 1.2% fewer in five of the bench's cases. Seeding smollm2's shape and decoding 128 tokens on eight
+threads takes 13,632 million, before and after. AVX-512 cannot be counted that way; its best times on `tiny` are within 1% or better.
+
+The second pass had been tested on one seeded model only, since the random shapes are too small to wake a helper. It is now held to
+the batch on hostile weights too, in three shapes. That found nothing.
