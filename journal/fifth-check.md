@@ -94,7 +94,7 @@ Everything was run once more at `7f46a5f`, which has [the fix](bugs.md), on new 
 | Simulated, from seed 863,000,000 | 10,000 | |
 
 In those two, the replicas' longest readings were 9,459; 6,338; 7,973; 11,617; 9,474 us with the leader paused, and 10,769; 9,384; 9,134; 8,323; 14,749 with the power cut.
-None was traced. The fix has nothing to do with the 1 ms, so that `storm-faults` and `peak-faults` passed this time is presumably chance; the latter read 917 us.
+None was traced then; their like were [later, to the host](slow-checks.md#the-storm-on-machines-of-two-cores). The fix has nothing to do with the 1 ms, so that `storm-faults` and `peak-faults` passed this time is presumably chance; the latter read 917 us.
 By the bare clock, 5 of the 25 would fail, and 5 of the 6. The C loop had 12 and 13 slow first touches.
 
 One goal was missed: with 80 ms between sites, a paused leader stopped receipts for 1.66 s, against 1.5 s. The election took two terms.

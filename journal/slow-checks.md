@@ -238,3 +238,71 @@ So it costs between nothing and 4%. The settings are the whole binary's, and the
 
 The first test of this passed with either setting taken away, so it was replaced. The present one takes 2 faults in 16,384 pages, 583 if the fit is 64, and 16,193 with the default fit.
 It does not notice `disable_large_size_classes`, which was measured only with the pieces of 1 MiB. Whole games in `cargo bench -p tollgate-judge -- moves` peaked at 687 to 734 MiB, in one run on a busy machine.
+
+## The storm on machines of two cores
+
+`storm.json`, with each replica on a virtual machine of two cores, [failed `check-readings`](fifth-check.md#the-1-ms) every time, mostly with 6 to 16 ms on all five
+replicas. That was too regular for chance, and only runs with a backlog did it. The suspects were a cold read of the store, a table that doubles, the reserve
+running out, and the kernel's network work. **It was none of them. The host stops a core of a busy machine for about 10 ms, on a beat of 100 ms, and the guest
+bills part of that to whichever thread had the core.** Nothing was changed, so such a run still fails.
+
+**The readings.** A throwaway build of `f1732ce` logged every long reading, with the thread's faults, switches and reads of the store in that lap. It ran twice
+on new machines, with the leader paused at the peak, and failed both times. The ten replicas had 270 readings over 1 ms, *measured*:
+
+| Of the 270 | |
+|---|--:|
+| Came while the backlog was being filled, with the machines 61 to 94% busy | 267 |
+| Had a page fault, read from the disk, or waited for anything | **0** |
+| Were before the log, where there is no store and no state grows | 115 |
+| Had their thread preempted | 266 |
+| Began in the same 3 ms of every 100, which is another 3 ms on each machine | **224**; at random, 35 |
+
+So the backlog matters because filling it keeps both cores busy for over a minute. Its size does not: the readings began with the first few hundred entries.
+
+**The profile.** In one of the runs, `perf` sampled both cores every 500 us. Its 162 long readings were billed 688 ms, which should have made 1,376 samples. They had 208, and
+only 18 in `handle_softirqs`, where network work is done. In 142, a sample found the thread returning from the other core's call to reschedule, a median of 9.7 ms into the lap.
+The commonest lap has no sample before that one. So the core was not even taking its timer's interrupts.
+
+**A control at the same time.** Beside each replica, a C loop timed 50 us of fixed arithmetic, at ordinary priority, for a tenth of a core.
+
+| While the backlog was filled | Seconds timed | Readings over 1 ms | In each such second | Longest, us |
+|---|--:|--:|--:|--:|
+| Checks | 338 | 267 | 0.79 | 11,014 |
+| The loop | 71 | 48 | 0.68 | 8,571 |
+
+Of the loop's 61 in the whole runs, 33 began in the replica's own 3 ms. It would have failed `check-readings` too, in both runs.
+
+**Why a stop is billed.** Linux takes the time that a host steals off a thread's clock. But the host reports it only when the core runs again. If the other core wakes a thread onto the
+stopped one before then, it brings that core's accounts up to date, and the stop so far goes on the bill. That is our reading of `update_rq_clock_task`, and it was tried with no
+replica running. The loop had one core, for 10 s on each of the ten machines:
+
+| The other core | Stops of over 5 ms | Readings over 1 ms | The same two, beside synced writes to the disk |
+|---|--:|--:|--:|
+| Is idle | 0 | 0 | 0; 0 |
+| Sleeps, and wakes a thread on the loop's core every 2 ms | 0 | 2 | 0; 6 |
+| Spins | 20 | 1 | 28; 10 |
+| Spins, and wakes that thread | 17 | 17, of up to 37.7 ms | 36; 24 |
+
+It takes two busy cores to be stopped, and wake-ups get far more of the stops billed. The beat is that of Linux's default quota for a group of processes, so the host probably holds a machine, with its devices,
+to two cores' worth. The host cannot be seen from inside, so that is a guess.
+
+**A prediction.** If so, a replica on two cores of a machine that has four should not be stopped. Each of these ran once, on new machines, with the same build, fault and loop:
+
+| Replicas | Time stolen | Readings over 1 ms | `slowest_check_us`; `longest_reading_us` | The run |
+|---|--:|--:|--:|---|
+| On machines of two cores: the first run above | 0.1 to 6.9% | 108 | 495; 10,091 | **Failed** |
+| The second, under `perf` | 2.1 to 4.2% | 162 | 494; 11,014 | **Failed** |
+| Held to two cores of four | 0.0% | 0 | 418; 883 | Passed |
+| The same, on other machines | 0.0 to 0.6% | 3, all on one replica | 459; 1,147 | Passed |
+| On machines of two cores, with `--profile-checks` | 1.8 to 3.8% | 167 | 1,000; 18,640 | Passed, with nothing to spare |
+
+The spare cores also took other work, such as the network's, so these two passes do not tell the causes apart as the profile does. They do show that the same checks, on the same
+two million answers, are quick. The three readings there had no fault and no beat, and the loop on that machine read 1,509 us.
+
+| Not done | Why |
+|---|---|
+| Leave out a lap in which the thread was preempted | A slow check of our own is the likeliest to be preempted |
+| Start the measure after the backlog is filled | Those claims are checks too |
+| Hold a replica below its cores | It would cost capacity everywhere, to suit one kind of host |
+
+To time checks on such a host, give the machine a core or two more than the replica uses, or profile them.
