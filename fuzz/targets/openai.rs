@@ -3,17 +3,18 @@
 #![no_main]
 #![expect(dead_code, reason = "only the reading half of these modules is used")]
 
-#[path = "../../crates/gateway/src/openai/error.rs"]
-mod error;
-#[path = "../../crates/gateway/src/openai/request.rs"]
-mod request;
-#[path = "../../crates/gateway/src/openai/stop.rs"]
-mod stop;
+#[path = "../../crates/gateway/src/openai"]
+mod openai {
+    pub mod error;
+    pub mod request;
+    pub mod stop;
+}
 
 use std::sync::LazyLock;
 
 use libfuzzer_sys::fuzz_target;
-use request::{Endpoint, Prompt, Request};
+use openai::request::{Endpoint, Prompt, Request};
+use openai::stop::Stopper;
 use tollgate_catalog::{Catalog, ModelName, Tokenizer};
 use tollgate_gateway::buyer;
 
@@ -37,7 +38,7 @@ fuzz_target!(init: tollgate_fuzz::sow("openai", SEEDS), |body: &[u8]| {
         };
         // The prompt stands in for an output.
         let text = tokens.and_then(|tokens| TOKENIZER.decode(&tokens)).unwrap_or_default();
-        let mut stopper = stop::Stopper::new(request.stop.clone());
+        let mut stopper = Stopper::new(request.stop.clone());
         let shown: String = text.chars().map(|letter| stopper.push(&letter.to_string())).collect();
         let shown = shown + &stopper.flush();
         assert!(text.starts_with(&shown) && request.stop.iter().all(|stop| !shown.contains(stop)));
