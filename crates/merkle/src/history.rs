@@ -4,7 +4,7 @@
 //! Each alone is a chain of hashes that wait for each other. Taken a level at a time, all thirty
 //! chains advance in one SIMD call.
 
-use crate::{LEAF, LEAF_BYTES, Leaf, PARENT, Root, Tree, empty, leaf_at};
+use crate::{LEAF, LEAF_BYTES, Leaf, Root, Tree, empty, leaf_at, parent_of_each};
 
 /// Most of a version is as it was, so leaves are first compared this many at a time.
 const COMPARED_LEAVES: usize = 8;
@@ -84,20 +84,15 @@ impl<'a> History<'a> {
         self.versions += 1;
     }
 
-    /// The root of each version.
-    pub fn roots(&self) -> Vec<Root> {
-        let [roots] = Self::roots_of_each([self]);
-        roots
-    }
-
-    /// [`History::roots`] of each. Most change little, and would leave lanes idle by themselves.
+    /// The root of each version of each history. Most change little, and would leave lanes idle by
+    /// themselves.
     pub fn roots_of_each<const N: usize>(histories: [&Self; N]) -> [Vec<Root>; N] {
         let (mut ascents, mut pairs) = (histories.map(Ascent::new), Vec::new());
         for height in 0..histories.iter().map(|history| history.depth).max().unwrap_or(0) {
             let is_below_root = |ascent: &&mut Ascent| height < ascent.history.depth;
             pairs.clear();
             ascents.iter_mut().filter(is_below_root).for_each(|it| it.replay(height, &mut pairs));
-            let mut hashes = PARENT.hash_each::<64>(bytemuck::cast_slice(&pairs)).into_iter();
+            let mut hashes = parent_of_each(&pairs).into_iter();
             ascents.iter_mut().filter(is_below_root).for_each(|it| it.rise(&mut hashes));
         }
         ascents.map(Ascent::roots)
@@ -110,7 +105,7 @@ impl<'a> History<'a> {
         let sibling = |height| {
             pairs.clear();
             ascent.replay(height, &mut pairs);
-            ascent.rise(&mut PARENT.hash_each::<64>(bytemuck::cast_slice(&pairs)).into_iter());
+            ascent.rise(&mut parent_of_each(&pairs).into_iter());
             let sibling = (index >> height) ^ 1;
             match sibling.checked_sub(ascent.first) {
                 Some(at) => ascent.nodes.get(at).copied().unwrap_or_else(|| empty(height)),
@@ -120,6 +115,7 @@ impl<'a> History<'a> {
         (0..self.depth).map(sibling).collect()
     }
 
+    /// Makes the tail at least so many `leaves` long, and returns its length.
     fn make_room(&mut self, leaves: usize) -> usize {
         let len = leaves.max(self.tail.len()).max(1);
         assert!(self.start + len <= 1 << self.depth, "the tail overflows the tree");

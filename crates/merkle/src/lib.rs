@@ -39,6 +39,11 @@ pub fn parent(left: &Root, right: &Root) -> Root {
     PARENT.hash(bytemuck::bytes_of(&[*left, *right]))
 }
 
+/// [`parent`] of each pair, side by side.
+fn parent_of_each(pairs: &[[Root; 2]]) -> Vec<Root> {
+    PARENT.hash_each::<{ size_of::<[Root; 2]>() }>(bytemuck::cast_slice(pairs))
+}
+
 /// The root of a tree of zeros.
 ///
 /// # Panics

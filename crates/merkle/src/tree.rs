@@ -1,6 +1,6 @@
 //! A tree that remembers its upper levels and rehashes the lower ones on demand.
 
-use crate::{LEAF, LEAF_BYTES, PARENT, Root, depth_for, empty, leaf, leaf_at, parent};
+use crate::{LEAF, LEAF_BYTES, Root, depth_for, empty, leaf, leaf_at, parent, parent_of_each};
 
 /// Bytes are hashed in subtrees of this depth (128 KiB), whose levels stay in the processor's cache.
 pub(crate) const BLOCK_DEPTH: u8 = 10;
@@ -68,7 +68,7 @@ impl Tree {
     }
 
     /// Node `index` of `level`.
-    pub fn node(&self, bytes: &[u8], level: u8, index: usize) -> Root {
+    pub(crate) fn node(&self, bytes: &[u8], level: u8, index: usize) -> Root {
         let stored = match level.checked_sub(self.floor) {
             Some(above) => self.levels[usize::from(above)].get(index).copied(),
             None => Self::floor_of(crate::subtree_bytes(bytes, level, index), level).pop(),
@@ -84,18 +84,21 @@ impl Tree {
     /// For each of `counts`, the root that the tree would have if all but that many nodes of its
     /// floor were empty.
     pub fn prefix_roots(&self, counts: &[usize]) -> Vec<Root> {
-        let last = |count: usize| count.saturating_sub(1);
-        let start = |&count: &usize| self.levels[0][..count].last().copied();
-        let mut nodes: Vec<_> =
-            counts.iter().map(|n| start(n).unwrap_or(empty(self.floor))).collect();
+        // Each climbs from its last node: to its left the tree is as stored, and to its right empty.
+        let last_node = |&count: &usize| {
+            self.levels[0][..count].last().copied().unwrap_or_else(|| empty(self.floor))
+        };
+        let mut nodes: Vec<_> = counts.iter().map(last_node).collect();
         for (level, stored) in (self.floor..self.depth()).zip(&self.levels) {
             let zeros = empty(level);
-            let pair = |(node, &count)| match last(count) >> (level - self.floor) {
+            let pair = |(node, count): (_, &usize)| match count.saturating_sub(1)
+                >> (level - self.floor)
+            {
                 index if index.is_multiple_of(2) => [node, zeros],
                 index => [stored[index - 1], node],
             };
             let pairs: Vec<_> = nodes.into_iter().zip(counts).map(pair).collect();
-            nodes = PARENT.hash_each::<64>(bytemuck::cast_slice(&pairs));
+            nodes = parent_of_each(&pairs);
         }
         nodes
     }
@@ -118,7 +121,7 @@ fn leaves(bytes: &[u8]) -> Vec<Root> {
 /// The level above `nodes`, which are at `level`.
 fn parents(nodes: &[Root], level: u8) -> Vec<Root> {
     let (pairs, rest) = nodes.as_chunks::<2>();
-    let mut above = PARENT.hash_each::<64>(bytemuck::cast_slice(pairs));
+    let mut above = parent_of_each(pairs);
     if let [last] = rest {
         above.reserve_exact(1);
         above.push(parent(last, &empty(level)));

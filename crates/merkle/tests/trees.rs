@@ -57,7 +57,7 @@ proptest! {
 
         let versions: Vec<_> = tails.iter().map(|t| [prefix, t].concat()).collect();
         let roots: Vec<_> = versions.iter().map(|bytes| plain_root(bytes, DEPTH)).collect();
-        prop_assert_eq!(&history.roots(), &roots);
+        prop_assert_eq!(&History::roots_of_each([&history])[0], &roots);
         let (last, root) = (&versions[tails.len() - 1], roots[tails.len() - 1]);
         for index in 0..LEAVES {
             prop_assert_eq!(climb(&leaf_at(last, index), index, &history.path(prefix, index)), root);
