@@ -13,6 +13,7 @@
 
 mod assembler;
 mod block;
+mod describe;
 mod graph;
 mod image;
 mod instruction;
@@ -28,12 +29,13 @@ mod task;
 
 pub use assembler::{Condition, Operand, Routine, Scalar, Value, link};
 pub use block::LANES;
+pub use describe::{describe_step, step_instruction};
 pub use graph::{Graph, NodeIndex, Stage, StepBound, StepIndex};
 pub use image::{Depths, Image, MemoryRoots};
 pub use instruction::{Instruction, Op, Register};
 pub use machine::{Machine, entry_root, halted_root};
 pub use program::Program;
-pub use proof::{BadProof, MAX_PROOF_BYTES, Stepped, describe_step, step_instruction};
+pub use proof::{BadProof, MAX_PROOF_BYTES, Stepped};
 pub use prover::{Prover, Rom};
 pub use ram::{Ram, Timeline};
 pub use segment::Segment;

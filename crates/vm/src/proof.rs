@@ -5,13 +5,12 @@
 //! It holds no address, length or depth. The step itself says which leaf comes next and the image
 //! how long its path is, so there is exactly one proof of each step.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
 use tollgate_merkle::{self as merkle, LEAF_BYTES, Leaf, Root};
 
 use crate::machine::MACHINE_BYTES;
 use crate::memory::{Leaves, Place, Sizes};
-use crate::{Depths, Image, Instruction, Machine, MemoryRoots, Segment};
+use crate::{Depths, Image, Machine, MemoryRoots, Segment};
 
 /// The size of the largest step proof: 4 KiB, less room for the move that carries it.
 pub const MAX_PROOF_BYTES: usize = 4096 - 128;
@@ -22,10 +21,11 @@ const MAX_OPERANDS: usize = 3;
 /// The root of each segment, in the order of [`Segment::ALL`].
 type SegmentRoots = [Root; Segment::ALL.len()];
 
-const HEAD_BYTES: usize = MACHINE_BYTES + size_of::<SegmentRoots>();
+/// What comes before the openings.
+pub(crate) const HEAD_BYTES: usize = MACHINE_BYTES + size_of::<SegmentRoots>();
 
 /// Why a step proof shows nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadProof {
     /// It is cut short, or runs on after the last leaf that the step touches.
     #[error("the proof has the wrong length; open exactly the leaves that the step touches")]
@@ -90,34 +90,7 @@ impl Image {
     }
 }
 
-/// The instruction that `proof` executes, for people to read. Nothing is checked.
-pub fn describe_step(proof: &[u8]) -> String {
-    match fetch(proof) {
-        Some((Machine::HALTED, _)) => "the machine has halted".to_owned(),
-        Some((machine, instruction)) => {
-            let offset = machine.pc.wrapping_sub(Segment::Program.address(0));
-            match instruction {
-                Some(instruction) => format!("{offset:#06x}: {instruction}"),
-                None => format!("{offset:#06x}: an illegal instruction"),
-            }
-        }
-        None => "no instruction".to_owned(),
-    }
-}
-
-/// The instruction that `proof` executes, if it is a legal one. Nothing is checked.
-pub fn step_instruction(proof: &[u8]) -> Option<Instruction> {
-    fetch(proof)?.1
-}
-
-fn fetch(mut proof: &[u8]) -> Option<(Machine, Option<Instruction>)> {
-    let machine = Machine::from_bytes(take(&mut proof).ok()?);
-    let words = take::<SegmentRoots>(&mut proof).and_then(|_| take::<[u32; 32]>(&mut proof));
-    let word = words.ok().map(|words| words[machine.pc as usize % LEAF_BYTES / 4]);
-    Some((machine, word.and_then(Instruction::decode)))
-}
-
-fn take<T: Pod>(proof: &mut &[u8]) -> Result<T, BadProof> {
+pub(crate) fn take<T: Pod>(proof: &mut &[u8]) -> Result<T, BadProof> {
     let bytes = proof.split_off(..size_of::<T>()).ok_or(BadProof::Length)?;
     Ok(bytemuck::pod_read_unaligned(bytes))
 }

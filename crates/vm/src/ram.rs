@@ -41,7 +41,7 @@ impl Ram {
         leaves.extend((!rest.is_empty()).then(|| merkle::leaf_at(rest, 0)));
     }
 
-    /// Each of the leaves that `other` holds which is otherwise here, as it is here.
+    /// The leaves to write into `other` to make it like this one, as far as it reaches.
     pub fn differences(&self, other: &Self) -> Vec<(Segment, usize, Leaf)> {
         let within = |segment: Segment| {
             let theirs = other.segments[segment.index()].iter().enumerate();

@@ -38,7 +38,7 @@ impl Segment {
 
     /// The segment and offset that `address` names, if it names one.
     #[inline]
-    pub fn locate(address: u64) -> Option<(Self, usize)> {
+    pub(crate) fn locate(address: u64) -> Option<(Self, usize)> {
         let segment = Self::ALL.get(((address >> OFFSET_BITS) as usize).checked_sub(1)?)?;
         Some((*segment, (address % (1 << OFFSET_BITS)) as usize))
     }
@@ -49,7 +49,7 @@ impl Segment {
     }
 
     /// Whether a run may change it.
-    pub fn is_writable(self) -> bool {
+    pub(crate) fn is_writable(self) -> bool {
         self >= Self::Header
     }
 }

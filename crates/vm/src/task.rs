@@ -109,7 +109,7 @@ impl Header {
     }
 
     /// The root of the header's segment.
-    pub fn root(self) -> Root {
+    pub(crate) fn root(self) -> Root {
         merkle::leaf(&self.to_leaf())
     }
 }

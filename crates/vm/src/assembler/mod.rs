@@ -110,8 +110,7 @@ impl Routine {
         self.emit(Op::Clear, Register::ZERO, pointer.register, Register::ZERO, 0);
     }
 
-    /// Ends the node.
-    pub fn halt(&self) {
+    fn halt(&self) {
         self.emit(Op::Halt, Register::ZERO, Register::ZERO, Register::ZERO, 0);
     }
 

@@ -21,6 +21,11 @@ fn moves(rig: &Rig, prover: &mut Prover) -> bool {
     before != after
 }
 
+fn task() -> Task {
+    let (prompt_root, sampling) = (tokens_root(&[5]), Sampling::GREEDY);
+    Task { prompt_len: 1, prompt_root, sampling, stop: Vec::new(), max_tokens: 4 }
+}
+
 fn memory_root(rig: &Rig, prover: &Prover) -> Root {
     let mut timeline = Timeline::new(&rig.image, rig.rom().cache_tree, 0);
     timeline.record(&prover.ram);
@@ -102,6 +107,37 @@ fn the_costliest_step_of_the_largest_valid_image_fits_the_limit() {
 }
 
 #[test]
+fn every_valid_image_has_a_frame_and_refuses_a_blank_proof() {
+    let task = task();
+    for (program, data) in (0..=u8::MAX).flat_map(|a| (0..=u8::MAX).map(move |b| (a, b))) {
+        let depths = Depths { program, weights: data, cache: data, scratch: data };
+        let image = Image { root: empty(0), depths };
+        if image.is_valid() {
+            assert_eq!(image.check_step(image.start_root(&task), &[0; 4096]), Err(BadProof::Start));
+        }
+    }
+}
+
+/// Registers name one another or `x0`, and operands share a leaf or lie in leaves whose paths cross.
+#[test]
+fn a_block_has_one_outcome_however_its_operands_overlap() {
+    let bytes: Vec<_> = (0..2 * LEAF_BYTES as u32).map(|at| (at * at * 37 + at) as u8).collect();
+    let triples = |n: u32| (0..n * n * n).map(move |at| [at % n, at / n % n, at / n / n]);
+    for op in [Op::Mac8, Op::Dot16, Op::Axpy16] {
+        for registers in triples(4) {
+            let rig = Rig::of(&[word(op, registers, 0)]);
+            for halves in triples(3) {
+                let mut prover = prover(&halves.map(|half| SCRATCH + 64 * u64::from(half)));
+                prover.ram.set(Segment::Scratch, &bytes);
+                let mut runner = prover.clone();
+                assert_eq!(moves(&rig, &mut prover), runner.run(rig.rom(), 1) == 1);
+                assert_eq!(prover.root(rig.rom()), runner.root(rig.rom()));
+            }
+        }
+    }
+}
+
+#[test]
 fn every_byte_of_a_proof_is_bound() {
     let rig = Rig::of(&[word(Op::Mac8, [1, 2, 3], 0)]);
     let (before, mut proof, _) = rig.prove(&mut prover(&[SCRATCH, WEIGHTS, WEIGHTS + 8]));
@@ -137,13 +173,6 @@ fn a_machine_s_root_binds_its_node_and_is_no_memory_s_root() {
 #[test]
 fn the_frame_binds_every_part_of_the_task_and_the_output() {
     let image = Rig::of(&[]).image;
-    let task = Task {
-        prompt_len: 1,
-        prompt_root: tokens_root(&[5]),
-        sampling: Sampling::GREEDY,
-        stop: Vec::new(),
-        max_tokens: 4,
-    };
     let changes: [fn(&mut Task); 8] = [
         |_| (),
         |task| task.prompt_len = 2,
@@ -156,7 +185,7 @@ fn the_frame_binds_every_part_of_the_task_and_the_output() {
     ];
     let mut roots = std::collections::HashSet::new();
     for change in changes {
-        let mut task = task.clone();
+        let mut task = task();
         change(&mut task);
         assert!(roots.insert(image.start_root(&task)));
         // Trailing zeros leave a tree of tokens as it was, so the length has to be bound apart.
