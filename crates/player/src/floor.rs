@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tollgate_model::{Model, Replay};
 use tollgate_protocol::{
-    Course, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Sampling, Side, StepIndex, Task,
+    Course, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, Side, StepIndex,
+    Task,
 };
 use tollgate_vm::tokens_root;
 
@@ -18,6 +19,9 @@ const BATCHED_WEIGHT_PS: u64 = 80;
 const STREAMED_WEIGHT_PS: u64 = 300;
 const ATTENDED_VALUE_PS: u64 = 60;
 const ATTENDED_HEAD_PS: u64 = 2500;
+/// For each token of the vocabulary, over which a draw with top-p makes some twenty passes. It is
+/// twice the floor, since a position is allowed the greater of this and its weights, not their sum.
+const SAMPLED_TOKEN_PS: u64 = 20_000;
 const HASHED_BYTE_PS: u64 = 2000;
 const STEP_NS: u64 = 40;
 
@@ -27,6 +31,9 @@ const ROOTS_A_MOVE: u64 = 32;
 
 /// About how much batched work the trial of a machine takes at floor speed.
 const TRIAL_NS: u64 = 50_000_000;
+
+/// The costliest that a user can order. A greedy draw skips nine tenths of the sampler's steps.
+const TRIAL_SAMPLING: Sampling = Sampling { temperature_q16: 1 << 16, top_p_q16: 65_535, seed: 0 };
 
 /// The manifest with which the operator registers `model`. It depends on the model alone, and not on
 /// the machine that works it out.
@@ -48,9 +55,11 @@ fn floor_speed(model: &Model) -> FloorSpeed {
     let (row, scratch) = (model.cache_layout().row_bytes, model.scratch_layout().work.start);
     let ns = |count: usize, each_ps: u64| (count as u64 * each_ps).div_ceil(1000);
 
-    let decode_ns = ns(weights, STREAMED_WEIGHT_PS) + ns(row, HASHED_BYTE_PS);
+    let sampling_ns = ns(shape.vocabulary, SAMPLED_TOKEN_PS);
+    let position_ns = |weight_ps| ns(weights, weight_ps).max(sampling_ns) + ns(row, HASHED_BYTE_PS);
+    let decode_ns = position_ns(STREAMED_WEIGHT_PS);
     FloorSpeed {
-        prefill_ns: ns(weights, BATCHED_WEIGHT_PS) + ns(row, HASHED_BYTE_PS),
+        prefill_ns: position_ns(BATCHED_WEIGHT_PS),
         decode_ns,
         attention_ns: ns(shape.layers * 2 * shape.query_width(), ATTENDED_VALUE_PS)
             + ns(shape.layers * shape.heads, ATTENDED_HEAD_PS),
@@ -99,7 +108,7 @@ pub fn check_fitness(
     let mut took = Duration::MAX;
     for _ in 0..3 {
         let start = clock();
-        trial(model, lengths, steps);
+        std::hint::black_box(trial(model, lengths, steps));
         took = took.min(clock().saturating_sub(start));
         if took <= allowed {
             return Ok(allowed.div_duration_f64(took));
@@ -109,12 +118,12 @@ pub fn check_fitness(
 }
 
 /// The costliest move of a game: a replay, and then all through the longest node of its last position.
-fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) {
+fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) -> Vec<Root> {
     let (prompt, guess) = (vec![0; lengths.prompt as usize], vec![0; lengths.output as usize]);
     let task = Task {
         prompt_len: lengths.prompt,
         prompt_root: tokens_root(&prompt),
-        sampling: Sampling::GREEDY,
+        sampling: TRIAL_SAMPLING,
         stop: Vec::new(),
         max_tokens: lengths.output,
     };
@@ -124,12 +133,14 @@ fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) {
     let node = node.expect("some node takes the most steps");
     let interval = Interval::Steps { node, start: StepIndex(0), end: StepIndex(steps) };
     let cuts: Vec<_> = Course::new(model.graph(), ROOTS_A_MOVE as u8).cuts(interval).collect();
-    std::hint::black_box(replay.roots(interval, &cuts));
+    replay.roots(interval, &cuts)
 }
 
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+
+    use tollgate_model::{Shape, Weights};
 
     use super::*;
 
@@ -137,6 +148,27 @@ mod tests {
     fn clock(trial: Duration) -> impl Fn() -> Duration {
         let now = Cell::new(Duration::ZERO);
         move || now.replace(now.get() + trial)
+    }
+
+    /// A model that takes longer to draw a token than to work out its logits.
+    fn narrow() -> Arc<Model> {
+        let shape = Shape { width: 16, hidden: 16, vocabulary: 8000, ..Shape::TINY };
+        Arc::new(Model::new(Weights::seeded(shape, 0).unwrap()).unwrap())
+    }
+
+    #[test]
+    fn a_narrow_model_is_allowed_time_for_sampling() {
+        let floor = floor_speed(&narrow());
+        assert!(floor.prefill_ns.min(floor.decode_ns) >= 8000 * SAMPLED_TOKEN_PS / 1000);
+    }
+
+    #[test]
+    fn the_trial_takes_most_of_the_steps_that_it_is_allowed_time_for() {
+        let (model, lengths) = (narrow(), Lengths { prompt: 8, output: 2 });
+        let mut roots = trial(&model, lengths, Course::new(model.graph(), 2).most_steps(lengths));
+        let cuts = roots.len();
+        roots.dedup();
+        assert!(2 * roots.len() > cuts, "it halted before cut {} of {cuts}", roots.len());
     }
 
     #[test]
