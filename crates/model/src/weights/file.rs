@@ -7,7 +7,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use borsh::BorshDeserialize;
-use bytemuck::cast_slice;
+use bytemuck::{bytes_of, cast_slice};
 use memmap2::{Mmap, MmapMut, MmapOptions};
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
@@ -17,7 +17,7 @@ use super::Weights;
 use super::import::{Importer, Source};
 use crate::spec::layout::WeightLayout;
 use crate::spec::shape::{Shape, ShapeError};
-use crate::spec::tables::Rope;
+use crate::spec::tables::{Rope, Tables};
 
 /// The version of the model file. It changes whenever the same source would give other bytes.
 pub const FORMAT: u32 = 1;
@@ -112,7 +112,8 @@ impl Weights {
         }
         let stored: &[Root] = cast_slice(&map[layout.bytes..]);
         let tree = Tree::from_floor(stored[..nodes].to_vec(), depth_for(layout.bytes), FLOOR);
-        if tree.root() != stored[nodes] {
+        // The VM reads the file's tables and the engine its own. If they differed, no answer would stand.
+        if tree.root() != stored[nodes] || map[layout.tables.clone()] != *bytes_of(Tables::get()) {
             return Err(ImportError::Damaged);
         }
         Ok(Self { shape, layout, map, tree })

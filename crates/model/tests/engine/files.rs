@@ -40,6 +40,24 @@ fn damage_anywhere_in_a_file_is_noticed() {
     }
 }
 
+/// The engine has its own tables and the VM reads the file's, so every honest answer would lose.
+#[test]
+fn a_file_with_other_tables_is_refused_even_if_its_root_is_right() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("model");
+    let weights = write(&path, Shape::TINY).unwrap();
+    let reseal_with_flip = |at: usize| {
+        let forged = weights.altered(|bytes| bytes[at] ^= 1).unwrap();
+        let nodes = [forged.tree().clone().into_floor(), vec![forged.root()]].concat();
+        let path = directory.path().join(at.to_string());
+        fs::write(&path, [forged.bytes(), bytemuck::cast_slice(&nodes)].concat()).unwrap();
+        Weights::open(&path).and_then(|weights| weights.verify())
+    };
+    let tables = weights.layout().tables.clone();
+    assert!(reseal_with_flip(tables.end).is_ok(), "that is only another model");
+    assert!(matches!(reseal_with_flip(tables.end - 1), Err(ImportError::Damaged)));
+}
+
 #[test]
 fn a_failed_import_leaves_no_file() {
     struct CutShort;

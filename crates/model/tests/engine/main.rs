@@ -5,6 +5,7 @@ mod arithmetic;
 mod cases;
 mod fidelity;
 mod files;
+mod hand_over;
 mod replay;
 mod routines;
 mod runs;
