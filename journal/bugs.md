@@ -63,6 +63,17 @@ its period was left out. Of 20 stalls of 1.1 ms, five passed. Test: judge `sampl
 code gave. Nothing showed which measure a run had. The dead name is gone, and a replica's status, and so a history, now has `profiled`.
 Test: check `long_readings_on_most_replicas_are_caught`, for what hangs on it.
 
+## Found by an audit of the machine
+
+[The audit](audit-of-the-machine.md) has the figures, and the attacks that failed.
+
+**A machine could pass the check of fitness and be too slow for an order with top-p.** The check was allowed time for all of the sampler's steps, and drew
+greedily. The floor had no price for a draw. On a narrow model with a large vocabulary, a core that the check found 62 times fast enough just missed the floor.
+Tests: player `the_trial_takes_most_of_the_steps_that_it_is_allowed_time_for`, `a_narrow_model_is_allowed_time_for_sampling`.
+
+**A model file could hold other tables than the engine's.** It opened and verified, and the VM would then have ruled against honest answers.
+Test: model `a_file_with_other_tables_is_refused_even_if_its_root_is_right`.
+
 ## Found by the simulator
 
 **A corrupt block made the rules panic.** A replica whose disk fails a read tells the rules that there is no such row,

@@ -13,6 +13,7 @@ moves may sit on the last for the floor's time for all of them.
 - *A table for the built-in models.* Reasoned only. Leaves out every GGUF file.
 - **A price for each unit of work, times the counts that the shape gives.** Chosen. The units are a weight
   in a batch, a weight read for one position, a value and a head attended to, a byte hashed, and a VM step.
+  [An audit](audit-of-the-machine.md#ordering-the-draw-that-the-floor-forgot) added a token drawn from, which counts only in narrow models.
 
 ## Calibration
 

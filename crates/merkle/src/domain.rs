@@ -35,7 +35,7 @@ impl Domain {
     /// [`Domain::hash`] of each input, one in each SIMD lane.
     ///
     /// BLAKE3's documented interface spreads only one long input over the lanes, which is no use
-    /// to a tree with short leaves. Only provers come here; a proof is checked without it.
+    /// to a tree with short leaves. A step proof is checked without it.
     pub fn hash_each<const N: usize>(&self, inputs: &[[u8; N]]) -> Vec<Root> {
         const { assert!(N.is_multiple_of(blake3::BLOCK_LEN) && N <= blake3::CHUNK_LEN) };
         let (platform, key) = (Platform::detect(), words_from_le_bytes_32(&self.0));
