@@ -240,3 +240,11 @@ broken key that could not be overwritten. Found by reading. Both now go by way o
 
 **No fuzz target could be run.** `fuzz/` is a workspace of its own, so nothing built it. The rules gained cells when disputes were paged to disk, and `protobuf`, which kept them
 in a `static`, stopped compiling; `fuzz/run` builds every target before it runs any. It keeps them in a thread-local now. Test: `fuzz/run --check`, which is part of `.ci/run`.
+
+**`up` and `demo` overwrote a real cluster's file.** The guides have everyone export `TOLLGATE_DIR`. In such a directory either command took the cluster for its own, and replaced
+its replicas' addresses with loopback ones. A mistyped `--model` also left half a cluster behind, whose windows `demo` then refused. Tests: tollgate
+`a_cluster_that_was_founded_for_other_hosts`, `a_model_that_cannot_be_had`.
+
+**`duel --max-tokens 0` and `demo | head` panicked.** Tests: tollgate `an_answer_of_no_tokens`, `the_demo_goes_on_when_its_reader`.
+
+**`operator register --name` registered a model that no gateway would offer**, since a gateway looks for it by its file's name. The flag is gone.

@@ -1,5 +1,6 @@
 //! `tollgate demo`: buy an honest answer and a wrong one, and watch what becomes of each.
 
+use std::fmt::{self, Display};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -11,7 +12,7 @@ use tollgate_protocol::{AnswerId, AnswerRef, Status};
 
 use crate::buy::Place;
 use crate::buy::answer::Report;
-use crate::buy::ask::Question;
+use crate::buy::ask::{Answer, Question};
 use crate::output::Output;
 use crate::up::{DEFAULT_PORT, Local, Plan, Welcome, Wishes};
 
@@ -36,57 +37,74 @@ struct Summary<'a> {
 }
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
-    let (place, say) = (&args.place, |line: &str| {
-        if output == Output::Text {
-            println!("{line}")
-        }
-    });
-    let wishes = wishes(&args)?;
+    let (place, wishes) = (&args.place, wishes(&args)?);
     tokio::runtime::Runtime::new()?.block_on(async {
-        say("Starting five judge replicas, an honest server, a cheater, a watcher, a gateway and an explorer.");
+        say(output, "Starting five judge replicas, an honest server, a cheater, a watcher, a gateway and an explorer.");
         let ports = Ports::starting_at(if is_free(DEFAULT_PORT) { DEFAULT_PORT } else { 0 })?;
         let local = Local::start(&place.dir, ports, &wishes).await?;
-        let buy = |role: Role| {
-            say(&format!("\n== Asking {}: {QUESTION}\n", role.name(0)));
-            let (prompt, server) = (QUESTION.to_owned(), Some(role.name(0)));
-            let question =
-                Question { prompt, server, max_tokens: 48, temperature: 0.0, seed: None };
-            let answer = question.ask(&local.roster, output)?;
-            say(&answer.to_string());
-            anyhow::Ok(answer)
-        };
-        let (honest, cheater) = (buy(Role::Server)?, buy(Role::Cheater)?);
+        let tour = Tour { local: &local, place, output };
+        let (honest, cheater) = (tour.buy(Role::Server)?, tour.buy(Role::Cheater)?);
         if honest.text == cheater.text {
-            say("\nThe cheater changed one number in its run, too little to change a word this time.");
+            say(output, "\nThe cheater changed one number in its run, too little to change a word this time.");
         }
-        let (honest, cheater) = (honest.id, cheater.id);
-
-        say("\n== The watcher replays both, and disputes the cheater's.\n");
-        let status = settled(&local.client, cheater).await?;
-        ensure!(
-            status != Status::Final,
-            "the watcher missed the cheat; see the logs in {}",
-            place.dir.display()
-        );
-        let cheater = Report::of(&local.client, place, cheater).await?;
-        cheater.games.iter().take(1).for_each(|game| say(&game.to_string()));
-        say(&cheater.verdict());
-        say(&format!("See it drawn: {}/answers/{}", local.roster.explorer, cheater.id));
-
-        say("\n== Nobody disputes the honest answer. Waiting for its window to close.\n");
-        settled(&local.client, honest).await?;
-        let honest = Report::of(&local.client, place, honest).await?;
-        say(&honest.verdict());
+        let (cheater, honest) = (tour.fall(cheater.id).await?, tour.stand(honest.id).await?);
 
         let stop = tollgate_node::stop_signal()?;
-        output.print(&Summary {
-            honest,
-            cheater,
-            welcome: Welcome { roster: &local.roster, dir: &place.dir },
-        })?;
+        let welcome = Welcome { roster: &local.roster, dir: &place.dir };
+        output.print(&Summary { honest, cheater, welcome })?;
         local.watch(stop).await;
         Ok(())
     })
+}
+
+/// The scenes of the demo, on a market that is up.
+struct Tour<'a> {
+    local: &'a Local,
+    place: &'a Place,
+    output: Output,
+}
+
+impl Tour<'_> {
+    fn buy(&self, from: Role) -> anyhow::Result<Answer> {
+        say(self.output, format!("\n== Asking {}: {QUESTION}\n", from.name(0)));
+        let (prompt, server) = (QUESTION.to_owned(), Some(from.name(0)));
+        let question = Question { prompt, server, max_tokens: 48, temperature: 0.0, seed: None };
+        let answer = question.ask(&self.local.roster, self.output)?;
+        say(self.output, &answer);
+        Ok(answer)
+    }
+
+    async fn fall(&self, id: AnswerId) -> anyhow::Result<Report> {
+        say(self.output, "\n== The watcher replays both, and disputes the cheater's.\n");
+        ensure!(
+            settled(&self.local.client, id).await? != Status::Final,
+            "the watcher missed the cheat; see the logs in {}",
+            self.place.dir.display()
+        );
+        let report = Report::of(&self.local.client, self.place, id).await?;
+        if let Some(game) = report.games.first() {
+            say(self.output, game);
+        }
+        say(self.output, report.verdict());
+        say(self.output, format!("See it drawn: {}/answers/{id}", self.local.roster.explorer));
+        Ok(report)
+    }
+
+    async fn stand(&self, id: AnswerId) -> anyhow::Result<Report> {
+        say(
+            self.output,
+            "\n== Nobody disputes the honest answer. Waiting for its window to close.\n",
+        );
+        settled(&self.local.client, id).await?;
+        let report = Report::of(&self.local.client, self.place, id).await?;
+        say(self.output, report.verdict());
+        Ok(report)
+    }
+}
+
+/// The market stays up even if nobody reads on.
+fn say(output: Output, line: impl Display) {
+    let _ = output.stream(&format!("{line}\n"));
 }
 
 /// A cluster that is there already keeps its model and its windows.
@@ -118,20 +136,16 @@ fn is_free(port: u16) -> bool {
 
 async fn settled(client: &Client, id: AnswerId) -> anyhow::Result<Status> {
     loop {
-        match client
-            .answer(AnswerRef::Id(id))
-            .await
-            .context("the judge has lost the answer")?
-            .status
-        {
+        let answer = client.answer(AnswerRef::Id(id)).await;
+        match answer.context("the judge has lost the answer")?.status {
             Status::Pending => tokio::time::sleep(Duration::from_millis(100)).await,
             status => return Ok(status),
         }
     }
 }
 
-impl std::fmt::Display for Summary<'_> {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+impl Display for Summary<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "\n{}", self.welcome)
     }
 }

@@ -1,4 +1,4 @@
-//! The options of a command that runs a model itself.
+//! What the commands share that run a model themselves.
 
 use std::num::NonZero;
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anyhow::ensure;
 use clap::ValueEnum;
 use tollgate_catalog::{Catalog, ModelName, Tokenizer};
-use tollgate_model::{Engine, Kernels};
+use tollgate_model::{Engine, Kernels, Model, TaskError};
+use tollgate_vm::{Sampling, Task, Token, tokens_root};
 
 /// Which model to run, and on what. Only the model can change a result.
 #[derive(clap::Args)]
@@ -15,8 +16,8 @@ pub struct EngineArgs {
     #[arg(long)]
     model: ModelName,
 
-    /// Threads to compute on [default: one a core, up to 8]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    /// Threads to compute on [default: one for each core, up to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
 
     /// The processor instructions to use
@@ -49,4 +50,25 @@ impl EngineArgs {
         let threads = self.threads.map_or(cores.min(8), usize::from);
         Ok(Engine::new(Arc::new(Catalog::from_env().model(&self.model)?), kernels, threads))
     }
+}
+
+/// The task of answering `prompt` with the likeliest tokens, if `model` can.
+pub fn greedy_task(
+    model: &Model,
+    tokenizer: &Tokenizer,
+    prompt: &[Token],
+    max_tokens: u32,
+) -> Result<Task, TaskError> {
+    // A prompt has a root only if it is short enough.
+    model.shape().check_prompt(prompt, max_tokens as usize)?;
+    if max_tokens == 0 {
+        return Err(TaskError::NoOutput);
+    }
+    Ok(Task {
+        prompt_len: prompt.len() as u32,
+        prompt_root: tokens_root(prompt),
+        sampling: Sampling::GREEDY,
+        stop: tokenizer.stop_tokens().to_vec(),
+        max_tokens,
+    })
 }

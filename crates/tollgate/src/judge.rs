@@ -7,10 +7,9 @@ use anyhow::Context;
 use tollgate_judge::{Config, Daemon, Listeners, Replica, Role, Setup};
 use tollgate_wire::{Cluster, ReplicaSecrets};
 
-/// Run one replica of the judge
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster's file; a replica's new address in it takes effect without a restart
+    /// The cluster file; a replica's new address in it takes effect without a restart
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
 
@@ -22,7 +21,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
 
-    /// Listen on this interface, instead of at the hosts named in the cluster's file
+    /// Listen on this interface, instead of at the hosts named in the cluster file
     #[arg(long, value_name = "IP")]
     bind: Option<IpAddr>,
 
@@ -30,40 +29,38 @@ pub struct Args {
     #[arg(long, value_name = "MIB", default_value_t = (Config::LOG_RETENTION_BYTES >> 20) as u32,
           value_parser = clap::value_parser!(u32).range(1..))]
     log_retention_mib: u32,
+
     /// Catch a check that is slow once, on this replica alone. It needs CAP_PERFMON to tell that from
     /// an interrupt, and slows a storm by about a sixth.
     #[arg(long)]
     profile_checks: bool,
 }
 
-impl Args {
-    pub fn execute(self) -> anyhow::Result<()> {
-        tollgate_node::run(self.serve())
-    }
+pub fn execute(args: Args) -> anyhow::Result<()> {
+    tollgate_node::run(serve(args))
+}
 
-    async fn serve(self) -> anyhow::Result<()> {
-        let (cluster, secrets) =
-            (Cluster::read(&self.cluster)?, ReplicaSecrets::read(&self.secrets)?);
-        let addresses = cluster.replicas.get(secrets.replica as usize);
-        let addresses = addresses.context("the key file names a replica that the cluster lacks")?;
-        let listeners = Listeners::bind(addresses, self.bind)?;
-        tracing::info!("replica {} serves parties at {}", secrets.replica, addresses.parties);
-        let log_retention_bytes = u64::from(self.log_retention_mib) << 20;
-        let setup = Setup {
-            cluster,
-            cluster_file: Some(self.cluster),
-            secrets,
-            data: self.data,
-            log_retention_bytes,
-            is_profiled: self.profile_checks,
-        };
-        let daemon = Daemon::start(setup, listeners)?;
-        tokio::select! {
-            why = daemon.stopped() => return Err(why.into()),
-            () = tollgate_node::stop_signal()? => give_way(daemon.replica()).await,
-        }
-        Ok(())
+async fn serve(args: Args) -> anyhow::Result<()> {
+    let (cluster, secrets) = (Cluster::read(&args.cluster)?, ReplicaSecrets::read(&args.secrets)?);
+    let addresses = cluster.replicas.get(secrets.replica as usize);
+    let addresses = addresses.context("the key file names a replica that the cluster lacks")?;
+    let listeners = Listeners::bind(addresses, args.bind)?;
+    tracing::info!("replica {} serves parties at {}", secrets.replica, addresses.parties);
+    let log_retention_bytes = u64::from(args.log_retention_mib) << 20;
+    let setup = Setup {
+        cluster,
+        cluster_file: Some(args.cluster),
+        secrets,
+        data: args.data,
+        log_retention_bytes,
+        is_profiled: args.profile_checks,
+    };
+    let daemon = Daemon::start(setup, listeners)?;
+    tokio::select! {
+        why = daemon.stopped() => return Err(why.into()),
+        () = tollgate_node::stop_signal()? => give_way(daemon.replica()).await,
     }
+    Ok(())
 }
 
 /// Spares the parties an election's timeout. A replica is as safe to stop without it.

@@ -12,7 +12,7 @@ use tollgate_protocol::Settings;
 use tollgate_wire::{Cluster, read_key};
 
 use crate::check::check;
-use crate::output::{Output, shown};
+use crate::output::{Output, span};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,7 +31,7 @@ pub struct Args {
     #[arg(long, value_name = "K", default_value_t = Settings::default().arity, conflicts_with = "cluster")]
     arity: u8,
     /// How long after its window an answer's tokens are kept
-    #[arg(long, value_name = "D", default_value_t = shown(Settings::default().retention_ms), conflicts_with = "cluster")]
+    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().retention_ms), conflicts_with = "cluster")]
     retention: humantime::Duration,
     /// Make the five replicas share this many cores, to overload them [default: two each]
     #[arg(long, value_name = "N", conflicts_with = "cluster")]
@@ -96,27 +96,8 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         report_file.map(|file| serde_json::to_writer_pretty(file, &floor)).transpose()?;
         return output.print(&floor);
     }
-    let (dir, _temporary) = or_temporary(args.dir)?;
-    let venue = match (args.cluster, args.operator, args.listen) {
-        (Some(cluster), Some(operator), Some(listen)) => {
-            let (cluster, operator) =
-                (Cluster::read(&cluster)?.into(), read_key(&operator)?.into());
-            Venue::Elsewhere { cluster, operator, listen }
-        }
-        _ => {
-            let retention_ms = args.retention.as_millis().try_into()?;
-            let settings = Settings { arity: args.arity, retention_ms, ..Settings::default() };
-            Venue::Here { dir, cores: Cores::reserve(args.judge_cores), settings }
-        }
-    };
-    let split = Split {
-        users: args.user_shares,
-        servers: args.server_shares,
-        watchers: args.watcher_shares,
-    };
-    let conduct = Conduct { cache_mib: args.cache_mib, hold_back: args.hold_back };
-    let (history, explorer) = (args.history.clone(), args.explorer);
-    let options = Options { venue, split, conduct, history, explorer };
+    let (dir, _temporary) = or_temporary(args.dir.clone())?;
+    let options = args.options(dir)?;
     tollgate_node::run(async {
         let mut report = tokio::select! {
             biased;
@@ -135,6 +116,34 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         ensure!(report.violations.is_empty(), "the run failed: {}", report.violations[0]);
         Ok(())
     })
+}
+
+impl Args {
+    fn options(&self, dir: PathBuf) -> anyhow::Result<Options> {
+        Ok(Options {
+            venue: self.venue(dir)?,
+            split: Split {
+                users: self.user_shares,
+                servers: self.server_shares,
+                watchers: self.watcher_shares,
+            },
+            conduct: Conduct { cache_mib: self.cache_mib, hold_back: self.hold_back },
+            history: self.history.clone(),
+            explorer: self.explorer,
+        })
+    }
+
+    fn venue(&self, dir: PathBuf) -> anyhow::Result<Venue> {
+        if let (Some(cluster), Some(operator), Some(listen)) =
+            (&self.cluster, &self.operator, self.listen)
+        {
+            let (cluster, operator) = (Cluster::read(cluster)?.into(), read_key(operator)?.into());
+            return Ok(Venue::Elsewhere { cluster, operator, listen });
+        }
+        let retention_ms = self.retention.as_millis().try_into()?;
+        let settings = Settings { arity: self.arity, retention_ms, ..Settings::default() };
+        Ok(Venue::Here { dir, cores: Cores::reserve(self.judge_cores), settings })
+    }
 }
 
 pub fn execute_share(args: ShareArgs) -> anyhow::Result<()> {

@@ -14,6 +14,7 @@ mod key;
 mod load;
 mod operator;
 mod output;
+mod party;
 mod perplexity;
 mod run;
 mod server;
@@ -70,30 +71,32 @@ enum Command {
     Key(key::Command),
     /// Serve the OpenAI API on behalf of some users
     Gateway(gateway::Args),
-    /// Serve web pages that show the market, its answers and their games
-    Explorer(explorer::Args),
     /// Sell answers, and defend them
     Server(server::Args),
+    /// Check answers by running them again, and challenge the wrong ones
+    Watcher(watcher::Args),
+    /// Serve web pages that show the market, its answers and their games
+    Explorer(explorer::Args),
+    /// Run one replica of the judge
+    Judge(judge::Args),
+    /// Found a cluster of five judge replicas, and look after it
+    Operator(operator::Args),
+    /// Answer a prompt on this machine, and print the root that a server would claim
+    Run(run::Args),
+    /// Play one whole game between a liar and an honest party, and tell it round by round
+    Duel(duel::Args),
+    /// Measure how well a model predicts a text
+    Perplexity(perplexity::Args),
     /// Sell wrong answers, to try a cluster against
     Cheater(cheater::Args),
-    Judge(judge::Args),
-    Operator(operator::Args),
+    /// Run whole markets under simulated faults, and check every promise
+    Sim(sim::Args),
     /// Run a workload against five replicas, and report times and broken promises
     Load(load::Args),
     /// Play some of a workload's parties, for a `tollgate load` on any machine
     LoadShare(load::ShareArgs),
     /// Hold a history of what clients sent and got back against each promise
     Check(check::Args),
-    /// Answer a prompt on this machine, and print the root that a server would claim
-    Run(run::Args),
-    /// Measure how well a model predicts a text
-    Perplexity(perplexity::Args),
-    /// Play one whole game between a liar and an honest party, and tell it round by round
-    Duel(duel::Args),
-    /// Run whole markets under simulated faults, and check every promise
-    Sim(sim::Args),
-    /// Check answers by running them again, and challenge the wrong ones
-    Watcher(watcher::Args),
     /// Print a script with which a shell completes these commands
     Completions {
         /// The shell
@@ -132,21 +135,21 @@ impl Command {
             Self::Stake(args) => buy::stake::stake(&args, output),
             Self::Unstake(args) => buy::stake::unstake(&args, output),
             Self::Key(command) => key::execute(command, output),
-            Self::Completions { shell } => print_completions(shell),
             Self::Gateway(args) => gateway::execute(args),
-            Self::Explorer(args) => explorer::execute(args),
             Self::Server(args) => server::execute(args),
-            Self::Cheater(args) => cheater::execute(args),
-            Self::Judge(args) => args.execute(),
+            Self::Watcher(args) => watcher::execute(args),
+            Self::Explorer(args) => explorer::execute(args),
+            Self::Judge(args) => judge::execute(args),
             Self::Operator(args) => operator::execute(args, output),
+            Self::Run(args) => run::execute(args, output),
+            Self::Duel(args) => duel::execute(args, output),
+            Self::Perplexity(args) => perplexity::execute(args, output),
+            Self::Cheater(args) => cheater::execute(args),
+            Self::Sim(args) => sim::execute(args, output),
             Self::Load(args) => load::execute(args, output),
             Self::LoadShare(args) => load::execute_share(args),
             Self::Check(args) => check::execute(args, output),
-            Self::Run(args) => run::execute(args, output),
-            Self::Perplexity(args) => perplexity::execute(args, output),
-            Self::Sim(args) => sim::execute(args, output),
-            Self::Duel(args) => duel::execute(args, output),
-            Self::Watcher(args) => watcher::execute(args),
+            Self::Completions { shell } => print_completions(shell),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! How a command's result, or its failure, reaches whoever ran it.
 
 use std::fmt::Display;
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
+use std::time::Duration;
 
 use serde::Serialize;
 
@@ -21,10 +22,20 @@ impl Output {
             Self::Text => report.to_string(),
             Self::Json => serde_json::to_string(report)?,
         };
-        match writeln!(std::io::stdout(), "{text}") {
+        match writeln!(io::stdout(), "{text}") {
             Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
             _ => Ok(()),
         }
+    }
+
+    /// Shows a person some text at once, ahead of the result. Fails if the reader has gone away.
+    pub fn stream(self, text: &str) -> io::Result<()> {
+        if self == Self::Json {
+            return Ok(());
+        }
+        let mut stdout = io::stdout();
+        stdout.write_all(harmless(text).as_bytes())?;
+        stdout.flush()
     }
 }
 
@@ -33,7 +44,17 @@ pub fn print_error(error: &anyhow::Error) {
     eprintln!("error: {}", format!("{error:#}").replace(char::is_control, " "));
 }
 
+/// Text from strangers, with nothing left in it that could drive a terminal.
+pub fn harmless(text: &str) -> String {
+    text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
+}
+
 /// A span as flags take it.
-pub fn shown(ms: u64) -> humantime::Duration {
-    std::time::Duration::from_millis(ms).into()
+pub fn span(ms: u64) -> humantime::Duration {
+    Duration::from_millis(ms).into()
+}
+
+/// A span, rounded up to the second.
+pub fn rough_span(ms: u64) -> humantime::Duration {
+    Duration::from_secs(ms.div_ceil(1000)).into()
 }

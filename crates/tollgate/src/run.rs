@@ -1,15 +1,14 @@
 //! `tollgate run`: one answer, computed and committed to as a server would.
 
 use std::fmt;
-use std::io::Write;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tollgate_catalog::{Decoder, Message, Tokenizer};
+use tollgate_catalog::{Decoder, Message};
 use tollgate_model::{Engine, Run};
-use tollgate_vm::{Sampling, Task, Token, tokens_root};
+use tollgate_vm::{Sampling, Token};
 
-use crate::engine::EngineArgs;
+use crate::engine::{EngineArgs, greedy_task};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -22,7 +21,7 @@ pub struct Args {
     prompt: String,
 
     /// The most tokens to answer with
-    #[arg(long, default_value_t = 256)]
+    #[arg(long, value_name = "N", default_value_t = 256)]
     max_tokens: u32,
 
     /// Continue the prompt as it is, without the model's chat template
@@ -69,14 +68,18 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         false => tokenizer.encode_chat(&[Message::new("user", &args.prompt)])?,
     };
     let engine = args.engine.engine()?;
-    // A prompt has a root only if it is short enough.
-    engine.model().shape().check_prompt(&prompt, args.max_tokens as usize)?;
-    let mut run = Run::new(engine.model(), args.task(&prompt, &tokenizer), prompt)?;
+    let mut task = greedy_task(engine.model(), &tokenizer, &prompt, args.max_tokens)?;
+    task.sampling =
+        Sampling { temperature_q16: args.temperature_q16, seed: args.seed, ..task.sampling };
+    if args.ignore_eos {
+        task.stop.clear();
+    }
+    let mut run = Run::new(engine.model(), task, prompt)?;
 
     let (mut spent, mut decoder) = (Spent::default(), Decoder::default());
     while !run.is_finished() {
         let token = next_token(&engine, &mut run, &mut spent);
-        if output == Output::Text && show(&decoder.push(&tokenizer, token)?).is_err() {
+        if output.stream(&decoder.push(&tokenizer, token)?).is_err() {
             // The reader has gone, as `head` does when it has enough.
             return Ok(());
         }
@@ -93,23 +96,10 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         decode_tok_s: per_second(run.output().len() - 1, spent.decode),
         commit_share: spent.commit.div_duration_f64(total),
     };
-    if output == Output::Text && show(&(decoder.finish() + "\n\n")).is_err() {
+    if output.stream(&(decoder.finish() + "\n\n")).is_err() {
         return Ok(());
     }
     output.print(&report)
-}
-
-impl Args {
-    fn task(&self, prompt: &[Token], tokenizer: &Tokenizer) -> Task {
-        let Self { temperature_q16, seed, max_tokens, .. } = *self;
-        Task {
-            prompt_len: prompt.len() as u32,
-            prompt_root: tokens_root(prompt),
-            sampling: Sampling { temperature_q16, seed, ..Sampling::GREEDY },
-            stop: if self.ignore_eos { Vec::new() } else { tokenizer.stop_tokens().to_vec() },
-            max_tokens,
-        }
-    }
 }
 
 fn next_token(engine: &Engine, run: &mut Run, spent: &mut Spent) -> Token {
@@ -120,14 +110,6 @@ fn next_token(engine: &Engine, run: &mut Run, spent: &mut Spent) -> Token {
         }
     });
     run.output()[index]
-}
-
-/// Prints a piece of the answer at once, less any characters that would command the terminal.
-fn show(text: &str) -> std::io::Result<()> {
-    let is_command = |c: char| c.is_control() && !matches!(c, '\n' | '\t');
-    let mut stdout = std::io::stdout();
-    stdout.write_all(text.replace(is_command, "\u{fffd}").as_bytes())?;
-    stdout.flush()
 }
 
 fn timed<T>(spent: &mut Duration, work: impl FnOnce() -> T) -> T {

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use futures::FutureExt;
@@ -12,7 +11,7 @@ use futures::future::Either;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tollgate_advocate::{Advocate, Defence, Notice, Setup, Threads, check_fitness};
-use tollgate_catalog::{Catalog, ModelName};
+use tollgate_catalog::ModelName;
 use tollgate_client::Client;
 use tollgate_model::Model;
 use tollgate_node::{Probes, Stop};
@@ -23,8 +22,7 @@ use tollgate_wire::{Cluster, read_key};
 use tonic::transport::server::TcpIncoming;
 
 use crate::account::{self, Account};
-
-const RETRY: Duration = Duration::from_secs(2);
+use crate::party::{RETRY, load};
 
 #[derive(clap::Args)]
 #[group(id = "server")]
@@ -96,8 +94,7 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
         let orders =
             TcpIncoming::from(tollgate_node::listen(args.listen).await?).with_nodelay(Some(true));
 
-        let model = load(args.model.clone()).await?;
-        let manifest = registered(&client, &model).await?;
+        let (model, manifest) = load(&client, args.model.clone()).await?;
         let Conduct { runner, setup } = adapt(&model, args.honest(&model, &manifest)?);
         // Deadlines on earlier answers are running, so defence starts before anything can fail.
         let advocate = Advocate::defend(&client, vec![party.clone()], setup);
@@ -142,11 +139,6 @@ async fn sell(server: Server, orders: TcpIncoming, stop: Stop) -> anyhow::Result
     Ok(())
 }
 
-/// Loads a model, which can take minutes, without keeping a request to stop waiting.
-pub async fn load(name: ModelName) -> anyhow::Result<Arc<Model>> {
-    Ok(Arc::new(tokio::task::spawn_blocking(move || Catalog::from_env().model(&name)).await??))
-}
-
 impl Args {
     fn provider(&self) -> anyhow::Result<Provider> {
         let (prompt_token, output_token) = (Credits(self.prompt_price), Credits(self.output_price));
@@ -174,14 +166,6 @@ impl Args {
         };
         Ok(Conduct { runner: Arc::new(Batcher::new(model, manifest.floor, threads)), setup })
     }
-}
-
-/// The judge's manifest of `model`.
-pub async fn registered(client: &Client, model: &Model) -> anyhow::Result<Manifest> {
-    let found = client.models().await.into_iter().find(|manifest| manifest.root() == model.root());
-    found.with_context(|| {
-        format!("model {} is unknown to the judge; ask the operator to register it", model.root())
-    })
 }
 
 fn log(notice: Notice) {

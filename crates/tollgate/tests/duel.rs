@@ -60,3 +60,10 @@ fn the_commentary_ends_at_the_node_that_was_corrupted_and_names_its_instruction(
     );
     assert_eq!(text.matches("\nRound ").count() as u64, report["rounds"].as_u64().unwrap());
 }
+
+#[test]
+fn an_answer_of_no_tokens_is_an_error_and_not_a_panic() {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    let output = command.args("duel --model tiny --max-tokens 0".split(' ')).output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{}", String::from_utf8_lossy(&output.stderr));
+}

@@ -12,8 +12,8 @@ use tollgate_protocol::{
 };
 use tollgate_story::{Legend, SavedStep, precedence, settlement};
 
-use super::{Place, evidence, harmless, look_up, patiently, span};
-use crate::output::Output;
+use super::{Place, evidence, look_up, patiently};
+use crate::output::{Output, harmless, rough_span};
 
 /// An answer may have thousands of games, and nearly all take the same course.
 const STORIES: usize = 8;
@@ -118,7 +118,9 @@ impl Report {
     pub fn verdict(&self) -> String {
         let pending = || match self.window_closes_at_ms.since(self.log_time_ms) {
             0 => "Pending: its window has closed, but a game is open.".to_owned(),
-            left_ms => format!("Pending: it can be challenged for another {}.", span(left_ms)),
+            left_ms => {
+                format!("Pending: it can be challenged for another {}.", rough_span(left_ms))
+            }
         };
         settlement(self.standing, self.price, self.collateral).unwrap_or_else(pending)
     }

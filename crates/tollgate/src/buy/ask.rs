@@ -1,7 +1,7 @@
 //! `tollgate ask`: buy one answer through the gateway, as any OpenAI client would.
 
 use std::fmt;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use tollgate_cluster::{Layout, Roster};
 use tollgate_protocol::AnswerId;
 
-use super::{Place, evidence, harmless, span};
-use crate::output::Output;
+use super::{Place, evidence};
+use crate::output::{Output, harmless, rough_span};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -84,10 +84,8 @@ impl Question {
             let choice = &chunk["choices"][0];
             let more = choice["delta"]["content"].as_str().unwrap_or_default();
             text += more;
-            if output == Output::Text {
-                let mut stdout = std::io::stdout();
-                let _ = write!(stdout, "{}", harmless(more)).and_then(|()| stdout.flush());
-            }
+            // It is paid for whether or not anyone reads on, so wait for its receipt.
+            let _ = output.stream(more);
             if choice.is_null() {
                 usage = chunk["usage"].clone();
             } else {
@@ -159,7 +157,7 @@ impl fmt::Display for Answer {
             receipt["price"],
             usage["prompt_tokens"],
             usage["completion_tokens"],
-            span(ms("window_closes_at_ms").saturating_sub(ms("claimed_at_ms"))),
+            rough_span(ms("window_closes_at_ms").saturating_sub(ms("claimed_at_ms"))),
         )
     }
 }

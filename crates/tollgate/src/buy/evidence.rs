@@ -12,7 +12,8 @@ use tollgate_protocol::{AnswerId, AnswerNo, Credits, LogTime};
 use tollgate_story::{Ruling, SavedReceipt, SavedStep};
 use tollgate_wire::{Cluster, Founding};
 
-use super::{Place, harmless};
+use super::Place;
+use crate::output::harmless;
 
 /// Room for a completion with the longest text.
 const MAX_FILE_BYTES: u64 = 16 << 20;

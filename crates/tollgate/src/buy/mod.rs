@@ -1,4 +1,4 @@
-//! The commands for people who buy answers.
+//! The commands for people who buy answers, and for any party to see and move its credits.
 
 pub mod answer;
 pub mod ask;
@@ -66,14 +66,4 @@ async fn look_up(client: &Client, id: AnswerId) -> anyhow::Result<(AnswerView, M
     let view = view.context("no claim with this id was acknowledged, so nobody has paid for it")?;
     let manifest = patiently(client.models()).await?.into_iter().find(|it| it.root() == view.model);
     Ok((view, manifest.context("the judge has lost this answer's model")?))
-}
-
-/// Text from strangers, with nothing left in it that could drive a terminal.
-fn harmless(text: &str) -> String {
-    text.replace(|c: char| c.is_control() && c != '\n' && c != '\t', "\u{fffd}")
-}
-
-/// A span of log time, to the second.
-pub fn span(ms: u64) -> impl std::fmt::Display {
-    humantime::format_duration(Duration::from_secs(ms.div_ceil(1000)))
 }

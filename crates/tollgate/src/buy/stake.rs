@@ -38,7 +38,9 @@ pub fn unstake(args: &Args, output: Output) -> anyhow::Result<()> {
     args.transfer(output, async |party, funds| {
         let min_stake = patiently(party.client().overview()).await?.terms.min_stake;
         let amount = args.amount(withdrawable(funds, min_stake)).with_context(|| {
-            format!("what is at risk stays staked, and while any is, so do {min_stake} in all")
+            format!(
+                "a party with stake at risk must keep it, and at least {min_stake} credits in all"
+            )
         })?;
         Ok(patiently(party.unstake(funds.total_unstaked + amount)).await.context(UNKNOWN)??)
     })

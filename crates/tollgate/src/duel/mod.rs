@@ -11,11 +11,12 @@ use tollgate_adversary::{Arena, Assignment, Cheat, Duellist, Lie, Mob, Play, Plo
 use tollgate_catalog::{Catalog, Message, ModelName};
 use tollgate_model::Model;
 use tollgate_player::{Honest, Strategy, manifest};
-use tollgate_protocol::{Course, Interval, Sampling, Settings, Task};
+use tollgate_protocol::{Course, Interval, Settings};
 use tollgate_story::Legend;
-use tollgate_vm::{describe_step, tokens_root};
+use tollgate_vm::describe_step;
 
 use self::commentary::Commentary;
+use crate::engine::greedy_task;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -33,7 +34,7 @@ pub struct Args {
     liar: Liar,
 
     /// The most segments in a dissection; 2 is the textbook game
-    #[arg(long, default_value_t = Settings::default().arity)]
+    #[arg(long, value_name = "K", default_value_t = Settings::default().arity)]
     #[arg(value_parser = clap::value_parser!(u8).range(2..=i64::from(Settings::MAX_ARITY)))]
     arity: u8,
 
@@ -42,7 +43,7 @@ pub struct Args {
     prompt: String,
 
     /// The most tokens to answer with
-    #[arg(long, default_value_t = 12)]
+    #[arg(long, value_name = "N", default_value_t = 12)]
     max_tokens: u32,
 }
 
@@ -74,14 +75,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let tokenizer = catalog.tokenizer(&args.model)?;
     let prompt = tokenizer.encode_chat(&[Message::new("user", &args.prompt)])?;
     let model = Arc::new(catalog.model(&args.model)?);
-    model.shape().check_prompt(&prompt, args.max_tokens as usize)?;
-    let task = Task {
-        prompt_len: prompt.len() as u32,
-        prompt_root: tokens_root(&prompt),
-        sampling: Sampling::GREEDY,
-        stop: tokenizer.stop_tokens().to_vec(),
-        max_tokens: args.max_tokens,
-    };
+    let task = greedy_task(&model, &tokenizer, &prompt, args.max_tokens)?;
 
     let settings = Settings { arity: args.arity, ..Settings::default() };
     let manifest = manifest(&model, "duel");

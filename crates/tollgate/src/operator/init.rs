@@ -8,7 +8,7 @@ use tollgate_protocol::{ClusterId, Settings, Terms};
 use tollgate_wire::{Addresses, Founding};
 
 use super::{parse_host, replicas};
-use crate::output::{Output, shown};
+use crate::output::{Output, span};
 
 /// Make the keys and the cluster file for five hosts
 ///
@@ -20,23 +20,23 @@ pub struct Args {
     hosts: Vec<Addresses>,
 
     /// How long an answer can be challenged
-    #[arg(long, value_name = "D", default_value_t = shown(Settings::default().challenge_window_ms))]
+    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().challenge_window_ms))]
     challenge_window: humantime::Duration,
 
     /// The least time given for a move
-    #[arg(long, value_name = "D", default_value_t = shown(Settings::default().response_window_ms))]
+    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().response_window_ms))]
     response_window: humantime::Duration,
 
     /// The longest cut-off that a party survives
-    #[arg(long, value_name = "D", default_value_t = shown(Settings::default().allowance_ms))]
+    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().allowance_ms))]
     allowance: humantime::Duration,
 
     /// The most log time that one commit adds; keep it above the time that a commit takes
-    #[arg(long, value_name = "D", default_value_t = shown(Settings::default().max_tick_ms))]
+    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().max_tick_ms))]
     max_tick: humantime::Duration,
 
     /// How long after its window an answer's tokens are kept; the rest of it is kept for good
-    #[arg(long, value_name = "D", default_value_t = shown(Settings::default().retention_ms))]
+    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().retention_ms))]
     retention: humantime::Duration,
 
     /// The most segments in a dissection

@@ -28,7 +28,6 @@ const PATIENCE: Duration = Duration::from_secs(15);
 /// A hash reads the whole state, which at a week's answers is tens of gigabytes.
 const HASHING: Duration = Duration::from_secs(3600);
 
-/// Found a cluster of five judge replicas, and look after it
 #[derive(clap::Args)]
 pub struct Args {
     /// The directory with the cluster's file and keys

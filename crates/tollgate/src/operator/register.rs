@@ -10,13 +10,9 @@ use crate::output::Output;
 /// Admit a model to the market, for good
 #[derive(clap::Args)]
 pub struct Args {
-    /// tiny, smollm2, 7b-shape, or the path of a GGUF file
+    /// tiny, smollm2, 7b-shape, or the path of a GGUF file, which will go by its name less `.gguf`
     #[arg(long)]
     model: ModelName,
-
-    /// What users will call it; by default the built-in model's name, or the file's
-    #[arg(long)]
-    name: Option<String>,
 }
 
 #[derive(serde::Serialize)]
@@ -25,14 +21,10 @@ struct Report {
     root: String,
 }
 
-pub async fn execute(
-    Args { model, name }: Args,
-    office: &Office,
-    output: Output,
-) -> anyhow::Result<()> {
+pub async fn execute(Args { model }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     // Before the import, which can take minutes.
     let operator = office.party()?;
-    let name = name.unwrap_or_else(|| model.title().to_string());
+    let name = model.title();
     let manifest = tollgate_player::manifest(&Catalog::from_env().model(&model)?, &name);
     let root = manifest.image.root;
     patiently(operator.register(manifest)).await??;

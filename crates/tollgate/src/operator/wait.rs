@@ -14,7 +14,7 @@ const POLL: Duration = Duration::from_millis(100);
 #[derive(clap::Args)]
 pub struct Args {
     /// Fail after this long
-    #[arg(long, value_name = "D", default_value = "10m")]
+    #[arg(long, value_name = "DURATION", default_value = "10m")]
     timeout: humantime::Duration,
 }
 

@@ -6,11 +6,12 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tollgate_catalog::Catalog;
 use tollgate_client::Client;
 use tollgate_cluster::{Layout, Node, Ports, Role, Roster, Supervisor};
 use tollgate_protocol::{Credits, Manifest, Terms};
+use tollgate_wire::Founding;
 
 use super::plan::{Plan, Wishes};
 use crate::gateway::{ApiKeys, read_api_keys};
@@ -39,16 +40,12 @@ pub struct Local {
 impl Local {
     /// Returns once every node is ready and `cluster.json` is written.
     pub async fn start(dir: &Path, mut ports: Ports, wishes: &Wishes) -> anyhow::Result<Self> {
-        let api = ports.take()?;
-        let program = std::env::current_exe()?;
-        let layout = Layout::open(dir, program, &mut ports, wishes.settings(), Terms::default())?;
-        let _ = fs::remove_file(Layout::roster_path(dir));
-        let plan = wishes.plan(dir, layout.cluster().genesis.settings)?;
+        let (api, plan) = (ports.take()?, wishes.plan(dir)?);
+        let layout = lay_out(dir, &mut ports, wishes, &plan)?;
         let manifest = tollgate_player::manifest(
             &Catalog::from_env().model(&plan.model)?,
             &plan.model.title(),
         );
-        plan.write(dir)?;
 
         let mut supervisor = Supervisor::new(layout.dir().join("logs"))?;
         let mut start = |nodes: Vec<Node>| {
@@ -103,6 +100,26 @@ impl Drop for Local {
         // Its pids are about to be anyone's.
         let _ = fs::remove_file(Layout::roster_path(self.layout.dir()));
     }
+}
+
+/// Founds a cluster in `dir`, or takes up the local one that is there.
+fn lay_out(dir: &Path, ports: &mut Ports, wishes: &Wishes, plan: &Plan) -> anyhow::Result<Layout> {
+    if Plan::read(dir)?.is_none() {
+        // To take it up would be to overwrite its replicas' addresses with this machine's.
+        ensure!(
+            !Founding::cluster_path(dir).exists(),
+            "{} holds a cluster that `tollgate up` did not make; use a new --dir",
+            dir.display()
+        );
+        // A model that cannot be had must not leave half a cluster behind.
+        Catalog::from_env().model(&plan.model)?;
+    }
+    let program = std::env::current_exe()?;
+    let layout = Layout::open(dir, program, ports, wishes.settings(), Terms::default())?;
+    let _ = fs::remove_file(Layout::roster_path(dir));
+    wishes.check_settings(dir, layout.cluster().genesis.settings)?;
+    plan.write(dir)?;
+    Ok(layout)
 }
 
 fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Vec<Node>> {

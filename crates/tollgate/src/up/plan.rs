@@ -68,13 +68,18 @@ impl Wishes {
         }
     }
 
-    /// The plan for the cluster in `dir`, which has these `settings`.
-    pub fn plan(&self, dir: &Path, settings: Settings) -> anyhow::Result<Plan> {
+    /// Fails if they differ from the `settings` that the cluster in `dir` has.
+    pub fn check_settings(&self, dir: &Path, settings: Settings) -> anyhow::Result<()> {
         ensure!(
             self.applied_to(settings) == settings,
             "the cluster in {} has other windows, and they never change; leave them out, or use a new --dir",
             dir.display()
         );
+        Ok(())
+    }
+
+    /// The plan for the cluster in `dir`.
+    pub fn plan(&self, dir: &Path) -> anyhow::Result<Plan> {
         // Nodes must start from any directory.
         let model = match self.model.clone() {
             Some(ModelName::Gguf(path)) => Some(ModelName::Gguf(std::path::absolute(path)?)),

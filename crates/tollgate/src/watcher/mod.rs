@@ -7,7 +7,6 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -23,22 +22,20 @@ use tollgate_wire::{Cluster, read_key};
 
 use self::bookmark::Bookmark;
 use crate::account::Account;
-use crate::server::{load, registered};
-
-const RETRY: Duration = Duration::from_secs(2);
+use crate::party::{RETRY, load};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster file
-    #[arg(long)]
+    #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
 
     /// The watcher's key file
-    #[arg(long)]
+    #[arg(long, value_name = "FILE")]
     key: PathBuf,
 
     /// Where to serve /livez, /readyz and /metrics
-    #[arg(long)]
+    #[arg(long, value_name = "ADDRESS")]
     http: SocketAddr,
 
     /// Whose answers to check: tiny, smollm2, 7b-shape, or the path of a GGUF file
@@ -46,7 +43,7 @@ pub struct Args {
     model: ModelName,
 
     /// Where to note how far it has got [default: check every open answer again after a restart]
-    #[arg(long)]
+    #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
 
     /// The share of answers to check, from 0 to 1. Which ones is secret
@@ -54,11 +51,11 @@ pub struct Args {
     share: f64,
 
     /// The most credits to have staked, in all [default: its whole balance]
-    #[arg(long)]
+    #[arg(long, value_name = "CREDITS")]
     stake: Option<u64>,
 
-    /// Answers to work on at once [default: one a core]
-    #[arg(long)]
+    /// Answers to work on at once [default: one for each core]
+    #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
 
     /// Memory for runs that are in dispute [default: a sixteenth of all]
@@ -90,8 +87,7 @@ async fn start(
     let party = client.party(read_key(&args.key)?);
     let account = Account::publish(probes, &client, party.key());
     let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), client.cluster())?);
-    let model = load(args.model).await?;
-    let manifest = registered(&client, &model).await?;
+    let (model, manifest) = load(&client, args.model).await?;
 
     // Games left over from before a restart must be played, whatever else is wrong.
     let strategy = Arc::new(Honest(model.clone()));

@@ -43,6 +43,32 @@ fn a_cluster_is_ready_when_it_says_so_and_resumes_with_its_answers_and_its_api_k
 }
 
 #[test]
+fn a_cluster_that_was_founded_for_other_hosts_is_left_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(tollgate(dir.path(), "operator init a b c d e").output().unwrap().status.success());
+    let cluster_file = || std::fs::read(dir.path().join("cluster.toml")).unwrap();
+    let before = cluster_file();
+    let refusal = tollgate(dir.path(), "demo --model tiny").output().unwrap().stderr;
+    assert_eq!(cluster_file(), before);
+    assert!(String::from_utf8(refusal).unwrap().contains("did not make"));
+}
+
+#[test]
+fn a_model_that_cannot_be_had_leaves_nothing_behind() {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(!tollgate(dir.path(), "up --port 0 --model none").output().unwrap().status.success());
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn the_demo_goes_on_when_its_reader_has_gone() {
+    let (dir, (reader, writer)) = (tempfile::tempdir().unwrap(), std::io::pipe().unwrap());
+    drop(reader);
+    let local = Local::start(dir.path(), tollgate(dir.path(), "demo --model tiny").stdout(writer));
+    assert_eq!(local.chat("server-0")["provider"], "server-0");
+}
+
+#[test]
 fn no_node_outlives_a_parent_that_is_killed_not_even_a_paused_one() {
     let dir = tempfile::tempdir().unwrap();
     let mut local = Local::up(dir.path(), "");
