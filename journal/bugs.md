@@ -247,4 +247,7 @@ its replicas' addresses with loopback ones. A mistyped `--model` also left half 
 
 **`duel --max-tokens 0` and `demo | head` panicked.** Tests: tollgate `an_answer_of_no_tokens`, `the_demo_goes_on_when_its_reader`.
 
+**Two demos that started together took the same ports**, and one failed if any port after the first was in use. Each only looked whether 8400 was free. A demo now holds
+its block, as `--port 0` does. Test: cluster `two_clusters_that_prefer_the_same_ports`.
+
 **`operator register --name` registered a model that no gateway would offer**, since a gateway looks for it by its file's name. The flag is gone.

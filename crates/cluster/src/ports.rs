@@ -26,13 +26,19 @@ impl Ports {
         if first != 0 {
             return Ok(Self { left: first..u16::MAX, claim: None });
         }
-        let claim = |start: u16| {
-            Some(Self { left: start + 1..start + BLOCK, claim: Some(listen(start).ok()?) })
-        };
         blocks(first_outgoing().unwrap_or(QUIET.end))
             .into_iter()
-            .find_map(claim)
+            .find_map(Self::claim)
             .context("no block of ports is free; name one with --port")
+    }
+
+    /// The free ports from `first` on, or any free ones if another cluster has asked for those too.
+    pub fn preferably_at(first: u16) -> anyhow::Result<Self> {
+        Self::claim(first - 1).map_or_else(|| Self::starting_at(0), Ok)
+    }
+
+    fn claim(start: u16) -> Option<Self> {
+        Some(Self { left: start + 1..start + BLOCK, claim: Some(listen(start).ok()?) })
     }
 
     /// The next address. Ports that were asked for by number are never skipped.
@@ -72,6 +78,12 @@ mod tests {
     #[test]
     fn two_clusters_never_get_the_same_port_though_neither_has_bound_it() {
         let (mut one, mut other) = (Ports::starting_at(0).unwrap(), Ports::starting_at(0).unwrap());
+        assert_ne!(one.take().unwrap().port() / BLOCK, other.take().unwrap().port() / BLOCK);
+    }
+
+    #[test]
+    fn two_clusters_that_prefer_the_same_ports_get_different_ones() {
+        let [mut one, mut other] = [8400; 2].map(|first| Ports::preferably_at(first).unwrap());
         assert_ne!(one.take().unwrap().port() / BLOCK, other.take().unwrap().port() / BLOCK);
     }
 

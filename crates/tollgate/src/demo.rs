@@ -40,8 +40,7 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let (place, wishes) = (&args.place, wishes(&args)?);
     tokio::runtime::Runtime::new()?.block_on(async {
         say(output, "Starting five judge replicas, an honest server, a cheater, a watcher, a gateway and an explorer.");
-        let ports = Ports::starting_at(if is_free(DEFAULT_PORT) { DEFAULT_PORT } else { 0 })?;
-        let local = Local::start(&place.dir, ports, &wishes).await?;
+        let local = Local::start(&place.dir, Ports::preferably_at(DEFAULT_PORT)?, &wishes).await?;
         let tour = Tour { local: &local, place, output };
         let (honest, cheater) = (tour.buy(Role::Server)?, tour.buy(Role::Cheater)?);
         if honest.text == cheater.text {
@@ -128,10 +127,6 @@ fn best_model() -> ModelName {
     eprintln!("smollm2 cannot be had ({:#}).", anyhow::Error::from(error));
     eprintln!("Using tiny instead: its answers are gibberish, but are checked just the same.");
     ModelName::Tiny
-}
-
-fn is_free(port: u16) -> bool {
-    Ports::starting_at(port).is_ok_and(|mut ports| ports.take().is_ok())
 }
 
 async fn settled(client: &Client, id: AnswerId) -> anyhow::Result<Status> {
