@@ -1,7 +1,7 @@
 # opML, Truebit, and where Tollgate differs
 
 The idea is old: two parties who disagree on a long computation search for the first step on which they differ, and a
-weak judge runs that step. Before designing, we read the two systems closest to ours. Nothing here was run or timed; it
+weak judge runs that step. Before designing, we read the two systems closest to ours. Nothing said of them was timed; it
 comes from their public code at the commits named, and their products may have moved on since.
 
 ## Truebit
@@ -56,3 +56,16 @@ proved is the text that the user got.
 Tollgate is weaker in two ways. Its replicas may crash or lose their disks but are trusted not to lie, which a blockchain
 does not ask. And it has no forced errors: a watcher earns only when someone cheats, so in an honest market somebody, such
 as the operator or a large buyer, must pay for the watching.
+
+## Others
+
+From the same survey before the design, in less depth.
+
+**Arbitrum BoLD** (read) has three levels and commits to whole histories. All claims meet all others, anyone can defend a true one, and a
+dispute ends within two challenge periods. Here only the server can defend its answer, and a deadline grows with the work owed.
+
+**Cartesi's machine**, version 0.19, is the only one that was timed: one short trial on a shared 32-core x86 machine, not repeated since.
+It made 430M steps a second, and a 4096 x 4096 product of 8-bit integers in 0.17 s. A step's proof was 15 to 19 KB, and took 0.8 to 1.7 ms to check.
+It runs any program. That generality is what [our instructions](instruction-set.md) and [our memory](memory-layout.md) give up, to fit 4 KiB.
+
+For Optimism's Cannon, Gensyn's Verde, TAO and EigenAI we had only second-hand figures, so none is compared.
