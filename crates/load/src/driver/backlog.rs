@@ -13,7 +13,6 @@ use serde_json::json;
 use tokio::time::Instant;
 use tollgate_client::{Client, Party};
 use tollgate_protocol::{AnswerId, Claim, PartyKey, Receipt, Root, Token};
-use tollgate_vm::tokens_root;
 
 use super::census::Fingerprint;
 use super::{PROGRESS_INTERVAL, Run};
@@ -93,11 +92,9 @@ impl Run {
         let (server, output_len) = (&servers[wish.server as usize], wish.task.max_tokens);
         let output: Vec<_> =
             (0..output_len).map(|_| random.random_range(0..manifest.vocabulary)).collect();
-        let (output_root, cache_root) =
-            (tokens_root(&output), Root::from(random.random::<[u8; 32]>()));
-        let root = manifest.image.final_root(&wish.task, output_len, output_root, cache_root);
+        let cache_root = Root::from(random.random::<[u8; 32]>());
         let order = wish.order(ticket, server.key(), manifest.root());
         let order = self.cast.identity(Member::User(wish.user)).sign(self.client.cluster(), order);
-        (server, Claim { order, output_len, output_root, cache_root, root }, wish.prompt, output)
+        (server, Claim::new(order, &manifest.image, &output, cache_root), wish.prompt, output)
     }
 }

@@ -165,16 +165,13 @@ impl Parties {
 
     /// A new claim of [`PROMPT`] and [`OUTPUT`].
     pub fn claim(&self) -> Claim {
-        let (output_len, output_root) = (OUTPUT.len() as u32, tokens_root(&OUTPUT));
         let task = Task {
             prompt_len: PROMPT.len() as u32,
             prompt_root: tokens_root(&PROMPT),
             sampling: Sampling::GREEDY,
             stop: vec![],
-            max_tokens: output_len,
+            max_tokens: OUTPUT.len() as u32,
         };
-        let cache_root = Root::from(random());
-        let root = MANIFEST.image.final_root(&task, output_len, output_root, cache_root);
         let order = Order {
             nonce: random(),
             server: self.server.key(),
@@ -184,7 +181,7 @@ impl Parties {
             expires_at: self.client.now().after(600_000),
         };
         let order = self.user.sign(self.client.cluster(), order);
-        Claim { order, output_len, output_root, cache_root, root }
+        Claim::new(order, &MANIFEST.image, &OUTPUT, Root::from(random()))
     }
 
     async fn write(self: Arc<Self>) {

@@ -73,8 +73,6 @@ impl Hand {
         let task = Task { prompt_len: 8, prompt_root, sampling, stop: vec![], max_tokens: 8 };
         let assignment = Assignment { model, task: &task, prompt };
         let lie = assignment.forge(Lie::Anywhere, || unreachable!(), &mut Dice::new(1, &[]));
-        let (output_root, cache_root) = (tokens_root(&lie.output), lie.cache_root);
-        let root = model.image().final_root(&task, 8, output_root, cache_root);
         let order = Order {
             nonce: random(),
             server: self.party.key(),
@@ -85,7 +83,7 @@ impl Hand {
         };
         let order =
             read_key(&Layout::key_path(local.dir, "user")).unwrap().sign(client.cluster(), order);
-        let claim = Claim { order, output_len: 8, output_root, cache_root, root };
+        let claim = Claim::new(order, model.image(), &lie.output, lie.cache_root);
         let receipt =
             self.runtime.block_on(self.party.claim(&claim, prompt, &lie.output)).unwrap().body;
         Game { hand: self, id: receipt.id, answer: receipt.answer, trace: lie.trace }

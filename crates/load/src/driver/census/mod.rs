@@ -48,12 +48,12 @@ pub struct Census {
 }
 
 impl Census {
-    /// `filed` must be in the order of their numbers.
+    /// `backlog` must be in the order of their numbers.
     pub async fn take<F: Future<Output = Reply>>(
-        filed: &[Fingerprint],
+        backlog: &[Fingerprint],
         ask: impl Fn(Query) -> F,
     ) -> Self {
-        let parts = filed.chunks(filed.len().div_ceil(PAGERS).max(1));
+        let parts = backlog.chunks(backlog.len().div_ceil(PAGERS).max(1));
         join_all(parts.map(|part| Self::page_through(part, &ask))).await.into_iter().sum()
     }
 

@@ -36,12 +36,10 @@ fn backlog() -> (Arena, Vec<Fingerprint>) {
 
 fn claim(arena: &mut Arena) -> Receipt {
     let (server, tokens) = (arena.enlist("server"), [1]);
-    let (tokens_root, cache_root) = (tokens_root(&tokens), Root::from([0; 32]));
-    let (sampling, stop) = (Sampling::GREEDY, vec![]);
-    let task = Task { prompt_len: 1, prompt_root: tokens_root, sampling, stop, max_tokens: 1 };
-    let root = arena.manifest.image.final_root(&task, 1, tokens_root, cache_root);
+    let (prompt_root, sampling, stop) = (tokens_root(&tokens), Sampling::GREEDY, vec![]);
+    let task = Task { prompt_len: 1, prompt_root, sampling, stop, max_tokens: 1 };
     let order = arena.order(server.key(), &task);
-    let claim = Claim { order, output_len: 1, output_root: tokens_root, cache_root, root };
+    let claim = Claim::new(order, &arena.manifest.image, &tokens, Root::from([0; 32]));
     match arena.act(&server, claim.pieces(&tokens, &tokens).remove(0)) {
         Ok(Done::Claimed(receipt)) => *receipt,
         other => panic!("{other:?}"),
