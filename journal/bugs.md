@@ -251,3 +251,9 @@ its replicas' addresses with loopback ones. A mistyped `--model` also left half 
 its block, as `--port 0` does. Test: cluster `two_clusters_that_prefer_the_same_ports`.
 
 **`operator register --name` registered a model that no gateway would offer**, since a gateway looks for it by its file's name. The flag is gone.
+
+**A cheater could keep a watcher's work off its clock, and so make it forfeit at floor speed.** A deadline left out the picks whose clocks were still to be
+started by chores. See [the audit](audit-of-the-rules.md#a-watchers-work-could-be-kept-off-its-clock). Test: rules `a_watcher_at_floor_speed_has_time_for_the_picks`.
+
+**A proof could read nine rows, and not eight.** The count had left out the answer's row, which is read when no game is open. Test: rules
+`a_proof_that_comes_after_every_game_is_lost`.

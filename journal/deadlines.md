@@ -59,6 +59,13 @@ new one. The price: every answer of a server that is gone for good takes a whole
 A challenger keeps one for all its games. It chooses them, so it has no innocent ones to protect, and a storm has millions. A
 server's account is still charged for every late move, which gives its operator one figure to watch: the least that any answer has.
 
+## Clocks that start late
+
+One dissection can give a crowd a move to make, so its clocks are started by chores. That looked as if it could only give time. But a watcher
+hears of the move at once, and works in the order in which it hears. So a later move's deadline could leave out work that comes before it.
+[The audit](audit-of-the-rules.md#a-watchers-work-could-be-kept-off-its-clock) has the attack and the options. A challenger's deadline now also counts
+the longest move of every other dispute in which clocks are still to be started.
+
 ## Finding the deadlines that have passed
 
 Reasoned, not measured:

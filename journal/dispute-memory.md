@@ -96,6 +96,7 @@ Only the proof had been noticed. There were four causes.
 - **An act's own chores** can read three rows each. It now does one in a large dispute, where it did four, and large begins at seven pages.
 
 So the worst is a pick: the dispute, its game, its spot, the dissection, the last page of spots, and one chore.
+[A proof could still read nine](audit-of-the-rules.md#a-proof-could-read-nine-rows), so large now begins at six pages.
 
 Two other ways were only reasoned about. Sorting the spots by interval needs no index, but takes a game from 24 bytes to 32, and has
 every pick work out its segment. Having a move name its spot by number changes the protocol and every player.

@@ -32,10 +32,12 @@ impl<S: Store> Court<S> {
         version: u64,
         offer: Option<&Offer>,
     ) -> Result<(), Refusal> {
-        let known = signer.filter(|&party| version > self.ledger[party].offer_version);
-        let party = match (signer, known, offer) {
-            (Some(_), None, _) => return Err(Refusal::Repeated),
-            (_, Some(party), None) => party,
+        let party = match signer {
+            Some(party) if version <= self.ledger[party].offer_version => {
+                return Err(Refusal::Repeated);
+            }
+            // It takes no stake to stop selling.
+            Some(party) if offer.is_none() => party,
             _ => self.bonded(signer)?,
         };
         if let Some(offer) = offer {

@@ -9,6 +9,9 @@
 //! owes, and has its whole allowance in hand for being cut off. What a move takes from the allowance
 //! is gone for the next, so stalling buys one allowance and not one a move.
 //!
+//! The clocks of a crowd are started by chores, after the feed has told it what to do. Until then,
+//! every challenger's new deadlines count that work too: see `Court::unclocked`.
+//!
 //! A challenger has one allowance for all its games. A server has one for each answer, since each has
 //! its own verdict: to stall on a wrong one must not cost it a right one. Answers are disputed side
 //! by side, so none waits any longer for that.

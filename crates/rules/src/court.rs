@@ -4,17 +4,18 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerNo, Counts, Course, Genesis, LogTime, Manifest, Refusal, Root, Terms, encode,
+    AnswerNo, Counts, Course, Genesis, LogTime, Manifest, Refusal, Root, Terms, Work, encode,
 };
 
-use crate::ForeignStore;
+use crate::dispute::Dispute;
 use crate::drafts::Drafts;
 use crate::ledger::{AccountNo, Ledger};
 use crate::news::News;
 use crate::store::{FIRST_TOKENS, Rows, Store, Table};
+use crate::{ForeignStore, quote};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 9;
+pub const FORMAT: u32 = 10;
 
 pub(crate) struct Court<S> {
     pub store: S,
@@ -24,6 +25,8 @@ pub(crate) struct Court<S> {
     pub drafts: Drafts,
     /// When each dispute next needs attention. It mirrors their alarms.
     pub agenda: BTreeSet<(LogTime, AnswerNo)>,
+    /// The sum of [`unclocked`](Self::unclocked) over the disputes, but for one that is being changed.
+    pub unclocked_work: Work,
     pub events: News,
 }
 
@@ -62,6 +65,7 @@ impl<S: Store> Court<S> {
             ledger: Ledger::open(&store),
             drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
             agenda: BTreeSet::new(),
+            unclocked_work: Work(0),
             events: News::default(),
             store,
         })
@@ -85,6 +89,16 @@ impl<S: Store> Court<S> {
 
     pub fn course(&self, model: ModelNo) -> Course<'_> {
         Course::new(&self.manifest(model).graph, self.genesis.settings.arity)
+    }
+
+    /// The most work that a challenger can have in `dispute` before a chore starts its clock. The
+    /// feed tells it at once, so that work may come before moves whose deadlines are set meanwhile.
+    pub fn unclocked(&self, dispute: &Dispute) -> Work {
+        if !dispute.is_stirred() {
+            return Work(0);
+        }
+        let manifest = self.manifest(dispute.answer.model);
+        quote::longest_proof(&self.genesis.settings, manifest, dispute.answer.lengths)
     }
 
     /// The signer's account, if it has the stake to take on new risks.

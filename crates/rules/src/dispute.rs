@@ -18,6 +18,7 @@ use crate::ledger::AccountNo;
 use crate::roll::{Item, Roll, Weight};
 use crate::spot::{Queue, Spot, SpotNo};
 use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table};
+use crate::unwinding::Unwinding;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Dispute {
@@ -74,28 +75,6 @@ pub(crate) struct Wager {
     pub bond: Credits,
     pub fee: Credits,
     pub reserve: Credits,
-}
-
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Unwinding {
-    /// The next spot on the way up from the server's defeat. These come first.
-    pub climbing: Option<SpotNo>,
-    /// The spots that have been climbed.
-    pub winning_path: Vec<SpotNo>,
-    /// How many games are at them.
-    pub winners: u64,
-    /// What is left for those games to share.
-    pub reward: Credits,
-    /// Every challenger before this one has had its bond back.
-    pub games_from: AccountNo,
-    /// How many spots have been cleared away. They come after the games.
-    pub spots_done: u32,
-}
-
-impl Unwinding {
-    pub fn share(&self) -> Credits {
-        Credits(self.reward.0.checked_div(self.winners).unwrap_or(0))
-    }
 }
 
 impl Game {
@@ -160,8 +139,9 @@ impl Dispute {
         self.alarm.is_some()
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.unwinding.as_ref().is_some_and(|left| left.spots_done == self.spots.len())
+    /// Whether a challenger may know of a move that it has to make, and have no clock running for it.
+    pub fn is_stirred(&self) -> bool {
+        !self.stirred.is_empty() && self.unwinding.is_none()
     }
 
     pub fn weight(&self) -> Weight {

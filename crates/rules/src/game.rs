@@ -65,7 +65,7 @@ impl<S: Store> Court<S> {
             Wager { terms_version, bond, fee, reserve }
         });
         self.ledger.covering(signer, Fund::Stake, wager.bond + wager.reserve)?;
-        dispute.spots.find(&self.store, SpotNo::TOP.0)?;
+        dispute.spots.page_with(&self.store, SpotNo::TOP.0)?;
 
         self.ledger.lock(challenger, wager.bond + wager.reserve);
         self.ledger.burn(challenger, wager.fee);
@@ -193,7 +193,7 @@ impl<S: Store> Court<S> {
             }
             _ => (agreed, disputed),
         };
-        dispute.spots.find(&self.store, dispute.spots.len())?;
+        dispute.spots.page_with(&self.store, dispute.spots.len())?;
 
         let to = self.reach(dispute, Some((from, segment)), interval, ends, game.challenger);
         dispute[from].branches.push(Branch { segment, to });
@@ -273,7 +273,7 @@ impl<S: Store> Court<S> {
             SpotState::Dissected | SpotState::Unproven => {
                 let clock = &mut self.ledger[game.challenger].clock;
                 let debt = clock.owe(&self.genesis.settings, self.head.now, work, clock.allowance);
-                game.start_clock(debt.deadline);
+                game.start_clock(debt.deadline.after(self.unclocked_work.ms()));
             }
             SpotState::Upheld => return self.dismiss(dispute, game, By::Step),
         }

@@ -9,8 +9,8 @@ use std::ops::{Index, IndexMut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Credits, Fund, Funds, Offer, PartyKey, Record, Refusal};
 
+use crate::blocks::Blocks;
 use crate::clock::Clock;
-use crate::pages::Pages;
 use crate::store::{Rows, Store, Table};
 
 /// An account's place in the order of opening.
@@ -39,7 +39,7 @@ impl Account {
 
 #[derive(Default)]
 pub(crate) struct Ledger {
-    accounts: Pages<Account>,
+    accounts: Blocks<Account>,
     by_key: BTreeMap<PartyKey, AccountNo>,
     /// A batch is hundreds of acts by one signer; this saves looking it up for each.
     last_signer: Option<(PartyKey, AccountNo)>,

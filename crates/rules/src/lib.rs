@@ -4,8 +4,8 @@
 //! is a [`Manifest`](tollgate_protocol::Manifest), and a run is a sequence of roots.
 //!
 //! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `verdict` (it is
-//! settled) and `tick` (time passes). `clock` has the deadlines, `quote` and `ledger` the money.
-//! `shelf` and `roll` only keep disputes, and decide nothing.
+//! settled), `unwinding` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`
+//! and `ledger` the money. `shelf`, `roll` and `dissections` only keep disputes, and decide nothing.
 //!
 //! Two habits hold throughout. An act is checked in full before anything is changed, so a refusal
 //! changes nothing. And no call does work in proportion to the number of games: what fans out is
@@ -13,6 +13,7 @@
 
 mod admin;
 mod answer;
+mod blocks;
 mod claim;
 mod clock;
 mod court;
@@ -24,7 +25,6 @@ mod game;
 mod ledger;
 mod news;
 mod packed;
-mod pages;
 mod query;
 mod quote;
 mod roll;
@@ -32,6 +32,7 @@ mod shelf;
 mod spot;
 mod store;
 mod tick;
+mod unwinding;
 mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};

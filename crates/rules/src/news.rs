@@ -4,10 +4,10 @@ use bytes::Bytes;
 use tollgate_protocol::Event;
 
 use crate::answer::Answer;
-use crate::pages::Pages;
+use crate::blocks::Blocks;
 
 #[derive(Default)]
-pub(crate) struct News(Pages<Item>);
+pub(crate) struct News(Blocks<Item>);
 
 enum Item {
     Event(Event),

@@ -1,7 +1,8 @@
 //! What moves take in time, and what claims and challenges put at risk.
 
 use tollgate_protocol::{
-    Course, Credits, Interval, Lengths, Manifest, Root, Settings, Side, Terms, Work,
+    Course, Credits, Interval, Lengths, Manifest, NodeIndex, Root, Settings, Side, StepIndex,
+    Terms, Work,
 };
 use tollgate_vm::MAX_PROOF_BYTES;
 
@@ -34,6 +35,13 @@ pub(crate) fn work(
     let computing = manifest.floor.work(side, lengths, steps);
     let delivering = settings.delivery(FRAMING_BYTES + payload_bytes);
     Work(computing.0.saturating_add(delivering.0)).min(MOST_WORK)
+}
+
+/// The work of proving the last step of the longest node. No move of a challenger's takes more.
+pub(crate) fn longest_proof(settings: &Settings, manifest: &Manifest, lengths: Lengths) -> Work {
+    let steps = Course::new(&manifest.graph, settings.arity).most_steps(lengths);
+    let last = Interval::of_step(NodeIndex(0), StepIndex(steps - 1));
+    work(settings, manifest, lengths, Side::Challenger, last)
 }
 
 /// The amounts at stake on one answer. Parties can work them out before they act.

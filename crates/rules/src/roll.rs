@@ -100,6 +100,7 @@ impl<T: Item> Roll<T> {
         self.find(store, key)?.ok_or(Refusal::OutOfTurn)
     }
 
+    /// The page that has `key`, or would have. An act fetches all its pages before it changes any.
     pub fn page_with(&self, store: &impl Store, key: u32) -> Result<&[T], Refusal> {
         self.load(store, self.page_of(key))
     }

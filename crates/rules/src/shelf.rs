@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
-use tollgate_protocol::{AnswerNo, Refusal};
+use tollgate_protocol::{AnswerNo, Refusal, Work};
 
 use crate::court::Court;
 use crate::dispute::Dispute;
@@ -30,11 +30,14 @@ pub(crate) struct Shelf {
 
 impl Shelf {
     pub fn open(court: &mut Court<impl Store>) -> Self {
-        let mut live = BTreeSet::new();
+        let (mut live, mut agenda, mut unclocked_work) =
+            (BTreeSet::new(), BTreeSet::new(), Work(0));
         court.store.each(Table::Disputes, |dispute: Dispute| {
-            court.agenda.extend(dispute.alarm.map(|alarm| (alarm, dispute.answer.no)));
+            agenda.extend(dispute.alarm.map(|alarm| (alarm, dispute.answer.no)));
+            unclocked_work.0 += court.unclocked(&dispute).0;
             live.insert(dispute.answer.no);
         });
+        (court.agenda, court.unclocked_work) = (agenda, unclocked_work);
         Self { live, ..Self::default() }
     }
 
@@ -83,7 +86,9 @@ impl Shelf {
         };
         let (before, was_live, was_unsaved) =
             (dispute.weight(), dispute.is_live(), dispute.unsaved);
+        court.unclocked_work.0 -= court.unclocked(dispute).0;
         let changed = change(court, dispute);
+        court.unclocked_work.0 += court.unclocked(dispute).0;
         self.weight.update(|weight| weight + dispute.weight() - before);
         if dispute.unsaved && !was_unsaved {
             self.unsaved.insert(no);

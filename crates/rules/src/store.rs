@@ -1,7 +1,6 @@
 //! The rows in which the state outlives memory.
 
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -76,8 +75,9 @@ pub trait Store {
     /// Removes a row, if it is there.
     fn delete(&mut self, table: Table, key: &[u8]);
 
-    /// Visits the keys and values from `from` on, in order, until `visit` breaks.
-    fn scan(&self, table: Table, from: &[u8], visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>);
+    /// Visits a table's rows in order. Only [`Rules::open`](crate::Rules::open) does, before it has
+    /// written to that table.
+    fn scan(&self, table: Table, visit: impl FnMut(&[u8]));
 
     /// Whether a read has found nothing because the disk failed. The replica is then stopping, and
     /// discards whatever the rules go on to say; they need only return.
@@ -105,10 +105,7 @@ pub(crate) trait Rows: Store {
     }
 
     fn each<T: BorshDeserialize>(&self, table: Table, mut visit: impl FnMut(T)) {
-        self.scan(table, &[], |_, row| {
-            visit(decode(row));
-            ControlFlow::Continue(())
-        });
+        self.scan(table, |row| visit(decode(row)));
     }
 }
 
@@ -135,13 +132,7 @@ impl Store for MemoryStore {
         self.0[table as usize].remove(key);
     }
 
-    fn scan(
-        &self,
-        table: Table,
-        from: &[u8],
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-    ) {
-        let mut rows = self.0[table as usize].range(from.to_vec()..);
-        let _ = rows.try_for_each(|(key, value)| visit(key, value));
+    fn scan(&self, table: Table, mut visit: impl FnMut(&[u8])) {
+        self.0[table as usize].values().for_each(|row| visit(row));
     }
 }

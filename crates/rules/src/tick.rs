@@ -5,8 +5,9 @@ use tollgate_protocol::{By, LogTime, Refusal, Status};
 use crate::Rules;
 use crate::answer::Answer;
 use crate::court::Court;
-use crate::dispute::{Dispute, Unwinding};
+use crate::dispute::Dispute;
 use crate::store::{Rows, Store, Table};
+use crate::unwinding::Unwinding;
 
 /// The work left to one call, in units of what one game's chore takes: a few hundred nanoseconds.
 pub(crate) struct Budget(u32);
@@ -17,9 +18,10 @@ impl Budget {
 
     /// Enough that an ordinary dispute never leaves a chore for later. In a large one, each chore
     /// may have to read three pages of its own, whatever this replica happens to have in memory.
-    /// Either way, an act reads at most eight rows.
+    /// Either way, an act reads at most eight rows: beside its pages, the dispute's own, the
+    /// answer's, and a signpost or a dissection.
     pub fn for_act(dispute: &Dispute) -> Self {
-        Self(if dispute.games.pages() + dispute.spots.pages() <= 6 { 128 } else { 1 })
+        Self(if dispute.games.pages() + dispute.spots.pages() <= 5 { 128 } else { 1 })
     }
 
     /// A tick has one of these for each of its kinds of work, so that none can starve another.

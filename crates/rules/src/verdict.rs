@@ -5,12 +5,12 @@ use tollgate_protocol::{By, Contradiction, Credits, Event, Refusal, Status};
 use crate::Rules;
 use crate::answer::Answer;
 use crate::court::Court;
-use crate::dispute::{Dispute, Game, Standing, Unwinding, Wager};
+use crate::dispute::{Dispute, Game, Standing, Wager};
 use crate::game::pending;
-use crate::ledger::AccountNo;
-use crate::spot::{Spot, SpotNo, SpotState};
+use crate::spot::SpotNo;
 use crate::store::Store;
 use crate::tick::Budget;
+use crate::unwinding::Unwinding;
 
 impl<S: Store> Rules<S> {
     /// No game was needed, so the reward goes to the user, who kept the evidence.
@@ -62,7 +62,7 @@ impl<S: Store> Court<S> {
     /// The server loses at `spot`, and with that every game on the answer.
     pub fn overturn_at(&mut self, dispute: &mut Dispute, spot: SpotNo, by: By) {
         let reward = self.overturn(&mut dispute.answer, by);
-        self.close(dispute, Unwinding { climbing: Some(spot), reward, ..Unwinding::default() });
+        self.close(dispute, Unwinding::from_defeat(spot, reward));
     }
 
     /// The answer is final: the server gets the price, and its collateral back.
@@ -92,69 +92,5 @@ impl<S: Store> Court<S> {
         answer.settled = status;
         let server = self.ledger[answer.server].key;
         self.events.push(Event::Settled { answer: answer.no, id: answer.id, server, status });
-    }
-
-    /// Ends every game on a settled answer at a stroke. Their bonds and debts follow as chores.
-    pub fn close(&mut self, dispute: &mut Dispute, unwinding: Unwinding) {
-        self.head.counts.open_games -= u64::from(std::mem::take(&mut dispute.open_games));
-        dispute.unwinding = Some(unwinding);
-    }
-
-    /// Takes one step up from the server's defeat.
-    ///
-    /// The reward first repays the fee of whoever demanded each dissection on the way there, so
-    /// that following is never a better deal than leading. The games on that way share the rest.
-    fn climb(&mut self, dispute: &mut Dispute, spot: SpotNo) -> Result<(), Refusal> {
-        let server = dispute.answer.server;
-        let &Spot { interval, parent, first, present, .. } =
-            dispute.spots.fetch(&self.store, spot.0)?;
-        let leader = *dispute.games.fetch(&self.store, first.0)?;
-        let fee = dispute.wager(leader).fee;
-        let left = dispute.unwinding.as_mut().expect("the answer is settled");
-        if leader.lost().is_none() && interval.lone_step().is_none() {
-            let repaid = fee.min(left.reward);
-            self.ledger.reward(server, first, repaid);
-            left.reward -= repaid;
-        }
-        left.winning_path.push(spot);
-        left.winners += u64::from(present);
-        left.climbing = parent;
-        if parent.is_none() {
-            self.ledger.burn(server, left.reward - left.share().times(left.winners));
-        }
-        Ok(())
-    }
-
-    /// Does the next chore of a dispute that is closing: the winning path, its games, its spots.
-    pub fn unwind_one(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
-        let server = dispute.answer.server;
-        let left = dispute.unwinding.as_mut().expect("the answer is settled");
-        if let Some(spot) = left.climbing {
-            return self.climb(dispute, spot);
-        }
-        if let Some(&game) = dispute.games.iter_from(&self.store, left.games_from.0).next() {
-            let challenger = game.challenger;
-            left.games_from = AccountNo(challenger.0 + 1);
-            let share = left.winning_path.contains(&game.spot).then(|| left.share());
-            if game.lost().is_none() {
-                dispute.spots.fetch(&self.store, game.spot.0)?;
-                let Wager { bond, reserve, .. } = dispute.wager(game);
-                dispute.debt(game).inspect(|&debt| self.ledger[challenger].clock.waive(debt));
-                self.ledger.unlock(challenger, bond + reserve);
-                self.ledger[challenger].record.challenges_won += 1;
-                share.inspect(|&share| self.ledger.reward(server, challenger, share));
-            }
-            return Ok(());
-        }
-        let spot = dispute.spots.fetch(&self.store, left.spots_done)?;
-        left.spots_done += 1;
-        match spot.state {
-            SpotState::Demanded(debt) => self.ledger[server].clock.waive(debt),
-            SpotState::Dissected => {
-                dispute.dissections.remove(&mut self.store, dispute.answer.no, spot.no)
-            }
-            SpotState::Unproven | SpotState::Upheld => {}
-        }
-        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::{ControlFlow, Deref, Range};
+use std::ops::{Deref, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -154,9 +154,6 @@ impl PartialOrd for Key {
     }
 }
 
-/// Is shown keys and values until it breaks.
-pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
-
 /// The whole state at one checkpoint, whatever is written later.
 pub struct Export {
     /// The checkpoint.
@@ -173,8 +170,8 @@ pub trait StateDisk: Send + Sync + 'static {
     /// One row's value.
     fn get(&self, table: TableNo, key: &[u8]) -> io::Result<Option<Bytes>>;
 
-    /// Visits a table's rows in order, from the key `from` on.
-    fn scan(&self, table: TableNo, from: &[u8], visit: &mut Visit) -> io::Result<()>;
+    /// Visits a table's values, in the order of their keys.
+    fn scan(&self, table: TableNo, visit: &mut dyn FnMut(&[u8])) -> io::Result<()>;
 
     /// Makes `changes` and `position` durable, both or neither.
     fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()>;

@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 pub use self::cpu::{Cpu, Job, Pool};
 pub use self::disk::{
     Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Staged, StateDisk, TableNo,
-    Visit, Vote,
+    Vote,
 };
 pub(crate) use self::stopwatch::Stopwatch;
 pub use self::stopwatch::{STROBE, ThreadTime};

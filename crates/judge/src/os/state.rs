@@ -14,7 +14,7 @@ use parking_lot::RwLock;
 
 use super::generation::{CHOSEN, Generation, explain};
 use crate::Position;
-use crate::host::{Changes, Export, Row, Staged, StateDisk, TableNo, Visit};
+use crate::host::{Changes, Export, Row, Staged, StateDisk, TableNo};
 
 /// How much of a snapshot is gathered in memory to make one file.
 const RUN_BYTES: usize = 32 << 20;
@@ -62,12 +62,9 @@ impl StateDisk for FileState {
         Ok(value.map(Bytes::from))
     }
 
-    fn scan(&self, table: TableNo, from: &[u8], visit: &mut Visit) -> io::Result<()> {
-        for row in self.current().tables[usize::from(table)].range(from..) {
-            let (key, value) = row.into_inner().map_err(explain)?;
-            if visit(&key, &value).is_break() {
-                break;
-            }
+    fn scan(&self, table: TableNo, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        for row in self.current().tables[usize::from(table)].iter() {
+            visit(&row.value().map_err(explain)?);
         }
         Ok(())
     }

@@ -1,5 +1,4 @@
 use std::fs;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -133,12 +132,9 @@ enum Step {
     Release,
 }
 
-fn scan(store: &impl Store, from: u8, most: usize) -> Vec<(u8, u8)> {
+fn scan(store: &impl Store) -> Vec<u8> {
     let mut rows = vec![];
-    store.scan(Table::Answers, &[from], |key, value| {
-        rows.push((key[0], value[0]));
-        if rows.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    });
+    store.scan(Table::Answers, |row| rows.extend(row));
     rows
 }
 
@@ -180,8 +176,11 @@ proptest! {
             }
             for key in 0..8 {
                 prop_assert_eq!(buffer.get(Table::Answers, &[key]), model.get(Table::Answers, &[key]));
-                prop_assert_eq!(scan(&buffer, key, 3), scan(&model, key, 3));
             }
         }
+        for changes in frozen.into_iter().chain([buffer.freeze()]) {
+            disk.checkpoint(&changes, at(1)).unwrap();
+        }
+        prop_assert_eq!(scan(&Buffer::new(disk, Halt::default())), scan(&model));
     }
 }

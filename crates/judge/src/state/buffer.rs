@@ -1,7 +1,6 @@
 //! The store that the rules see: the last checkpoint, under the writes made since.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -54,14 +53,6 @@ impl Buffer {
         [&self.fresh].into_iter().chain(frozen).map(move |changes| &changes[table as usize])
     }
 
-    /// The newest write to the lowest key from `from` on.
-    fn next_write(&self, table: Table, from: Bound<&[u8]>) -> Option<(&[u8], Option<&[u8]>)> {
-        let firsts = self
-            .layers(table)
-            .filter_map(|rows| rows.range((from.map(Key::new), Bound::Unbounded)).next());
-        firsts.min_by_key(|(key, _)| *key).map(|(key, value)| (&key[..], value.as_deref()))
-    }
-
     fn write(&mut self, table: Table, key: &[u8], value: Option<Bytes>) {
         let size = |value: &Option<Bytes>| {
             ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)
@@ -98,30 +89,8 @@ impl Store for Buffer {
         self.write(table, key, None);
     }
 
-    fn scan(
-        &self,
-        table: Table,
-        from: &[u8],
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-    ) {
-        let first = self.next_write(table, Bound::Included(from));
-        let after = |(key, _): &(&[u8], _)| self.next_write(table, Bound::Excluded(key));
-        let mut writes = std::iter::successors(first, after).peekable();
-        let mut show = |(key, value): (&[u8], Option<&[u8]>)| {
-            value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
-        };
-        let mut flow = ControlFlow::Continue(());
-        let scanned = self.disk.scan(table as TableNo, from, &mut |key, value| {
-            let mut earlier = std::iter::from_fn(|| writes.next_if(|(written, _)| *written < key));
-            flow = earlier.try_for_each(&mut show);
-            if flow.is_continue() {
-                let written = writes.next_if(|(written, _)| *written == key);
-                flow = show(written.unwrap_or((key, Some(value))));
-            }
-            flow
-        });
-        if self.halt.disk(scanned).is_ok() && flow.is_continue() {
-            let _ = writes.try_for_each(show);
-        }
+    fn scan(&self, table: Table, mut visit: impl FnMut(&[u8])) {
+        assert!(self.layers(table).all(BTreeMap::is_empty), "a table is scanned before any write");
+        let _ = self.halt.disk(self.disk.scan(table as TableNo, &mut visit));
     }
 }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_judge::host::{
     Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState, Network, Pool, Row,
-    Staged, StateDisk, TableNo, ThreadTime, Visit, Vote,
+    Staged, StateDisk, TableNo, ThreadTime, Vote,
 };
 use tollgate_judge::{Position, Replica, Request, Response};
 use tollgate_wire::ReplicaId;
@@ -133,11 +133,11 @@ impl StateDisk for State {
         Ok(self.contents.lock().1.get(&(table, Bytes::copy_from_slice(key))).cloned())
     }
 
-    fn scan(&self, table: TableNo, from: &[u8], visit: &mut Visit) -> io::Result<()> {
+    fn scan(&self, table: TableNo, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
         self.failure.lock().map_or(Ok(()), Err)?;
         let rows = self.contents.lock().1.clone();
-        let mut rows = rows.range((table, Bytes::copy_from_slice(from))..(table + 1, Bytes::new()));
-        let _ = rows.try_for_each(|((_, key), value)| visit(key, value));
+        rows.range((table, Bytes::new())..(table + 1, Bytes::new()))
+            .for_each(|(_, row)| visit(row));
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-use tollgate_protocol::{Act, By, LogTime, Refusal, Side, Status, Verdict};
+use tollgate_protocol::{Act, By, LogTime, Refusal, Settings, Side, Status, Verdict};
 
 use crate::courtroom::*;
 use crate::toy::Run;
@@ -149,4 +149,28 @@ fn a_besieged_server_at_floor_speed_survives_being_cut_off_for_its_whole_allowan
         assert!(room.make_move(SERVER, answer, &honest));
     }
     assert_eq!(room.account(SERVER).record.overturned, 0);
+}
+
+/// Attack 22. The feed tells a watcher of a dissection at once, and the judge may get to its clock later.
+#[test]
+fn a_watcher_at_floor_speed_has_time_for_the_picks_that_a_crowd_keeps_off_its_clock() {
+    let settings = Settings { response_window_ms: 400, allowance_ms: 0, ..SETTINGS };
+    let mut room = Courtroom::with(settings, 200);
+    let (honest, lie) = (Run::honest(), Run::lying(7, 7));
+    let answers = [(); 100].map(|()| room.sell(&lie));
+    let [decoys @ .., _] = answers;
+    answers.iter().for_each(|&answer| room.challenge(WATCHER, answer));
+    for accomplice in (RIVAL.0..200).map(Party) {
+        decoys.iter().for_each(|&answer| room.challenge(accomplice, answer));
+    }
+    decoys.iter().for_each(|&answer| assert!(room.make_move(SERVER, answer, &lie)));
+    room.restart();
+    room.make_move(SERVER, answers[99], &lie);
+    room.wait(0);
+
+    let each_us = room.account(WATCHER).owed_work.0 / 100;
+    for (made, answer) in (1..).zip(answers) {
+        room.wait_until(LogTime(made * each_us / 1000));
+        assert!(room.make_move(WATCHER, answer, &honest), "{:?}", room.verdict(WATCHER, answer));
+    }
 }

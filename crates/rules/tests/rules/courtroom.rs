@@ -79,8 +79,10 @@ impl Courtroom {
         assert!(self.rows() == before && self.rules.events().is_empty(), "{refusal} changed state");
         refusal
     }
+}
 
-    pub fn rows(&mut self) -> MemoryStore {
+impl<S: Store + Clone> Courtroom<S> {
+    pub fn rows(&mut self) -> S {
         self.rules.save();
         self.rules.store().clone()
     }

@@ -1,14 +1,11 @@
 //! Disputes of many pages, and what they cost in memory and in rows read.
 
-use std::cell::RefCell;
-use std::ops::ControlFlow;
+use tollgate_protocol::{Act, AnswerNo, By, Query, Refusal, Reply, Scope, Settings, Status, Turn};
+use tollgate_rules::Rules;
 
-use bytes::Bytes;
-use tollgate_protocol::{Act, AnswerNo, By, Query, Refusal, Reply, Scope, Status, Turn};
-use tollgate_rules::{MemoryStore, Rules, Store, Table};
-
+use crate::counting::{Counting, MOST_ROWS, Reads, reads};
 use crate::courtroom::*;
-use crate::toy::Run;
+use crate::toy::{NODES, Run};
 
 const CROWD: u32 = 700;
 
@@ -94,7 +91,7 @@ fn a_crowd_that_is_saved_a_few_pages_at_a_time_and_restarted_from_leaves_the_sam
         acts += 1;
         room.rules.save_ahead(room.rules.unsaved_bytes() / 8 * (acts % 9));
         if acts % 97 == 0 {
-            room.rules = Rules::open(room.rows(), &room.genesis).unwrap();
+            room.restart();
         }
     });
     assert!(steady.rows() == eager.rows());
@@ -118,33 +115,10 @@ fn a_dispute_whose_games_are_all_lost_leaves_memory_and_forgets_nothing() {
     assert_eq!(room.status(answer), Status::Overturned(By::Step));
 }
 
-/// Keeps the length of each row that is read.
-struct Counting(MemoryStore, RefCell<Vec<usize>>);
-
-/// The rows that `work` reads in a judge that has just been restarted.
-fn rows_read(room: &mut Courtroom, work: impl FnOnce(&mut Rules<Counting>)) -> Vec<usize> {
-    let mut rules = Rules::open(Counting(room.rows(), RefCell::default()), &room.genesis).unwrap();
-    rules.store().1.take();
-    work(&mut rules);
-    rules.store().1.take()
-}
-
-impl Store for Counting {
-    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
-        self.0.get(table, key).inspect(|row| self.1.borrow_mut().push(row.len()))
-    }
-
-    fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
-        self.0.put(table, key, value);
-    }
-
-    fn delete(&mut self, table: Table, key: &[u8]) {
-        self.0.delete(table, key);
-    }
-
-    fn scan(&self, table: Table, from: &[u8], visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>) {
-        self.0.scan(table, from, visit);
-    }
+/// What `work` reads in a judge that has just been restarted.
+fn read_cold(room: &mut Courtroom, work: impl FnOnce(&mut Rules<Counting>)) -> Reads {
+    let mut rules = Rules::open(Counting(room.rows()), &room.genesis).unwrap();
+    reads(|| work(&mut rules)).1
 }
 
 #[test]
@@ -155,13 +129,28 @@ fn a_move_reads_only_a_few_pages_of_a_dispute_that_is_not_in_memory() {
     room.challenge(WATCHER, answer);
     let proof = room.play_to_proof(answer, &lie, (WATCHER, &honest));
     for (party, act) in [(RIVAL, Act::Challenge { answer }), (WATCHER, proof)] {
-        let rows = rows_read(&mut room, |rules| _ = rules.act(party.key(), &act).unwrap());
-        assert!(rows.len() <= 8, "{rows:?}");
-        let read_bytes: usize = rows.iter().sum();
-        assert!(
-            read_bytes < 64 << 10 && read_bytes < whole_bytes / 2,
-            "{read_bytes} of {whole_bytes}"
-        );
+        let read = read_cold(&mut room, |rules| _ = rules.act(party.key(), &act).unwrap());
+        assert!(read.rows <= MOST_ROWS, "{read:?}");
+        assert!(read.bytes < 64 << 10 && read.bytes < whole_bytes / 2, "{read:?} of {whole_bytes}");
+    }
+}
+
+/// The dearest act in a small dispute, where it does all the chores: it reads the answer too.
+#[test]
+fn a_proof_that_comes_after_every_game_is_lost_reads_only_a_few_rows() {
+    let (honest, lie) = (Run::honest(), Run::lying(NODES - 1, 3));
+    for parties in 10..50 {
+        let mut room = Courtroom::with(Settings { arity: 2, ..SETTINGS }, parties);
+        let answer = room.sell(&lie);
+        for stray in (RIVAL.0..parties).map(Party) {
+            room.challenge(stray, answer);
+            room.play_to_proof(answer, &lie, (stray, &Run::lying(stray.0 % NODES, stray.0 / 4)));
+        }
+        room.challenge(WATCHER, answer);
+        let proof = room.play_to_proof(answer, &lie, (WATCHER, &honest));
+        room.wait(50_000);
+        let read = read_cold(&mut room, |rules| _ = rules.act(WATCHER.key(), &proof).unwrap());
+        assert!(read.rows <= MOST_ROWS, "{read:?} among {parties}");
     }
 }
 
@@ -181,6 +170,6 @@ fn a_servers_duties_are_found_without_reading_the_games_of_a_crowd_that_keeps_to
     room.make_move(SERVER, answer, &Run::honest());
     room.wait(0);
     let query = Query::Duties { party: SERVER.key(), scope: Scope::Only(vec![answer]) };
-    let rows = rows_read(&mut room, |rules| _ = rules.query(&query));
-    assert!(rows.len() <= 2, "{rows:?}");
+    let read = read_cold(&mut room, |rules| _ = rules.query(&query));
+    assert!(read.rows <= 2, "{read:?}");
 }

@@ -1,7 +1,6 @@
 //! A replica whose disk fails stops and says why. The rules must return for it to do that.
 
 use std::cell::Cell;
-use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use tollgate_protocol::{AnswerRef, Query, Scope};
@@ -30,9 +29,9 @@ impl Store for Damaged<'_> {
         self.rows.delete(table, key);
     }
 
-    fn scan(&self, table: Table, from: &[u8], visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>) {
+    fn scan(&self, table: Table, visit: impl FnMut(&[u8])) {
         if Some(table) != self.table.get() {
-            self.rows.scan(table, from, visit);
+            self.rows.scan(table, visit);
         }
     }
 

@@ -1,10 +1,11 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    Act, By, Course, Event, Interval, NodeIndex, Query, Refusal, Reply, Root, Settings, Side,
+    Act, By, Course, Duty, Event, Interval, NodeIndex, Query, Refusal, Reply, Root, Settings, Side,
     Status, StepIndex, Verdict,
 };
-use tollgate_vm::{entry_root, halted_root};
+use tollgate_rules::MemoryStore;
+use tollgate_vm::{Stage, StepBound, entry_root, halted_root};
 
 use crate::courtroom::*;
 use crate::toy::{LENGTHS, NODES, Run, TOY};
@@ -161,6 +162,30 @@ fn a_move_counts_only_where_it_was_made_for() {
     assert_eq!(room.refusal(WATCHER, &pick(0, 2)), Refusal::Repeated);
     assert_eq!(room.refusal(WATCHER, &pick(0, 1)), Refusal::OutOfTurn);
     assert_eq!(room.refusal(WATCHER, &pick(2, 0)), Refusal::OutOfTurn);
+}
+
+#[test]
+fn the_longest_game_at_any_arity_stays_within_its_reserve_and_remembers_every_pick() {
+    let mut manifest = TOY.manifest.clone();
+    let nodes = vec![StepBound { base: u32::MAX - 1, per_position: 0 }];
+    (manifest.context, manifest.graph.stages) = (6, vec![Stage { repeat: u32::MAX / 6, nodes }]);
+    let honest = Run::honest();
+    for arity in 2..=Settings::MAX_ARITY {
+        let settings = Settings { arity, ..SETTINGS };
+        let mut room = Courtroom::for_model(&manifest, MemoryStore::default(), settings, 4);
+        let (course, answer) = (Course::new(&manifest.graph, arity), room.sell(&honest));
+        room.challenge(WATCHER, answer);
+        let mut picks = vec![];
+        while let Some(Duty { interval, round, .. }) = room.duties(SERVER, answer).pop() {
+            let roots = course.cuts(interval).map(|_| Root::from([0; 32])).collect();
+            room.must(SERVER, Act::Dissect { answer, interval, roots });
+            picks.push(Act::Pick { answer, round, segment: course.segments(interval) - 1 });
+            room.must(WATCHER, picks[usize::from(round)].clone());
+        }
+        assert!(picks.iter().all(|pick| room.act(WATCHER, pick) == Err(Refusal::Repeated)));
+        room.wait(SETTINGS.challenge_window_ms);
+        room.assert_at_rest();
+    }
 }
 
 #[test]

@@ -3,10 +3,13 @@
 
 mod claims;
 mod clocks;
+mod counting;
 mod courtroom;
 mod crowds;
 mod damage;
 mod games;
+mod hostile;
 mod money;
 mod properties;
+mod reference;
 mod toy;

@@ -130,6 +130,20 @@ fn games_on_one_answer_each_keep_the_terms_under_which_they_started() {
     room.assert_at_rest();
 }
 
+#[test]
+fn an_answer_that_is_challenged_under_more_terms_than_a_game_can_count_strands_nothing() {
+    let parties = u32::from(u16::MAX) + 10;
+    let mut room = Courtroom::with(SETTINGS, parties);
+    let answer = room.sell(&Run::honest());
+    for party in (WATCHER.0..parties).map(Party) {
+        let terms = Box::new(Terms { bond: Credits(party.0.into()), ..Terms::default() });
+        room.must(OPERATOR, Act::Amend { version: party.0.into(), terms });
+        room.challenge(party, answer);
+    }
+    room.wait(SETTINGS.challenge_window_ms);
+    room.assert_at_rest();
+}
+
 /// Attack 19: the judge never lets one balance pay twice.
 #[test]
 fn a_balance_that_is_in_escrow_buys_nothing_more() {

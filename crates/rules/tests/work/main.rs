@@ -2,13 +2,14 @@
 //!
 //! `cargo test --release -p tollgate-rules --test work -- --nocapture` prints the figures.
 
+#[path = "../rules/counting.rs"]
+mod counting;
 #[path = "../rules/courtroom.rs"]
 #[expect(dead_code, unused_imports, reason = "the other tests use the rest")]
 mod courtroom;
 mod instructions;
 mod maze;
 mod ordeal;
-mod store;
 #[path = "../rules/toy.rs"]
 mod toy;
 
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 
 use tollgate_vm::{MAX_TOKENS, Token};
 
+use crate::counting::{MOST_ROWS, reads};
 use crate::ordeal::Meter;
 
 /// The most that any check of one kind did.
@@ -23,7 +25,7 @@ use crate::ordeal::Meter;
 struct Worst {
     allocated_bytes: u64,
     freed_blocks: u64,
-    reads: u64,
+    rows_read: usize,
 }
 
 /// 64 pages, which take about a seventh of the budget if none has been touched before.
@@ -32,8 +34,6 @@ const MOST_ALLOCATED_BYTES: u64 = 256 << 10;
 const MOST_GATHERED_BYTES: u64 = size_of::<[Token; MAX_TOKENS]>() as u64;
 /// Each may be a miss in the cache, of some 100 ns.
 const MOST_FREED_BLOCKS: u64 = 1024;
-/// Each may go to a file, for some 20 us.
-const MOST_READS: u64 = 8;
 
 #[test]
 fn among_a_million_games_no_check_moves_frees_or_reads_much() {
@@ -53,20 +53,19 @@ fn no_check_reads_much_of_a_cold_and_scattered_dispute_at_arity_32() {
 fn assert_little_work(play: impl FnOnce(Meter)) {
     let mut worst = BTreeMap::<_, Worst>::new();
     play(&mut |kind, check| {
-        let before = store::reads();
-        let heap = allocation_counter::measure(check);
+        let (heap, read) = reads(|| allocation_counter::measure(check));
         let freed_blocks = heap.count_total.strict_sub_signed(heap.count_current);
         let worst = worst.entry(kind).or_default();
         worst.allocated_bytes = worst.allocated_bytes.max(heap.bytes_total);
         worst.freed_blocks = worst.freed_blocks.max(freed_blocks);
-        worst.reads = worst.reads.max(store::reads() - before);
+        worst.rows_read = worst.rows_read.max(read.rows);
     });
     worst.iter().for_each(|(kind, worst)| println!("{kind:40} {worst:?}"));
     worst.retain(|&kind, worst| {
         let room = if kind == "last piece" { MOST_GATHERED_BYTES } else { MOST_ALLOCATED_BYTES };
         worst.allocated_bytes > room
             || worst.freed_blocks > MOST_FREED_BLOCKS
-            || worst.reads > MOST_READS
+            || worst.rows_read > MOST_ROWS
     });
     assert!(worst.is_empty(), "{worst:#?}");
 }

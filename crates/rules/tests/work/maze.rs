@@ -10,9 +10,9 @@ use tollgate_protocol::{
 };
 use tollgate_vm::{Stage, StepBound};
 
+use crate::counting::Counting;
 use crate::courtroom::{Courtroom, Party, SERVER, SETTINGS};
 use crate::ordeal::Meter;
-use crate::store::Counting;
 use crate::toy::{LENGTHS, Run, TOY};
 
 const GAMES_PER_PAGE: u32 = 128;

@@ -9,10 +9,10 @@ use tollgate_protocol::{
 use tollgate_rules::Rules;
 use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
 
+use crate::counting::Counting;
 use crate::courtroom::{
     CLUSTER, Courtroom, OPERATOR, Party, SERVER, SETTINGS, STAKE, USER, WATCHER,
 };
-use crate::store::Counting;
 use crate::toy::{OUTPUT, Run, TOY, task};
 
 /// Makes a check of the named kind, once, and measures it.

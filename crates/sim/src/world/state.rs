@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_judge::Position;
-use tollgate_judge::host::{Changes, Export, Row, Staged, StateDisk, TableNo, Visit};
+use tollgate_judge::host::{Changes, Export, Row, Staged, StateDisk, TableNo};
 
 use super::Drive;
 
@@ -32,10 +32,9 @@ impl StateDisk for Drive {
         Ok(self.to_read()?.state.rows.get(&place(table, key)).cloned())
     }
 
-    fn scan(&self, table: TableNo, from: &[u8], visit: &mut Visit) -> io::Result<()> {
+    fn scan(&self, table: TableNo, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
         let rows = self.to_read()?.state.rows.clone();
-        let mut rows = rows.range(place(table, from)..place(table + 1, &[]));
-        let _ = rows.try_for_each(|((_, key), value)| visit(key, value));
+        rows.range(place(table, &[])..place(table + 1, &[])).for_each(|(_, row)| visit(row));
         Ok(())
     }
 

@@ -1,0 +1,129 @@
+//! What is left of a dispute when its answer is settled: the reward, the bonds, the debts and the
+//! dissections. There may be any number of each, so they are dealt with one chore at a time.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{Credits, Refusal};
+
+use crate::court::Court;
+use crate::dispute::{Dispute, Game, Wager};
+use crate::ledger::AccountNo;
+use crate::spot::{Spot, SpotNo, SpotState};
+use crate::store::Store;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Unwinding {
+    /// The next spot on the way up from the server's defeat. These come first.
+    climbing: Option<SpotNo>,
+    /// The spots that have been climbed.
+    winning_path: Vec<SpotNo>,
+    /// How many games are at them.
+    winners: u64,
+    /// What is left for those games to share.
+    reward: Credits,
+    /// Every challenger before this one has had its bond back.
+    games_from: AccountNo,
+    /// How many spots have been cleared away. They come after the games.
+    spots_done: u32,
+}
+
+impl Unwinding {
+    /// For a server that has lost at `spot`. The default is for an answer that no game has decided.
+    pub fn from_defeat(spot: SpotNo, reward: Credits) -> Self {
+        Self { climbing: Some(spot), reward, ..Self::default() }
+    }
+
+    fn share(&self) -> Credits {
+        Credits(self.reward.0.checked_div(self.winners).unwrap_or(0))
+    }
+}
+
+impl Dispute {
+    /// Whether its answer is settled and nothing is left to undo.
+    pub fn is_closed(&self) -> bool {
+        self.unwinding.as_ref().is_some_and(|left| left.spots_done == self.spots.len())
+    }
+
+    fn left(&mut self) -> &mut Unwinding {
+        self.unwinding.as_mut().expect("the answer is settled")
+    }
+}
+
+impl<S: Store> Court<S> {
+    /// Ends every game on a settled answer at a stroke.
+    pub fn close(&mut self, dispute: &mut Dispute, unwinding: Unwinding) {
+        self.head.counts.open_games -= u64::from(std::mem::take(&mut dispute.open_games));
+        dispute.unwinding = Some(unwinding);
+    }
+
+    /// Does the next chore of a dispute that is closing: the winning path, its games, its spots.
+    pub fn unwind_one(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
+        let Unwinding { climbing, games_from, .. } = *dispute.left();
+        if let Some(spot) = climbing {
+            return self.climb(dispute, spot);
+        }
+        let game = dispute.games.iter_from(&self.store, games_from.0).next().copied();
+        match game {
+            Some(game) => self.release(dispute, game),
+            None => self.clear_spot(dispute),
+        }
+    }
+
+    /// Takes one step up from the server's defeat.
+    ///
+    /// The reward first repays the fee of whoever demanded each dissection on the way there, so
+    /// that following is never a better deal than leading. The games on that way share the rest.
+    fn climb(&mut self, dispute: &mut Dispute, spot: SpotNo) -> Result<(), Refusal> {
+        let server = dispute.answer.server;
+        let &Spot { interval, parent, first, present, .. } =
+            dispute.spots.fetch(&self.store, spot.0)?;
+        let leader = *dispute.games.fetch(&self.store, first.0)?;
+        let fee = dispute.wager(leader).fee;
+        let left = dispute.left();
+        if leader.lost().is_none() && interval.lone_step().is_none() {
+            let repaid = fee.min(left.reward);
+            self.ledger.reward(server, first, repaid);
+            left.reward -= repaid;
+        }
+        left.winning_path.push(spot);
+        left.winners += u64::from(present);
+        left.climbing = parent;
+        if parent.is_none() {
+            self.ledger.burn(server, left.reward - left.share().times(left.winners));
+        }
+        Ok(())
+    }
+
+    /// Gives a challenger that was still in play what it had at risk, and its share if it has one.
+    fn release(&mut self, dispute: &mut Dispute, game: Game) -> Result<(), Refusal> {
+        let (server, challenger) = (dispute.answer.server, game.challenger);
+        dispute.left().games_from = AccountNo(challenger.0 + 1);
+        if game.lost().is_some() {
+            return Ok(());
+        }
+        dispute.spots.fetch(&self.store, game.spot.0)?;
+        if let Some(debt) = dispute.debt(game) {
+            self.ledger[challenger].clock.waive(debt);
+        }
+        let Wager { bond, reserve, .. } = dispute.wager(game);
+        self.ledger.unlock(challenger, bond + reserve);
+        self.ledger[challenger].record.challenges_won += 1;
+        let left = dispute.left();
+        if left.winning_path.contains(&game.spot) {
+            self.ledger.reward(server, challenger, left.share());
+        }
+        Ok(())
+    }
+
+    fn clear_spot(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
+        let spot = SpotNo(dispute.left().spots_done);
+        match dispute.spots.fetch(&self.store, spot.0)?.state {
+            SpotState::Demanded(debt) => self.ledger[dispute.answer.server].clock.waive(debt),
+            SpotState::Dissected => {
+                dispute.dissections.remove(&mut self.store, dispute.answer.no, spot);
+            }
+            SpotState::Unproven | SpotState::Upheld => {}
+        }
+        dispute.left().spots_done += 1;
+        Ok(())
+    }
+}

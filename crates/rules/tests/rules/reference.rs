@@ -1,0 +1,251 @@
+//! The rules of one dispute, said again as plainly as they can be: no pages, queues or chores, and no
+//! roots. It knows the step at which the server lies, and so what every proof must show.
+//!
+//! The judge may put off what follows from a move, so this does not say when a game is dismissed.
+//! It says that none is dismissed without cause, and that none is left once the chores are done.
+
+use std::collections::BTreeMap;
+
+use tollgate_protocol::{
+    Act, By, Course, Credits, Done, Event, Interval, LogTime, PartyKey, Refusal, Settings, Status,
+};
+use tollgate_rules::Quote;
+
+use crate::courtroom::{PRICE, SERVER, USER};
+use crate::toy::{LENGTHS, TOY};
+
+/// What the judge's clock and terms are at the moment.
+#[derive(Clone, Copy)]
+pub struct Day {
+    pub now: LogTime,
+    pub quote: Quote,
+    pub burn_percent: u8,
+}
+
+pub struct Reference {
+    course: Course<'static>,
+    response_window_ms: u64,
+    lie: Option<Interval>,
+    window_closes_at: LogTime,
+    collateral: Credits,
+    settled: Status,
+    /// The settlement that an act has just called for, and the interval at which the server lost.
+    due: Option<(By, Option<Interval>)>,
+    pub spots: BTreeMap<Interval, Spot>,
+    pub games: BTreeMap<PartyKey, Game>,
+    pub gains: BTreeMap<PartyKey, i64>,
+}
+
+pub struct Spot {
+    /// The intervals from the whole run down to this one.
+    path: Vec<Interval>,
+    pub picks: Vec<u8>,
+    first: PartyKey,
+    arrivals: u32,
+    /// While the server owes it: its deadline, and then how many spots are older.
+    pub demand: Option<(LogTime, usize)>,
+    /// Since when a challenger can move from here.
+    open_since: Option<LogTime>,
+    pub is_upheld: bool,
+}
+
+pub struct Game {
+    pub at: Interval,
+    arrived_at: LogTime,
+    quote: Quote,
+    pub is_lost: bool,
+}
+
+impl Reference {
+    pub fn new(settings: &Settings, lie: Option<Interval>, day: Day) -> Self {
+        Self {
+            course: Course::new(&TOY.manifest.graph, settings.arity),
+            response_window_ms: settings.response_window_ms,
+            lie,
+            window_closes_at: day.now.after(settings.challenge_window_ms),
+            collateral: day.quote.collateral(PRICE),
+            settled: Status::Pending,
+            due: None,
+            spots: BTreeMap::new(),
+            games: BTreeMap::new(),
+            gains: BTreeMap::new(),
+        }
+    }
+
+    pub fn status(&self, now: LogTime) -> Status {
+        let is_over = now >= self.window_closes_at && self.games.values().all(|game| game.is_lost);
+        if self.settled == Status::Pending && is_over { Status::Final } else { self.settled }
+    }
+
+    /// What must become of an act whose roots or proof are those of the server's run. `is_late` says
+    /// whether the judge has shown its sender a deadline for a pick, and that has passed.
+    pub fn act(
+        &mut self,
+        day: Day,
+        by: PartyKey,
+        act: &Act,
+        is_late: bool,
+    ) -> Result<Done, Refusal> {
+        match (self.status(day.now), act) {
+            (Status::Pending, Act::Challenge { .. }) => return self.challenge(day, by),
+            (Status::Pending, &Act::Pick { round, segment, .. }) => {
+                return self.pick(day, by, round.into(), segment, is_late);
+            }
+            (Status::Pending, &Act::Dissect { interval, .. }) => self.dissect(day, by, interval)?,
+            (Status::Pending, &Act::Prove { node, step, .. }) => {
+                self.prove(Interval::of_step(node, step))?;
+            }
+            (Status::Pending, _) => self.due = Some((By::Contradiction, None)),
+            (status, _) => return Err(Refusal::Settled(status)),
+        }
+        Ok(Done::Accepted)
+    }
+
+    fn challenge(&mut self, day: Day, by: PartyKey) -> Result<Done, Refusal> {
+        match self.games.get(&by) {
+            Some(game) if game.is_lost => Err(Refusal::GameOver),
+            Some(_) => Err(Refusal::Repeated),
+            None if day.now >= self.window_closes_at => Err(Refusal::Late),
+            None => {
+                self.lose(by, day.quote.fee);
+                Ok(self.arrive(day, by, day.quote, vec![self.course.whole(LENGTHS)], vec![]))
+            }
+        }
+    }
+
+    fn dissect(&mut self, day: Day, by: PartyKey, interval: Interval) -> Result<(), Refusal> {
+        let may = by == SERVER.key() && interval.lone_step().is_none();
+        let spot = self.spots.get_mut(&interval).filter(|_| may).ok_or(Refusal::OutOfTurn)?;
+        if day.now > spot.demand.ok_or(Refusal::Repeated)?.0 {
+            return Err(Refusal::Late);
+        }
+        (spot.demand, spot.open_since) = (None, Some(day.now));
+        Ok(())
+    }
+
+    fn pick(
+        &mut self,
+        day: Day,
+        by: PartyKey,
+        round: usize,
+        segment: u8,
+        is_late: bool,
+    ) -> Result<Done, Refusal> {
+        let &Game { at, quote, is_lost, .. } = self.games.get(&by).ok_or(Refusal::OutOfTurn)?;
+        let Spot { path, picks, demand, .. } = &self.spots[&at];
+        if is_lost {
+            return Err(Refusal::GameOver);
+        } else if picks.get(round) == Some(&segment) {
+            return Err(Refusal::Repeated);
+        } else if round != picks.len() || demand.is_some() || at.lone_step().is_some() {
+            return Err(Refusal::OutOfTurn);
+        } else if is_late {
+            return Err(Refusal::Late);
+        }
+        let to = self.course.segment(at, segment);
+        let to = to.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
+        let (path, picks) = ([&path[..], &[to]].concat(), [&picks[..], &[segment]].concat());
+        if !self.spots.contains_key(&to) && to.lone_step().is_none() {
+            self.lose(by, quote.fee);
+        }
+        Ok(self.arrive(day, by, quote, path, picks))
+    }
+
+    fn prove(&mut self, step: Interval) -> Result<(), Refusal> {
+        let spot = self.spots.get_mut(&step).ok_or(Refusal::OutOfTurn)?;
+        if self.lie == Some(step) {
+            self.due = Some((By::Step, Some(step)));
+        } else if std::mem::replace(&mut spot.is_upheld, true) {
+            return Err(Refusal::Repeated);
+        }
+        Ok(())
+    }
+
+    fn arrive(
+        &mut self,
+        day: Day,
+        by: PartyKey,
+        quote: Quote,
+        path: Vec<Interval>,
+        picks: Vec<u8>,
+    ) -> Done {
+        let at = path[path.len() - 1];
+        self.games.insert(by, Game { at, arrived_at: day.now, quote, is_lost: false });
+        let (first, open_since) = (by, at.lone_step().map(|_| day.now));
+        let new =
+            Spot { path, picks, first, arrivals: 0, demand: None, open_since, is_upheld: false };
+        let spot = self.spots.entry(at).or_insert(new);
+        spot.arrivals += 1;
+        Done::Arrived { ahead: spot.arrivals - 1 }
+    }
+
+    /// Checks that the judge had cause for `event`, and moves the credits that it calls for.
+    pub fn hear(&mut self, day: Day, event: &Event) {
+        match *event {
+            Event::Demanded { interval, deadline, .. } => {
+                assert!(deadline.since(day.now) >= self.response_window_ms);
+                let demand = Some((deadline, self.spots.len()));
+                self.spots.get_mut(&interval).unwrap().demand = demand;
+            }
+            Event::Dismissed { challenger, by, .. } => self.dismiss(day, challenger, by),
+            Event::Settled { status, .. } => {
+                assert_eq!(self.settled, Status::Pending);
+                match status {
+                    Status::Overturned(by) => self.overturn(day, by),
+                    _ => {
+                        assert_eq!(self.status(day.now), status);
+                        self.lose(USER.key(), PRICE);
+                        self.win(SERVER.key(), PRICE);
+                    }
+                }
+                self.settled = status;
+            }
+            _ => {}
+        }
+    }
+
+    fn dismiss(&mut self, day: Day, challenger: PartyKey, by: By) {
+        let game = self.games.get_mut(&challenger).unwrap();
+        assert!(self.settled == Status::Pending && !std::mem::replace(&mut game.is_lost, true));
+        let (spot, bond) = (&self.spots[&game.at], game.quote.bond);
+        let owed_ms = day.now.since(spot.open_since.unwrap().max(game.arrived_at));
+        assert!(if by == By::Step { spot.is_upheld } else { owed_ms > self.response_window_ms });
+        self.lose(challenger, bond);
+        self.win(SERVER.key(), bond - bond.percent(day.burn_percent));
+    }
+
+    fn overturn(&mut self, day: Day, by: By) {
+        let (cause, at) = self.due.take().unwrap_or_else(|| {
+            let demands = self.spots.iter().filter_map(|(&at, spot)| Some((spot.demand?, at)));
+            let ((deadline, _), at) = demands.min().unwrap();
+            assert!(deadline < day.now);
+            (By::Timeout, Some(at))
+        });
+        assert_eq!(by, cause);
+        self.lose(SERVER.key(), self.collateral);
+        let mut reward = self.collateral - self.collateral.percent(day.burn_percent);
+        let Some(at) = at else { return self.win(USER.key(), reward) };
+        let path = self.spots[&at].path.clone();
+        for dissected in path.iter().rev().filter(|at| at.lone_step().is_none()) {
+            let leader = self.spots[dissected].first;
+            if let Game { is_lost: false, quote, .. } = self.games[&leader] {
+                self.win(leader, quote.fee.min(reward));
+                reward -= quote.fee.min(reward);
+            }
+        }
+        let on_path =
+            self.games.iter().filter(|(_, game)| !game.is_lost && path.contains(&game.at));
+        let winners = Vec::from_iter(on_path.map(|(&winner, _)| winner));
+        for &winner in &winners {
+            self.win(winner, Credits(reward.0 / winners.len() as u64));
+        }
+    }
+
+    fn win(&mut self, party: PartyKey, amount: Credits) {
+        *self.gains.entry(party).or_default() += amount.0 as i64;
+    }
+
+    fn lose(&mut self, party: PartyKey, amount: Credits) {
+        *self.gains.entry(party).or_default() -= amount.0 as i64;
+    }
+}
