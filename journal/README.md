@@ -78,6 +78,7 @@ and [rejoining](rejoining.md).
 | jemalloc | [slow-checks](slow-checks.md#the-allocator) |
 | Fixed members, and how one is replaced | [replica-faults](replica-faults.md#replacing-a-replica) |
 | Acts that name totals, and so need no nonce | [bonds](bonds.md#changes-to-the-first-design) |
+| Telling parties of a follower that cannot call its leader | [client-failover](client-failover.md#what-it-does), [bugs](bugs.md#found-on-separate-machines) |
 | The first check of histories | [bugs](bugs.md#found-by-checking-histories-under-load) |
 
 Three were made at the start, and the history has no alternative to any: Borsh for what is signed or stored (`3984d5d`), gRPC on the

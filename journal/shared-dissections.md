@@ -41,7 +41,7 @@ acknowledgement. Everyone else needs only demands, dissections and verdicts.
 **Fan-outs are chores.** A dissection starts the clock of every game waiting for it, and an overturning
 returns every bond. Each act does at most 128 of those ([one, in a large dispute](dispute-memory.md#what-had-to-go)) and leaves the rest to ticks. A challenger whose
 clock has not started yet may still move, and loses nothing: its deadline is counted from when it is
-told.
+told. That was not the whole of it: see [clocks that start late](deadlines.md#clocks-that-start-late).
 
 ## Memory
 
