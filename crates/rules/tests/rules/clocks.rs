@@ -67,6 +67,25 @@ fn a_silent_server_loses_just_after_its_deadline() {
     room.assert_at_rest();
 }
 
+#[test]
+fn a_late_move_is_refused_even_if_the_judge_has_not_yet_got_to_its_forfeit() {
+    let honest = Run::honest();
+    for party in [SERVER, RIVAL] {
+        let mut room = Courtroom::with(Settings { max_tick_ms: 1000, ..SETTINGS }, 5);
+        let answers = [(); 60].map(|()| room.sell(&honest));
+        for answer in answers {
+            room.challenge(RIVAL, answer);
+            if party == RIVAL {
+                room.make_move(SERVER, answer, &honest);
+            }
+        }
+        room.wait_until(room.deadline(party, answers[0]));
+        room.rules.tick(1000);
+        let late = room.next_move(party, answers[59], &honest).unwrap();
+        assert_eq!(room.refusal(party, &late), Refusal::Late);
+    }
+}
+
 /// Attack 7.
 #[test]
 fn stalling_buys_one_allowance_and_takes_no_time_from_the_other_side() {
