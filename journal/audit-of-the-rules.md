@@ -50,9 +50,19 @@ The terms are amended, and wrong answers are contradicted. The honest watcher an
 - at the end each party has exactly the credits that the reference says, and nothing is locked or owed;
 - a second judge, which saves in part, sheds and restarts at random, gives the same outcomes, events and rows, and reads at most eight rows an act.
 
-8,000 seeds passed on the code as it was found.
+8,000 seeds passed on the code as it was found, and 8,000 more after the fixes, with overflow checks on. The test suite runs 48.
+
+To see whether that means anything, seven bugs were planted, one at a time. The crowd caught five; one of those, repaying a leader who has lost,
+no other test catches. With the sixth, which puts a game in two queues, the tests did not end. The seventh, accepting a late dissection,
+**passed every test**: a forfeit nearly always comes first. It now has its own, `a_late_move_is_refused`.
+
+A throwaway build counted what the crowd comes to. In 2,400 seeds: 895,000 picks from within a stirred queue, 829,000 moves and 12 contradictions during
+unwinding, 108,000 moves at a stirred dispute past its window, 88,000 late picks and 68 late dissections, 14,000 lost games in queues, 1,380 fees that the reward
+did not cover, and 148 answers settled with a queue half told. It never overturned an answer that had no game open.
 
 It found neither bug. Its watcher takes no time to think, and the nine rows need a dispute of exactly six pages with few games. Both came from reading.
+
+With the fixes, 60 simulated runs, `cold-crowd.json` and `flood.json` kept every promise. Those two have the crowds whose deadlines can move.
 
 ## What else was tried
 
@@ -62,8 +72,8 @@ It found neither bug. Its watcher takes no time to think, and the nine rows need
 |---|---|---|
 | Pick while still in a stirred queue, so that the game gets no clock, or two | Crowd | It keeps its place, and is brought up to date wherever it is by then |
 | Lose a game that is in a queue, to break the chain | Crowd | A lost game keeps its link |
-| Dissect or pick after the deadline, before the forfeit's chore | Crowd | Refused by the clock alone |
-| Prove after one's own deadline, or after every game is lost | Crowd | The proof counts while the answer is pending. With nobody left on the path, the reward is burned |
+| Dissect or pick after the deadline, before the forfeit's chore | Crowd, and `a_late_move_is_refused` | Refused by the clock alone |
+| Prove after every game is lost | `a_proof_that_comes_after_every_game_is_lost` | The proof counts while the answer is pending. With nobody left on the path, the reward is burned |
 | Have finality pass a challenge, or a queue that is still being told | Crowd | A game counts as open from its challenge, not from its clock |
 | Move, or contradict, while a dispute is unwinding | Crowd | Refused as settled |
 | Be overturned with a queue half told, or a step upheld and its games not yet dismissed | Crowd | Credits add up. Those games get their bonds back, which is luck and harms nobody honest |

@@ -151,6 +151,10 @@ fn a_proof_that_comes_after_every_game_is_lost_reads_only_a_few_rows() {
         room.wait(50_000);
         let read = read_cold(&mut room, |rules| _ = rules.act(WATCHER.key(), &proof).unwrap());
         assert!(read.rows <= MOST_ROWS, "{read:?} among {parties}");
+        room.must(WATCHER, proof);
+        room.wait(0);
+        assert_eq!(room.status(answer), Status::Overturned(By::Step));
+        room.assert_at_rest();
     }
 }
 
