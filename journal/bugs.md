@@ -240,6 +240,7 @@ broken key that could not be overwritten. Found by reading. Both now go by way o
 
 **No fuzz target could be run.** `fuzz/` is a workspace of its own, so nothing built it. The rules gained cells when disputes were paged to disk, and `protobuf`, which kept them
 in a `static`, stopped compiling; `fuzz/run` builds every target before it runs any. It keeps them in a thread-local now. Test: `fuzz/run --check`, which is part of `.ci/run`.
+All nine then ran for 60 s and for 30 s more, each on one core of a busy machine, and found nothing.
 
 **`up` and `demo` overwrote a real cluster's file.** The guides have everyone export `TOLLGATE_DIR`. In such a directory either command took the cluster for its own, and replaced
 its replicas' addresses with loopback ones. A mistyped `--model` also left half a cluster behind, whose windows `demo` then refused. Tests: tollgate
