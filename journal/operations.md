@@ -81,3 +81,13 @@ The kernel hangs up on an orphaned group only if it has stopped *already*; this 
 node now also asks for a parent-death signal. That fires when the spawning *thread* ends, so only children of the main thread
 ask. Aiming at the race, by killing the supervisor and pausing every node at once, left a node behind in 20 of 25 tries
 before and in none of 25 after. The test is unchanged.
+
+## From a fresh clone, on two cores
+
+*Measured* once each at `f1732ce`, with empty caches, on two cores of a busy machine. The demo took 8 min 58 s to build, of which the last crate and
+its link took 4 min 18 s, and 20 s to run, fetching the model included. All 502 tests passed both ways:
+
+| Dependencies in tests | Build | Run |
+|---|--:|--:|
+| At level 3, by an override that also reaches macros and build scripts | 19 min 37 s | 7 min 59 s |
+| **At level 2, like our own code** | 13 min 43 s | 7 min 50 s |
