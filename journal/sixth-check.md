@@ -25,6 +25,9 @@ run nothing before, with its history checked. No limit, workload, fault or workl
 The last two are alike: a replica that has just started, replaying its log. In the last, the profile found no interrupt or stop to take off.
 **So it may be our own cost**, such as a read from a cold disk, and not the host's. By the bare clock, 9 of the 25 would fail, and 7 of the 8.
 
+Both were [reproduced afterwards](slow-checks.md#just-after-a-start). The like of the last was ours: the first claim after a power cut reads a whole filter from the disk. The like of the other
+came in 7 of 48 runs, with no fault or read from the disk in any.
+
 ## Is the trace convincing?
 
 For the readings of 6 to 19 ms on busy machines of two cores, yes. The counts in [its first two tables](slow-checks.md#the-storm-on-machines-of-two-cores) were worked out again from its logs, and agree,

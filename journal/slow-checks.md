@@ -306,3 +306,43 @@ two million answers, are quick. The three readings there had no fault and no bea
 | Hold a replica below its cores | It would cost capacity everywhere, to suit one kind of host |
 
 To time checks on such a host, give the machine a core or two more than the replica uses, or profile them.
+
+## Just after a start
+
+[The sixth check](sixth-check.md#the-five-failures) had two failures on a replica that was replaying its log. They looked alike, and are not. **The one after a power cut
+is very likely ours, and is not fixed.** The one after a wipe shows no cost of ours. A throwaway build of `e6ace2b` logged every reading that was over 200 us, or had a fault or a read
+from the disk in it. The figures are *measured*.
+
+**After a power cut, the first claim reads a whole filter from the disk.** Three clusters of separate machines ran `long-storm`, two of them profiled. Each lost its power three times,
+and was killed twice with its page cache left warm. One failed as before: `check-time`, 1,002 us, on one replica. That check was a claim, in the first 5 ms of the replay. It had no fault,
+and made one read of the index by id, which fetched 152 KiB from the disk. Each replica did the same at each of the two later cuts.
+
+| Checks that read from the disk | Number | Median, us | Longest, us |
+|---|--:|--:|--:|
+| That claim, after those cuts | 30 | 384 | 1,002, 937, 866 |
+| Of 32 KiB or less, in any run of this section | 196 | 151 | 436 |
+| In the first 3 s of the 30 starts after a kill | 0 | | |
+
+Six of the replicas were then restarted 24 times each. With the page cache dropped, 104 checks in 48 starts read from the disk, and took up to 564 us. With it warm there were none, and
+none with it dropped but the store's files read beforehand. On three replicas `perf` showed the read: one `pread` of 157 to 182 KB, at the end of the index's oldest file.
+
+The rest is our reading of `lsm-tree`. A file that is written to the first level has its filter in one block, and `os/tuning.rs` pins that. Its comment says that random keys do not sink, but a file
+that overlaps nothing below it is moved down as it is. At the next start it is no longer in the first level, so its filter is not loaded until a claim needs it. The test of work counts that as one row.
+
+**The fix to make** is to pin that table's filters at every level. Only filters that are in one block get pinned, so it would load at the start just those that were pinned before it. Or partition the first
+level's filters too, which would cost every claim more lookups. Neither was built, and a store that exists keeps its options. The 1,126 us itself was not logged, but it came at the same point, after a cut at the same time of the same workload.
+
+**After a wipe, a long reading has no second opinion.** `peak-faults` ran three times on each of 16 new machines of eight cores. Half of them dropped their page cache whenever a replica died.
+**Ten of the 48 runs failed**: seven on `check-time` and five on `check-readings`, two of them on both.
+
+| | Seconds timed | Readings with a fault | That read the disk | Over 1 ms | Of those, with a fault; with a read from the disk |
+|---|--:|--:|--:|--:|--:|
+| The first 3 s of 336 restarts | 141 | 7,120 | 154 | 14 | 1; 0 |
+| All other times | 724 | 6,876 | 127 | 72 | 0; 0 |
+
+One machine, from which the host took 151 s, had 4 of the 14 and 42 of the 72. Faults are five times as common just after a start, but such a reading's median is 52 us. One was 5,479 us, and did not count.
+
+All seven failures of `check-time`, of 1,091 to 3,131 us, were claims on a replica that was replaying the backlog from nothing. **None had a fault, read from the disk or waited**, and none spent over 24 us in the store. Six
+had their thread preempted. In six, no replica had read over 200 us for the same entry; in the seventh, 542. Long readings are commoner in that replay, with 10 in 40 s against 23 in 446 s when the same entries were new. It falls at the
+storm's peak, so they are probably [stops that get billed](#the-storm-on-machines-of-two-cores), but no profile or control was run. They fail a run because the peers have restarted and forgotten their own readings, so nothing outvotes them.
+Keeping those readings across a restart would mend that. It would change the measure, and was not done.
