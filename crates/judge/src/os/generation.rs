@@ -174,6 +174,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_filter_that_has_left_the_first_level_is_loaded_before_any_claim_needs_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || Generation::open(directory.path().join("0"), true).unwrap();
+        let generation = open();
+        let purchases = &generation.tables[Table::Purchases as usize];
+        purchases.insert("key", "value").unwrap();
+        purchases.rotate_memtable_and_wait().unwrap();
+        while purchases.tree.l0_run_count() > 0 {
+            thread::sleep(FLUSH_POLL);
+        }
+        drop(generation);
+        assert!(open().tables[Table::Purchases as usize].tree.pinned_filter_size() > 0);
+    }
+
+    #[test]
     fn rows_that_are_in_a_file_leave_memory_by_the_next_checkpoint() {
         let directory = tempfile::tempdir().unwrap();
         let generation = Generation::open(directory.path().join("0"), false).unwrap();

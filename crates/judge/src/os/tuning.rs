@@ -41,9 +41,10 @@ pub fn options(table: Table) -> KeyspaceCreateOptions {
         .index_block_pinning_policy(PinningPolicy::all(false));
     if table == Table::Purchases {
         let levels = Leveled::default().with_table_target_size(SCATTERED_FILE_BYTES);
-        // Random keys do not sink: the first level is never more than a few files.
+        // Only the first level's filters are in one block, and only such a filter is pinned. The few
+        // files that sink with one must stay pinned, or the first claim after a start would read it.
         options
-            .filter_block_pinning_policy(PinningPolicy::new([true, false]))
+            .filter_block_pinning_policy(PinningPolicy::all(true))
             .compaction_strategy(Arc::new(levels))
     } else if matches!(table, Table::Disputes | Table::Pages) {
         // These are rewritten, so many files span a key and most of them lack it.
