@@ -142,6 +142,14 @@ them all to about the 288 MiB at which they are shed.
 The usual storm showed no change. With 8,000 answers, in eight pairs, it took 2.5 to 3.1 s before and 2.5 to 3.4 after. The rules' own storm
 executes 0.5% more instructions.
 
+## What it cost
+
+Those changes were first timed only on a busy machine. Later, on a quiet one and in turns with `371416f`, whole games ran at 63,000 and 66,000 moves a second, against 98,000 twice.
+That is a third slower. The short tenfold storm took 10.2, 12.0, 13.1 and 13.4 s against 10.8 to 11.7, in 572 to 596 MiB against 750 to 784. The storm itself did not change.
+
+The comparison spans other changes too, the reserve of touched pages among them, and the cause has not been traced. My guess was that checkpoints now come more often. But letting
+them grow to 120 MiB, from 80, made the tenfold storm no quicker in three pairs, and took 140 MiB more.
+
 ## What is left
 
 Connections at their worst on top of games at theirs have not been run together. By the sums that may still be a little over 1 GiB. A page that

@@ -310,7 +310,7 @@ To time checks on such a host, give the machine a core or two more than the repl
 ## Just after a start
 
 [The sixth check](sixth-check.md#the-five-failures) had two failures on a replica that was replaying its log. They looked alike, and are not. **The one after a power cut
-is very likely ours, and is not fixed.** The one after a wipe shows no cost of ours. A throwaway build of `e6ace2b` logged every reading that was over 200 us, or had a fault or a read
+is very likely ours.** The one after a wipe shows no cost of ours. A throwaway build of `e6ace2b` logged every reading that was over 200 us, or had a fault or a read
 from the disk in it. The figures are *measured*.
 
 **After a power cut, the first claim reads a whole filter from the disk.** Three clusters of separate machines ran `long-storm`, two of them profiled. Each lost its power three times,
@@ -329,8 +329,8 @@ none with it dropped but the store's files read beforehand. On three replicas `p
 The rest is our reading of `lsm-tree`. A file that is written to the first level has its filter in one block, and `os/tuning.rs` pins that. Its comment says that random keys do not sink, but a file
 that overlaps nothing below it is moved down as it is. At the next start it is no longer in the first level, so its filter is not loaded until a claim needs it. The test of work counts that as one row.
 
-**The fix to make** is to pin that table's filters at every level. Only filters that are in one block get pinned, so it would load at the start just those that were pinned before it. Or partition the first
-level's filters too, which would cost every claim more lookups. Neither was built, and a store that exists keeps its options. The 1,126 us itself was not logged, but it came at the same point, after a cut at the same time of the same workload.
+**The fix** pins that table's filters at every level. Only filters that are in one block get pinned, so it loads at the start just those that were pinned before it. To partition the first
+level's filters too would cost every claim more lookups, and was not built. A test shows the filter loaded at a start; **no power cut has been made since**, and a store that exists keeps its options. The 1,126 us itself was not logged, but it came at the same point, after a cut at the same time of the same workload.
 
 **After a wipe, a long reading has no second opinion.** `peak-faults` ran three times on each of 16 new machines of eight cores. Half of them dropped their page cache whenever a replica died.
 **Ten of the 48 runs failed**: seven on `check-time` and five on `check-readings`, two of them on both.
