@@ -49,3 +49,16 @@ with the code that it tests: the judge's buffer no longer scans over unsaved wri
 
 As before, some faults strike with no game open: two of three in `storm-faults`, three of four in `long-answers`, 7 of 14 in `every-fault`, and the one in `smollm2`. Each in `peak-faults` struck with 155,000 to 291,000
 open, each in `long-siege` with 960 to 1,145, and each in `every-fault-in-play` with at least 20. No replica on one machine passed 539 MiB.
+
+## A partial repeat
+
+One failure [led to a fix](slow-checks.md#just-after-a-start) of one line. Too few machines could be had to repeat the whole check, so **19 of the 33 runs were not made**, and one did not finish.
+Among those is the profiled power cut that had shown the bug. Of the other 13, none lost anything acknowledged, had a wrong verdict or made an honest party forfeit. 10,000 simulated runs from seed 985,000,000 had no violation.
+
+| Runs | Result |
+|---|---|
+| Nine on one machine; `storm` on separate machines, two cores of four, with the leader paused and with the power cut | Passed |
+| `storm-faults` | Failed `check-readings`, with 1,030 to 4,966 us. It had passed above. The host took 7.5 s from its machine |
+| `peak-faults` | Failed `check-readings`, with 1,418 to 2,870 us. The host took 131 s |
+
+Neither was traced. From each of the nine that passed, the host took a second or less. At the same time both workloads were run once on another, quiet machine, with `amnesia` and `every-fault-in-play`, and all four passed.
