@@ -87,8 +87,9 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Replica(Arc<Parts>);
 
-/// What the handles share. The modules that join several parts (`intake`, `reads`, `handover` and
-/// `peer`) each add their own methods to [`Replica`]. It is public only because `Deref` names it.
+/// What the handles share. The modules that join several parts (`intake`, `reads`, `uplink`,
+/// `handover` and `peer`) each add their own methods to [`Replica`]. It is public only because
+/// `Deref` names it.
 #[doc(hidden)]
 pub struct Parts {
     pub(crate) id: ReplicaId,
@@ -142,8 +143,8 @@ impl Replica {
             intake: Intake::new(forwarder),
             sequencer,
             reads,
-            uplink: Uplink::new(machine.clone()),
-            peers: peers.clone(),
+            uplink: Uplink::default(),
+            peers,
             leadership,
             host,
             halt,
@@ -151,7 +152,7 @@ impl Replica {
             machine,
         }));
         replica.halt.spawn(replica.clone().give_way_if_slow());
-        replica.halt.spawn(replica.uplink.clone().run(id, peers, replica.leadership.clone()));
+        replica.halt.spawn(replica.clone().try_uplink());
         replica.tend_raft(leading, transfers, config.log_retention_bytes);
         Ok(replica)
     }
@@ -208,7 +209,7 @@ impl Replica {
             waiting_because,
             term,
             leader,
-            is_unheard: self.uplink.is_overdue(now),
+            is_unheard: self.is_unheard(now),
             applied,
             now,
             readings: self.machine.meters.read(),
@@ -224,7 +225,7 @@ impl Replica {
     fn pulse(&self) -> Pulse {
         let term = self.leadership.borrow().term;
         let now = self.machine.now();
-        Pulse { term, leader: self.leader().filter(|_| !self.uplink.is_overdue(now)), now }
+        Pulse { term, leader: self.leader().filter(|_| !self.is_unheard(now)), now }
     }
 
     pub(crate) fn until_stopped<T>(
