@@ -16,6 +16,7 @@ use std::io::BufRead;
 
 use rayon::prelude::*;
 
+pub use crate::checks::PATIENCE_US;
 use crate::evidence::Evidence;
 use crate::history::History;
 pub use crate::history::Unreadable;

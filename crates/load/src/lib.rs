@@ -18,6 +18,7 @@ mod workload;
 pub use control::Conduct;
 pub use driver::{Options, Report, Venue, drive};
 pub use floor::{Floor, floor};
+pub use history::BATCH_PATIENCE;
 pub use plan::{Share, Split};
 pub use share::{ShareOptions, play};
 pub use site::Cores;

@@ -14,6 +14,11 @@ use tollgate_wire::{Cluster, read_key};
 use crate::check::check;
 use crate::output::{Output, span};
 
+// Neither crate may know the other. If `load` gave a batch less time than `check` does, sound runs
+// would fail, and if it gave more, slow ones would pass.
+const _: () =
+    assert!(tollgate_load::BATCH_PATIENCE.as_micros() == tollgate_check::PATIENCE_US as u128);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The workload: see workloads/README.md

@@ -9,6 +9,7 @@ mod money;
 mod overload;
 mod status;
 
+pub use self::overload::PATIENCE_US;
 use crate::evidence::Evidence;
 use crate::report::Finding;
 

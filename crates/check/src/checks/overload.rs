@@ -9,7 +9,7 @@ use crate::report::{Finding, require};
 use crate::time::{Micros, Span};
 
 /// What was sent this long before the run ended is not merely delayed.
-const PATIENCE_US: Micros = 10_000_000;
+pub const PATIENCE_US: Micros = 10_000_000;
 
 /// Every claim and challenge is, in the end, acknowledged or refused.
 pub fn answered(evidence: &Evidence, finding: &mut Finding) {

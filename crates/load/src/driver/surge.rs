@@ -10,9 +10,8 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
-use tollgate_model::{Commitment, Engine, Kernels};
+use tollgate_model::{Engine, Kernels};
 use tollgate_protocol::{Claim, Identity, Root, Token};
-use tollgate_vm::tokens_root;
 
 use super::Run;
 use crate::clock::Moment;
@@ -34,7 +33,6 @@ struct Sale {
     wish: Wish,
     output: Vec<Token>,
     cache_root: Root,
-    root: Root,
 }
 
 impl Run {
@@ -67,8 +65,7 @@ impl Run {
             tollgate_model::Run::new(&self.model, wish.task.clone(), wish.prompt.clone())?;
         let engine = Engine::new(self.model.clone(), Kernels::best(), 1);
         engine.finish(&mut run);
-        let Commitment { cache_root, root } = engine.commit(&run);
-        Ok(Sale { wish, output: run.output().to_vec(), cache_root, root })
+        Ok(Sale { wish, output: run.output().to_vec(), cache_root: engine.commit(&run).cache_root })
     }
 
     fn sellers(&self, taps: &[Tap]) -> Vec<Arc<Seller>> {
@@ -90,11 +87,10 @@ impl Run {
         seller: Arc<Seller>,
         sale: Arc<Sale>,
     ) -> Result<()> {
-        let Sale { ref wish, ref output, cache_root, root } = *sale;
+        let Sale { ref wish, ref output, cache_root } = *sale;
         let order = wish.order(Ticket::Surge(index), seller.party.key(), self.manifest.root());
         let order = seller.user.sign(self.client.cluster(), order);
-        let (output_len, output_root) = (output.len() as u32, tokens_root(output));
-        let claim = Claim { order, output_len, output_root, cache_root, root };
+        let claim = Claim::new(order, &self.manifest.image, output, cache_root);
         self.tally.lock().surged += 1;
         let receipt = seller.party.claim(&claim, &wish.prompt, output).await;
         let receipt = receipt.context("the judge refused a claim of the surge")?.body;

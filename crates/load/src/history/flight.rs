@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use crate::clock::Moment;
 
-/// The checker has the same.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// How long a batch has for its answer at the end of a run, once its turn has come.
+pub const BATCH_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The batches in flight on one stream.
 ///
@@ -54,7 +54,7 @@ impl Flight {
     /// Whether the oldest batch has waited too long since its turn came.
     pub fn is_overdue(&self, now: Moment) -> bool {
         let first_turn = self.batches.values().find_map(|sent| sent.turn_at);
-        first_turn.is_some_and(|at| now.since(at) > PATIENCE)
+        first_turn.is_some_and(|at| now.since(at) > BATCH_PATIENCE)
     }
 
     pub fn into_batches(self) -> impl Iterator<Item = (Moment, Bytes)> {

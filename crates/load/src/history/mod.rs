@@ -11,6 +11,7 @@ use std::thread;
 use serde_json::Value;
 use tokio::sync::oneshot;
 
+pub use self::flight::BATCH_PATIENCE;
 pub use self::tap::Tap;
 use crate::control::{NOTE_MARK, Note};
 
