@@ -47,6 +47,9 @@ does not wait for it.
 
 A watcher also follows settlements now, to drop what others have overturned and to suspect whom they have caught.
 
+A watcher that keeps up fills its shortlists too, and that stays. It learns that it is behind only a quarter of a window after a burst, and would then have to search for what the feed had
+already brought it. *Measured* on a busy machine, a million times over: putting an answer in and taking it out takes 0.24 us, or 0.7 us with 50,000 waiting. The shortest replay below takes 90.
+
 ## Was 10,000 a second needlessly low?
 
 Yes, by about half. Each answer went to a worker alone, which is two wakings for a replay of 0.1 to 0.2 ms. A worker now gets up to 256 positions at once, if enough wait.
