@@ -12,7 +12,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tollgate_advocate::{Advocate, Defence, Notice, Setup, Threads, check_fitness};
 use tollgate_catalog::ModelName;
-use tollgate_client::Client;
+use tollgate_client::{Client, Party};
 use tollgate_model::Model;
 use tollgate_node::{Probes, Stop};
 use tollgate_player::Honest;
@@ -23,6 +23,8 @@ use tonic::transport::server::TcpIncoming;
 
 use crate::account::{self, Account};
 use crate::party::{RETRY, load};
+
+const CANNOT_OPEN: &str = "cannot sell; until it can, defend any pending answers with --retire";
 
 #[derive(clap::Args)]
 #[group(id = "server")]
@@ -89,8 +91,8 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
         .with_context(|| format!("cannot write in {}", args.data.display()))?;
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::connect(&cluster);
-        let (party, key) = (client.party(provider.identity.clone()), provider.identity.key());
-        let account = Account::publish(probes, &client, key);
+        let party = client.party(provider.identity.clone());
+        let account = Account::publish(probes, &client, party.key());
         let orders =
             TcpIncoming::from(tollgate_node::listen(args.listen).await?).with_nodelay(Some(true));
 
@@ -100,18 +102,12 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
         let advocate = Advocate::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &advocate);
         if args.retire {
-            party.offer(None).await?;
-            tracing::info!(%key, "retired: defending, and not selling");
-            probes.ready_when(move || account::readiness(&client));
+            retire(&party, probes).await?;
             return Ok(Either::Left(stop.map(move |()| drop(advocate)).map(Ok)));
         }
-        while let Err(unfit) = check_fitness(&model, &manifest) {
-            tracing::warn!("defending, but not selling: {unfit}");
-            tokio::time::sleep(RETRY).await;
-        }
-
+        wait_until_fit(&model, &manifest).await;
         let config = Config {
-            client: client.clone(),
+            client,
             limits: Limits::for_model(&manifest),
             outbox: Arc::new(outbox),
             on_filing: publish_filings(probes),
@@ -120,16 +116,26 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
             runner,
             advocate,
         };
-        let server = Server::open(config, vec![provider]).await?;
-        let sales = server.clone();
-        probes.gauge("sales", "Orders between arrival and receipt", move || {
-            sales.sales_under_way() as f64
-        });
-        account.refresh();
-        probes.ready_when(move || account.readiness());
-        tracing::info!(%key, model = %args.model, address = %args.listen, "selling");
+        let server = Server::open(config, vec![provider]).await.context(CANNOT_OPEN)?;
+        publish_sales(probes, &server, account);
+        tracing::info!(key = %party.key(), model = %args.model, address = %args.listen, "selling");
         Ok(Either::Right(sell(server, orders, stop)))
     })
+}
+
+async fn retire(party: &Party, probes: &Probes) -> anyhow::Result<()> {
+    party.offer(None).await?;
+    tracing::info!(key = %party.key(), "retired: defending, and not selling");
+    let client = party.client().clone();
+    probes.ready_when(move || account::readiness(&client));
+    Ok(())
+}
+
+async fn wait_until_fit(model: &Arc<Model>, manifest: &Manifest) {
+    while let Err(unfit) = check_fitness(model, manifest) {
+        tracing::warn!("defending, but not selling: {unfit}");
+        tokio::time::sleep(RETRY).await;
+    }
 }
 
 async fn sell(server: Server, orders: TcpIncoming, stop: Stop) -> anyhow::Result<()> {
@@ -191,6 +197,15 @@ fn publish_defence(probes: &Probes, advocate: &Advocate<Defence>) {
     probes.gauge("disputed_answers", "Answers with open games", move || open().open_answers as f64);
     probes
         .gauge("cached_bytes", "Memory held by cached runs", move || cached().cached_bytes as f64);
+}
+
+fn publish_sales(probes: &Probes, server: &Server, account: Account) {
+    let server = server.clone();
+    probes.gauge("sales", "Orders between arrival and receipt", move || {
+        server.sales_under_way() as f64
+    });
+    account.refresh();
+    probes.ready_when(move || account.readiness());
 }
 
 fn publish_filings(probes: &Probes) -> Box<dyn Fn(Filing<'_>) + Send + Sync> {
