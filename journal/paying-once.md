@@ -46,7 +46,10 @@ once passed, and then paid twice on a busy machine: the retry had overtaken the 
 request's own future holds it.
 
 Without a key, two gaps remain: a gateway that restarts has forgotten, and a response that is lost after
-the gateway has sent it looks delivered.
+the gateway has sent it looks delivered. The gateway cannot close them, since two requests that are the
+same may well be meant as two, and the SDKs are not ours. So [the docs](../docs/gateway.md#paying-once) show how to
+give each call a key, and both SDKs are tested with a response that is lost on its way. The 503's text used to
+say that a retry "cannot make you pay twice", and now says when that holds.
 
 ## Nothing that a server says is believed
 

@@ -84,10 +84,10 @@ pub enum Failure {
     #[error(transparent)]
     Declined(Decline),
     /// Every server was out of reach, hung up, fell silent or broke the protocol.
-    #[error("no server finished it; try again, which cannot make you pay twice")]
+    #[error("no server finished it")]
     Unserved,
     /// Whether there is a claim cannot be known for now.
-    #[error("the judge cannot be reached; try again, which cannot make you pay twice")]
+    #[error("the judge cannot be reached")]
     JudgeAway,
     /// The buyer has shown the judge the server's own signature against its claim.
     #[error("the server sent other tokens than it claimed; it is overturned, and you are refunded")]

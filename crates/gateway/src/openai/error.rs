@@ -11,6 +11,10 @@ use tollgate_protocol::{AnswerId, Decline};
 
 use crate::buyer::Failure;
 
+/// An order that has gone out may still be claimed.
+const PAY_ONCE: &str = "to pay only once, retry with the same Idempotency-Key, or if it had none, \
+    at this gateway within five minutes";
+
 /// Why a request got no completion.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ApiError {
@@ -43,7 +47,9 @@ impl ApiError {
         let about_answer = format!("answer {id}: {failure}");
         match failure {
             Failure::Declined(decline) => Self::of_decline(decline),
-            Failure::Unserved | Failure::JudgeAway => Self::unavailable("unserved", about_answer),
+            Failure::Unserved | Failure::JudgeAway => {
+                Self::unavailable("unserved", format!("{about_answer}; {PAY_ONCE}"))
+            }
             Failure::Contradicted => Self::new(StatusCode::BAD_GATEWAY, "overturned", about_answer),
             Failure::Diverged => Self::new(StatusCode::BAD_GATEWAY, "diverged", about_answer),
             // Neither is a 409 or a 5xx, which the SDKs would retry with the same key, in vain.

@@ -74,8 +74,7 @@ impl Question {
     /// Buys the answer, showing a person its text as it comes.
     pub fn ask(&self, roster: &Roster, output: Output) -> anyhow::Result<Answer> {
         let (mut text, mut ending, mut usage) = (String::new(), Value::Null, Value::Null);
-        for line in self.send(roster)?.lines() {
-            let line = line.context("the gateway hung up")?;
+        for line in self.send(roster)?.lines().map_while(Result::ok) {
             let chunk: Value = match line.strip_prefix("data: ") {
                 None => continue,
                 Some("[DONE]") => return Answer::new(text, ending, usage),
@@ -92,7 +91,8 @@ impl Question {
                 ending = chunk;
             }
         }
-        bail!("the gateway hung up before it had a receipt")
+        let command = ending["id"].as_str().map_or("balance".into(), |id| format!("answer {id}"));
+        bail!("the gateway hung up; see `tollgate {command}` before you ask and pay again")
     }
 
     fn send(&self, roster: &Roster) -> anyhow::Result<impl BufRead> {

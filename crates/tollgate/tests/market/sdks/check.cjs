@@ -37,6 +37,18 @@ test("text completions", async () => {
   assert.equal(streamed, (await client.completions.create(text)).choices[0].text);
 });
 
+test("the client's own retry of a lost response keeps its key, and buys nothing more", async () => {
+  const bought = [];
+  const loseTheFirst = async (url, options) => {
+    const response = await fetch(url, options);
+    if (bought.push((await response.clone().json()).id) === 1) throw new Error("lost");
+    return response;
+  };
+  const key = { headers: { "Idempotency-Key": crypto.randomUUID() } };
+  const answer = await new OpenAI({ fetch: loseTheFirst }).chat.completions.create(request, key);
+  assert.deepEqual(bought, [answer.id, answer.id]);
+});
+
 test("errors", async () => {
   const as = (apiKey) => client.withOptions({ apiKey });
   await assert.rejects(chat({}, as("sk-wrong")), OpenAI.AuthenticationError);

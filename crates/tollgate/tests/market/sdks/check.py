@@ -8,7 +8,9 @@ import json
 import os
 import unittest
 import urllib.request
+import uuid
 
+import httpx2
 import langchain_openai
 import openai
 
@@ -95,6 +97,19 @@ class OpenAI(unittest.TestCase):
     def test_an_idempotency_key_names_one_answer(self):
         ids = {chat(seed=None, extra_headers={"Idempotency-Key": "python"}).id for _ in range(2)}
         self.assertEqual(len(ids), 1)
+
+    def test_the_clients_own_retry_of_a_lost_response_keeps_its_key_and_buys_nothing_more(self):
+        bought = []
+
+        def lose_the_first(response):
+            bought.append(json.loads(response.read())["id"])
+            if len(bought) == 1:
+                raise httpx2.ReadError("lost")
+
+        lossy = openai.DefaultHttpxClient(event_hooks={"response": [lose_the_first]})
+        key = {"Idempotency-Key": str(uuid.uuid4())}
+        answer = chat(openai.OpenAI(http_client=lossy), extra_headers=key)
+        self.assertEqual(bought, [answer.id] * 2)
 
     def test_errors(self):
         long = [{"role": "user", "content": "a" * 9000}]
