@@ -261,3 +261,7 @@ started by chores. See [the audit](audit-of-the-rules.md#a-watchers-work-could-b
 
 **The first claim after a power cut read a whole filter from the disk**, and took up to 1.1 ms. See [slow-checks](slow-checks.md#just-after-a-start).
 Test: judge `a_filter_that_has_left_the_first_level`.
+
+**`verify --challenge` could hang in silence, and a challenger who gave up on it could lose its bond.** It waited for the judge for ever. Run again after the window had closed, it would not
+play the game that was still open. A challenge that was refused also left the credits staked. It now tells each round, and gives up once the judge has been away for a whole allowance:
+any sooner, and a short outage would make a forfeit of a game that nobody was watching. Test: tollgate `a_challenger_who_loses_the_judge`.

@@ -15,6 +15,7 @@ mod load;
 mod operator;
 mod output;
 mod party;
+mod patience;
 mod perplexity;
 mod run;
 mod server;

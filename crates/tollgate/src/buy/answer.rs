@@ -12,8 +12,9 @@ use tollgate_protocol::{
 };
 use tollgate_story::{Legend, SavedStep, precedence, settlement};
 
-use super::{Place, evidence, look_up, patiently};
+use super::{Place, evidence, look_up};
 use crate::output::{Output, harmless, rough_span};
+use crate::patience::patiently;
 
 /// An answer may have thousands of games, and nearly all take the same course.
 const STORIES: usize = 8;

@@ -7,8 +7,9 @@ use serde::Serialize;
 use tollgate_client::Client;
 use tollgate_protocol::{Credits, Funds, PartyKey};
 
-use super::{Place, patiently};
+use super::Place;
 use crate::output::Output;
+use crate::patience::patiently;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -3,12 +3,12 @@
 pub mod answer;
 pub mod ask;
 pub mod balance;
+mod challenge;
 mod evidence;
 pub mod stake;
 pub mod verify;
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::Context;
 use tollgate_catalog::ModelName;
@@ -17,10 +17,8 @@ use tollgate_cluster::Layout;
 use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, Identity, Manifest};
 use tollgate_wire::{Cluster, Founding, read_key};
 
+use crate::patience::patiently;
 use crate::up::{Plan, USER};
-
-/// How long a person waits for the judge.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Where a cluster's files are.
 #[derive(clap::Args)]
@@ -52,12 +50,6 @@ impl Place {
         let local = Plan::read(&self.dir).ok().flatten().map(|plan| plan.model);
         local.filter(|model| model.title() == manifest.name).unwrap_or(manifest.name.clone().into())
     }
-}
-
-/// The reply to a query, which would otherwise wait for the judge for ever.
-async fn patiently<T>(query: impl Future<Output = T>) -> anyhow::Result<T> {
-    let reply = tokio::time::timeout(PATIENCE, query).await.ok();
-    reply.context("the judge does not answer; is the cluster running, with three of its replicas?")
 }
 
 /// An answer with all its games, and the manifest of its model.

@@ -7,8 +7,9 @@ use tollgate_client::Party;
 use tollgate_protocol::{Credits, Funds};
 use tollgate_wire::read_key;
 
-use super::{Place, balance, patiently};
+use super::{Place, balance};
 use crate::output::Output;
+use crate::patience::patiently;
 
 const UNKNOWN: &str = "it may have taken effect; see `tollgate balance` before you try again";
 
@@ -47,7 +48,7 @@ pub fn unstake(args: &Args, output: Output) -> anyhow::Result<()> {
 }
 
 /// A party with anything at risk must stay bonded.
-fn withdrawable(Funds { stake, locked, .. }: Funds, min_stake: Credits) -> Credits {
+pub(super) fn withdrawable(Funds { stake, locked, .. }: Funds, min_stake: Credits) -> Credits {
     let kept = if locked > Credits::ZERO { min_stake.max(locked) - locked } else { Credits::ZERO };
     stake - kept.min(stake)
 }

@@ -5,19 +5,17 @@ use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use serde::Serialize;
-use tokio::sync::mpsc;
-use tollgate_advocate::{Advocate, Notice, PartyNo, Setup, check_fitness};
 use tollgate_catalog::{Catalog, ModelName};
 use tollgate_client::Client;
-use tollgate_model::{Model, Replay};
-use tollgate_player::Honest;
-use tollgate_protocol::{AnswerId, AnswerRef, Credits, Identity, Manifest, Status, Transcript};
-use tollgate_rules::Quote;
+use tollgate_model::Replay;
+use tollgate_protocol::{AnswerId, Status, Transcript};
 
-use super::{Place, evidence, look_up, patiently};
+use super::challenge::challenge;
+use super::{Place, evidence, look_up};
 use crate::output::Output;
+use crate::patience::patiently;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,7 +27,8 @@ pub struct Args {
     /// Where this machine has the model [default: found by the name that the judge gives it]
     #[arg(long)]
     model: Option<ModelName>,
-    /// If it is wrong, challenge it without asking, and play the game to its end
+    /// If it is wrong, challenge it without asking, and play the game to its end. It also takes up
+    /// a game that was left
     #[arg(long)]
     challenge: bool,
     /// The key file of the challenger, who must put up a bond [default: the local user's]
@@ -91,10 +90,11 @@ async fn verify(
         can_be_challenged: view.status == Status::Pending && view.now < transcript.window_closes_at,
         status: view.status.to_string(),
     };
-    if !right && report.can_be_challenged && (args.challenge || output == Output::Text && agrees()?)
-    {
-        let challenger = args.place.identity(args.key.clone())?;
-        let status = challenge(client, challenger, model, manifest, transcript).await?;
+    // A game that was left in play may have outlasted the window.
+    let is_wanted = args.challenge && view.status == Status::Pending;
+    if !right && (is_wanted || report.can_be_challenged && output == Output::Text && agrees()?) {
+        let challenger = client.party(args.place.identity(args.key.clone())?);
+        let status = challenge(&challenger, model, manifest, &transcript).await?;
         (report.challenged, report.can_be_challenged, report.status) =
             (true, false, status.to_string());
     }
@@ -108,52 +108,6 @@ fn agrees() -> anyhow::Result<bool> {
         stdin().read_line(&mut reply)?;
     }
     Ok(matches!(reply.trim(), "y" | "Y" | "yes"))
-}
-
-async fn challenge(
-    client: &Client,
-    challenger: Identity,
-    model: Arc<Model>,
-    manifest: Manifest,
-    transcript: Transcript,
-) -> anyhow::Result<Status> {
-    check_fitness(&model, &manifest)?;
-    let (party, terms) = (client.party(challenger), patiently(client.overview()).await?.terms);
-    let quote = Quote::new(&client.genesis().settings, terms, &manifest, transcript.lengths());
-    let funds = patiently(client.account(party.key()))
-        .await?
-        .map(|account| account.funds)
-        .unwrap_or_default();
-    // Fees come out of the stake, and must not leave it under the least that is bonded.
-    let needed = terms.min_stake + quote.bond + quote.reserve;
-    let short = Credits(needed.0.saturating_sub(funds.stake.0));
-    party.stake(funds.total_staked + short).await.context("cannot stake the bond")?;
-    eprintln!(
-        "Playing, with {} credits at risk. Stopping now could forfeit them.",
-        quote.bond + quote.reserve
-    );
-
-    let (notify, mut notices) = mpsc::unbounded_channel();
-    let notify = Arc::new(move |notice| _ = notify.send(notice));
-    let setup = Setup { notify, ..Setup::new(manifest, Arc::new(Honest(model))) };
-    let (advocate, answer) =
-        (Advocate::prosecute(client, vec![party.clone()], setup), transcript.answer);
-    advocate.challenge(transcript.into(), vec![PartyNo(0)]);
-    while let Some(notice) = notices.recv().await {
-        match notice {
-            Notice::Refused(no, _, refusal) if no == answer => {
-                bail!("the judge refused: {refusal}")
-            }
-            Notice::Settled(no, _) | Notice::Dismissed(no, ..) if no == answer => break,
-            _ => {}
-        }
-    }
-    let free =
-        client.account(party.key()).await.map_or(Credits::ZERO, |account| account.funds.stake);
-    // Winnings land in the stake. They come out with what was put in, and leave it as it was found.
-    let surplus = Credits(free.0.saturating_sub(funds.stake.0));
-    party.unstake(funds.total_unstaked + surplus).await.context("cannot take the stake back")?;
-    Ok(client.answer(AnswerRef::No(answer)).await.context("the judge has lost the answer")?.status)
 }
 
 impl fmt::Display for Report {

@@ -8,8 +8,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use tollgate_wire::ReplicaId;
 
-use super::{HASHING, Office, patiently, status};
+use super::{HASHING, Office, status};
 use crate::output::Output;
+use crate::patience::patiently;
 
 /// Save all that the judge has acknowledged so far to a file, without stopping a replica
 #[derive(clap::Args)]

@@ -5,8 +5,9 @@ use std::fmt;
 use anyhow::ensure;
 use tollgate_wire::ReplicaId;
 
-use super::{Office, patiently, replica_parser, status};
+use super::{Office, replica_parser, status};
 use crate::output::Output;
+use crate::patience::patiently;
 
 /// Have the leader give way to another replica, without an outage
 #[derive(clap::Args)]

@@ -6,8 +6,9 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use tollgate_wire::ReplicaId;
 
-use super::{HASHING, Office, patiently, replicas, status};
+use super::{HASHING, Office, replicas, status};
 use crate::output::Output;
+use crate::patience::patiently;
 
 #[derive(serde::Serialize)]
 struct Report {

@@ -4,8 +4,9 @@ use std::fmt;
 
 use tollgate_protocol::{Credits, PartyKey};
 
-use super::{Office, patiently};
+use super::Office;
 use crate::output::Output;
+use crate::patience::patiently;
 
 /// Give a party credits, opening its account if need be
 #[derive(clap::Args)]

@@ -23,8 +23,6 @@ use tollgate_wire::{Addresses, Cluster, Founding, REPLICAS, ReplicaId, ReplicaSe
 
 use crate::output::Output;
 
-/// How long a command waits for the judge, which is several elections.
-const PATIENCE: Duration = Duration::from_secs(15);
 /// A hash reads the whole state, which at a week's answers is tens of gigabytes.
 const HASHING: Duration = Duration::from_secs(3600);
 
@@ -131,12 +129,6 @@ fn parse_host(text: &str) -> Result<Addresses, String> {
     }
     let [parties, peers, http] = [0, 1, 2].map(|offset| format!("{host}:{}", port + offset));
     Ok(Addresses { parties, peers, http })
-}
-
-/// A client never gives up, but a command must.
-async fn patiently<T>(request: impl Future<Output = T>) -> anyhow::Result<T> {
-    let answer = tokio::time::timeout(PATIENCE, request).await.ok();
-    answer.context("the judge does not answer; see `tollgate operator status`")
 }
 
 #[cfg(test)]

@@ -4,8 +4,9 @@ use std::fmt;
 
 use tollgate_catalog::{Catalog, ModelName};
 
-use super::{Office, patiently};
+use super::Office;
 use crate::output::Output;
+use crate::patience::patiently;
 
 /// Admit a model to the market, for good
 #[derive(clap::Args)]

@@ -6,8 +6,9 @@ use anyhow::{Context, ensure};
 use tollgate_judge::{Standing, Vouch};
 use tollgate_wire::ReplicaId;
 
-use super::{Office, patiently, replica_parser};
+use super::{Office, replica_parser};
 use crate::output::Output;
+use crate::patience::patiently;
 
 /// Let a restarted replica rejoin though too few of its peers can confirm its disk
 ///

@@ -64,7 +64,7 @@ impl Drop for Service {
     }
 }
 
-fn join(dir: &Path, file: &str) {
+pub fn join(dir: &Path, file: &str) {
     let key = run(dir, &format!("key new {file}")).unwrap()["key"].as_str().unwrap().to_owned();
     assert!(run(dir, &format!("key new {file}")).unwrap_err().contains("never replaced"));
     assert!(run(dir, &format!("stake 1 --key {file}")).unwrap_err().contains("no account"));
@@ -102,6 +102,25 @@ fn a_seller_takes_out_only_what_is_not_at_risk_and_retires() {
     crate::by_hand::Hand::join(&local).challenge(&id).play_out();
     assert!(run(dir, "balance --key me.key").unwrap()["balance"].as_u64() > Some(balance));
     server.stop();
+}
+
+#[test]
+fn a_restarted_watcher_does_not_stake_again_what_was_taken_out_unless_it_has_no_limit() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
+    join(dir, "me.key");
+    let mut stake_after_start = |limit: &str| {
+        let settings = format!("key = 'me.key'\n{limit}");
+        let mut watcher = Service::start(dir, &mut ports, "watcher", &settings);
+        watcher.wait_until("ready");
+        watcher.stop();
+        run(dir, "balance --key me.key").unwrap()["stake"].clone()
+    };
+    assert_eq!(stake_after_start("stake = 5_000_000"), 5_000_000);
+    run(dir, "unstake 2000000 --key me.key").unwrap();
+    assert_eq!(stake_after_start("stake = 5_000_000"), 3_000_000);
+    assert_eq!(stake_after_start("stake = 6_000_000"), 4_000_000);
+    assert_eq!(stake_after_start(""), 9_000_000);
 }
 
 #[test]

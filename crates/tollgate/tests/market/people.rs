@@ -1,6 +1,12 @@
 //! The commands for people who buy answers.
 
-use crate::local::Local;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use rustix::process::Signal;
+
+use crate::by_hand::Hand;
+use crate::local::{Local, eventually, signal, tollgate};
 
 #[test]
 fn a_user_with_no_watcher_finds_a_cheat_and_overturns_it() {
@@ -42,4 +48,40 @@ fn a_user_with_no_watcher_finds_a_cheat_and_overturns_it() {
             !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(advice)
         );
     }
+}
+
+#[test]
+fn a_challenger_who_loses_the_judge_is_told_to_come_back_and_wins_though_the_window_has_closed() {
+    let dir = tempfile::tempdir().unwrap();
+    let clocks = "--challenge-window 15s --response-window 2m --allowance 1s";
+    let local = Local::up(dir.path(), &format!("--watchers 0 {clocks}"));
+    let game = Hand::join(&local).cheat(&local);
+    let (id, verify) = (game.id, format!("verify {} --challenge", game.id));
+    let judges = |what| (0..5).for_each(|n| signal(local.node(&format!("judge-{n}")).pid, what));
+
+    let mut first = tollgate(local.dir, &verify).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(first.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line == "Round 0: the server is to move."));
+    judges(Signal::STOP);
+    let last_words = said.last();
+    judges(Signal::CONT);
+    assert!(!first.wait().unwrap().success());
+    assert!(last_words.unwrap().contains("run this again with --challenge"));
+
+    eventually("the window has closed", || {
+        let answer = local.json(&format!("answer {id}"));
+        (answer["log_time_ms"].as_u64() > answer["window_closes_at_ms"].as_u64()).then_some(())
+    });
+    crate::newcomers::join(local.dir, "late.key");
+    let as_stranger = format!("--key {}", local.dir.join("late.key").display());
+    let refusal = local.run(&format!("{verify} {as_stranger}")).stderr;
+    assert!(String::from_utf8_lossy(&refusal).contains("the time for this has run out"));
+    assert_eq!(local.json(&format!("balance {as_stranger}"))["stake"], 0);
+
+    let funds = local.json("balance");
+    std::thread::scope(|scope| {
+        scope.spawn(|| game.play_out());
+        assert_eq!(local.json(&verify)["status"], "overturned");
+    });
+    assert!(local.json("balance")["balance"].as_u64() > funds["balance"].as_u64());
 }
