@@ -2,7 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use tollgate_client::Client;
+use tollgate_protocol::AnswerRef;
+
 use crate::judges::{ALL, Disk, Judges, short_log};
+use crate::patiently;
 use crate::traffic::Traffic;
 
 /// Time for several elections, had anyone been willing to vote.
@@ -45,6 +49,36 @@ async fn acknowledged_writes_survive_all_five_killed_at_once_even_if_two_disks_a
         traffic.flows().await;
     }
     traffic.audit(&mut judges, &ALL).await;
+}
+
+/// First one of the two disks that are left is behind. Then that one alone is left.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_three_or_four_disks_lost_all_that_a_surviving_one_was_sent_stays() {
+    let mut judges = Judges::start().await;
+    let traffic = Traffic::start(&judges).await;
+    let [alive @ .., laggard] = judges.by_rank(ALL).await;
+    judges.kill(&[laggard]);
+    let parties = traffic.parties.clone();
+    traffic.audit(&mut judges, &alive).await;
+    let answers = parties.history().answers.clone();
+
+    for survivors in [&[alive[1], laggard][..], &[laggard]] {
+        // To answer a read, it must have all that was acknowledged.
+        judges.serving(&survivors[..1]).await;
+        judges.kill(&ALL);
+        for replica in ALL {
+            let survives = survivors.contains(&replica);
+            judges.boot(replica, if survives { Disk::Intact } else { Disk::Empty });
+        }
+        judges.serving(&ALL).await;
+        let client = Client::connect(&judges.cluster());
+        for told in answers.values() {
+            let view = patiently("a read", client.answer(AnswerRef::Id(told.receipt.id))).await;
+            parties.history().record_read(told, view.as_ref());
+        }
+        assert_eq!(parties.history().violations, Vec::<String>::new());
+        judges.operate(&["hashes"]).unwrap();
+    }
 }
 
 /// Writes are acknowledged by three replicas alone. Two of those then lose their disks, and the
