@@ -189,7 +189,8 @@ impl<'a> Buying<'a> {
         self.buyer.manifest.floor.work(Side::Challenger, lengths, 0).ms()
     }
 
-    /// The server's next message, unless it has hung up or been silent for too long.
+    /// The server's next message, unless it has hung up or been silent for too long, or its order
+    /// has expired. Otherwise it could hold a purchase for hours by sending a token now and then.
     ///
     /// Silence is timed in log time. While the judge stands still no server can get a receipt, and
     /// turning to another would only make one of them work for nothing.
@@ -199,7 +200,7 @@ impl<'a> Buying<'a> {
     ) -> Result<Option<Delivery>, Failure> {
         let client = &self.buyer.client;
         let excerpt_ms = self.floor_ms(self.task.max_tokens.min(CHUNK_TOKENS));
-        let deadline = client.now().after(PATIENCE_MS + excerpt_ms);
+        let deadline = client.now().after(PATIENCE_MS + excerpt_ms).min(self.last_expiry);
         let (mut now, mut ticked_at) = (client.now(), Instant::now());
         while now < deadline {
             if let Ok(delivery) = timeout(Duration::from_secs(1), deliveries.next()).await {

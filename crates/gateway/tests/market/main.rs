@@ -2,6 +2,7 @@
 
 mod api;
 mod buying;
+mod dawdling;
 mod rogue;
 mod selling;
 mod square;

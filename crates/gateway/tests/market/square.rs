@@ -35,11 +35,11 @@ pub struct Square {
     pub manifest: Manifest,
     pub buyer: Buyer,
     pub dir: TempDir,
-    endpoints: Arc<Endpoints>,
+    pub endpoints: Arc<Endpoints>,
 }
 
 #[derive(Default)]
-struct Endpoints(Mutex<BTreeMap<String, Arc<dyn Seller>>>);
+pub struct Endpoints(Mutex<BTreeMap<String, Arc<dyn Seller>>>);
 
 impl Sellers for Endpoints {
     fn at(&self, endpoint: &str) -> Arc<dyn Seller> {

@@ -1,0 +1,85 @@
+//! A server that takes minutes, seen by a buyer whose log time runs ten times too fast.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use tokio::sync::mpsc;
+use tollgate_client::Client;
+use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
+use tollgate_protocol::{
+    Delivery, Excerpt, Identity, LogTime, Order, Query, Reply, Signed, Token, Topics,
+};
+use tollgate_wire::market::Seller;
+use tollgate_wire::{
+    Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pulse, ReplicaId, Submission, Unavailable,
+    new_identity,
+};
+
+use crate::square::{PLENTY, Square, purchase};
+
+struct Hasty<T>(T);
+
+impl Dial for Hasty<Cluster> {
+    fn replicas(&self) -> u64 {
+        self.0.replicas()
+    }
+
+    fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        self.0.dial(replica).map_ok(|judge| Arc::new(Hasty(judge)) as _).boxed()
+    }
+}
+
+impl Judge for Hasty<Arc<dyn Judge>> {
+    fn pulses(&self) -> BoxStream<'static, Pulse> {
+        self.0.pulses().map(|pulse| Pulse { now: LogTime(10 * pulse.now.0), ..pulse }).boxed()
+    }
+
+    fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        self.0.submit(submissions)
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        self.0.query(query)
+    }
+
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+        self.0.feed(after, topics)
+    }
+}
+
+/// Sends a token every five seconds, and so is never silent for too long.
+struct Dawdler(Identity, Client);
+
+impl Seller for Dawdler {
+    fn sell(&self, order: Signed<Order>, _: Vec<Token>) -> BoxStream<'static, Delivery> {
+        let (identity, client) = (self.0.clone(), self.1.clone());
+        let drip = move |start| {
+            let excerpt = Excerpt { id: order.id(client.cluster()), start, tokens: vec![1] };
+            let signed = identity.sign(client.cluster(), excerpt);
+            let (mut clock, due) = (client.clock(), client.now().after(5000));
+            async move {
+                clock.wait_for(|now| *now >= due).await.unwrap();
+                Delivery::Excerpt(signed)
+            }
+        };
+        stream::iter(0..).then(drip).boxed()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_drips_its_tokens_is_left_once_its_order_has_expired() {
+    const LIMIT: u32 = 30;
+    let square = Square::open().await;
+    let (cluster, server) = (square.judge.cluster(), new_identity());
+    let client = Client::new(cluster.genesis.clone(), Hasty(cluster.clone()), 0);
+    let dawdler = square.list("dawdler", &server, Dawdler(server.clone(), client.clone()));
+    let buyer = Buyer::new(client, square.endpoints.clone(), square.manifest.clone());
+    let (sender, tokens) = mpsc::unbounded_channel();
+    let short = purchase(&square.party(PLENTY).await, &[&dawdler]);
+
+    let result = buyer.buy(Purchase { max_tokens: LIMIT, stream: Some(sender), ..short }).await;
+    assert_eq!(result, Err(Failure::Unserved));
+    assert!(tokens.len() < LIMIT as usize / 2, "it waited for {} tokens", tokens.len());
+}
