@@ -130,3 +130,5 @@ Without a bug, the first 100 runs break nothing.
 
 All were caught at `371416f` too. Two patches had stopped applying in between, when their code moved. So CI runs `catch.sh --check`, which builds
 nothing and fails if one no longer applies exactly. It does not show that a patch still compiles, or is still caught: that takes the whole script, about five minutes.
+
+It was run again at `0478133`, after the tree had been split and renamed. All 13 were caught, the last in run 72, and without a bug the first 100 runs break nothing.
