@@ -98,9 +98,9 @@ impl<'a> History<'a> {
         ascents.map(Ascent::roots)
     }
 
-    /// The siblings of leaf `index` in the last version, as [`crate::climb`] takes them. Only
-    /// the path of a leaf within the prefix reads the `prefix`'s bytes.
-    pub fn path(&self, prefix: &[u8], index: usize) -> Vec<Root> {
+    /// The siblings of leaf `index` in the last version, as [`crate::climb`] takes them. A leaf
+    /// within the prefix needs its `subtree`: the bytes under the node of the floor that is above it.
+    pub fn path(&self, subtree: &[u8], index: usize) -> Vec<Root> {
         let (mut ascent, mut pairs) = (Ascent::new(self), Vec::new());
         let sibling = |height| {
             pairs.clear();
@@ -109,7 +109,7 @@ impl<'a> History<'a> {
             let sibling = (index >> height) ^ 1;
             match sibling.checked_sub(ascent.first) {
                 Some(at) => ascent.nodes.get(at).copied().unwrap_or_else(|| empty(height)),
-                None => self.prefix_node(prefix, height, sibling),
+                None => self.prefix_node(subtree, height, sibling),
             }
         };
         (0..self.depth).map(sibling).collect()
@@ -133,8 +133,8 @@ impl<'a> History<'a> {
         }
     }
 
-    fn prefix_node(&self, bytes: &[u8], height: u8, index: usize) -> Root {
-        self.prefix.expect("only a prefix lies left of the tail").node(bytes, height, index)
+    fn prefix_node(&self, subtree: &[u8], height: u8, index: usize) -> Root {
+        self.prefix.expect("only a prefix lies left of the tail").node(subtree, height, index)
     }
 }
 

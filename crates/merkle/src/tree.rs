@@ -1,6 +1,8 @@
 //! A tree that remembers its upper levels and rehashes the lower ones on demand.
 
-use crate::{LEAF, LEAF_BYTES, Root, depth_for, empty, leaf, leaf_at, parent, parent_of_each};
+use crate::{
+    LEAF, LEAF_BYTES, Root, depth_for, empty, leaf, leaf_at, parent, parent_of_each, subtree_bytes,
+};
 
 /// Bytes are hashed in subtrees of this depth (128 KiB), whose levels stay in the processor's cache.
 pub(crate) const BLOCK_DEPTH: u8 = 10;
@@ -67,18 +69,23 @@ impl Tree {
         self.node(&[], self.depth(), 0)
     }
 
-    /// Node `index` of `level`.
-    pub(crate) fn node(&self, bytes: &[u8], level: u8, index: usize) -> Root {
+    /// Node `index` of `level`. One below the floor is hashed from `subtree`, the bytes under the
+    /// floor's node above it.
+    pub(crate) fn node(&self, subtree: &[u8], level: u8, index: usize) -> Root {
         let stored = match level.checked_sub(self.floor) {
             Some(above) => self.levels[usize::from(above)].get(index).copied(),
-            None => Self::floor_of(crate::subtree_bytes(bytes, level, index), level).pop(),
+            None => {
+                let within = index % (1 << (self.floor - level));
+                Self::floor_of(subtree_bytes(subtree, level, within), level).pop()
+            }
         };
         stored.unwrap_or_else(|| empty(level))
     }
 
     /// The siblings on the way from leaf `index` to the root, as [`crate::climb`] takes them.
     pub fn path(&self, bytes: &[u8], index: usize) -> Vec<Root> {
-        (0..self.depth()).map(|level| self.node(bytes, level, (index >> level) ^ 1)).collect()
+        let subtree = subtree_bytes(bytes, self.floor, index >> self.floor);
+        (0..self.depth()).map(|level| self.node(subtree, level, (index >> level) ^ 1)).collect()
     }
 
     /// For each of `counts`, the root that the tree would have if all but that many nodes of its

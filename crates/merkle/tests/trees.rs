@@ -60,7 +60,8 @@ proptest! {
         prop_assert_eq!(&History::roots_of_each([&history])[0], &roots);
         let (last, root) = (&versions[tails.len() - 1], roots[tails.len() - 1]);
         for index in 0..LEAVES {
-            prop_assert_eq!(climb(&leaf_at(last, index), index, &history.path(prefix, index)), root);
+            let subtree = prefix.chunks(LEAF_BYTES << floor).nth(index >> floor).unwrap_or_default();
+            prop_assert_eq!(climb(&leaf_at(last, index), index, &history.path(subtree, index)), root);
         }
     }
 

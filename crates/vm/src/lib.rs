@@ -36,7 +36,7 @@ pub use instruction::{Instruction, Op, Register};
 pub use machine::{Machine, entry_root, halted_root};
 pub use program::Program;
 pub use proof::{BadProof, MAX_PROOF_BYTES, Stepped};
-pub use prover::{Prover, Rom};
+pub use prover::{Past, Prover, Rom};
 pub use ram::{Ram, Timeline};
 pub use segment::Segment;
 pub use task::{

@@ -5,8 +5,22 @@ use tollgate_merkle::{LEAF_BYTES, Leaf, Root, Tree};
 use crate::memory::{Leaves, Place, Sizes};
 use crate::{Image, Instruction, Machine, Program, Ram, Segment, Timeline};
 
+/// The cache of the earlier positions, a row for each. It may be gigabytes, and need not lie as the
+/// machine sees it, so a prover asks for one leaf at a time.
+pub trait Past {
+    /// Leaf number `index` of `row`.
+    fn leaf(&self, row: usize, index: usize) -> Leaf;
+}
+
+/// Rows of zeros, or none.
+impl Past for () {
+    fn leaf(&self, _: usize, _: usize) -> Leaf {
+        [0; LEAF_BYTES]
+    }
+}
+
 /// What a node can read but not change: the model, and the cache of the earlier positions.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Rom<'a> {
     /// The model's image.
     pub image: &'a Image,
@@ -19,13 +33,21 @@ pub struct Rom<'a> {
     /// How many nodes of its floor they fill. The machine would let a program change them, but a
     /// prover runs only its own model's, which does not; it panics if that program does.
     pub rows: usize,
-    /// What they hold. It may be left empty for a node that reads none of it.
-    pub past: &'a [Leaf],
+    /// What they hold.
+    pub past: &'a dyn Past,
 }
 
 impl<'a> Rom<'a> {
     fn timeline(self) -> Timeline<'a> {
         Timeline::new(self.image, self.cache_tree, self.rows)
+    }
+
+    /// The whole of the earlier row that `leaf` of the cache lies in, or nothing.
+    fn row_around(self, leaf: usize) -> Vec<Leaf> {
+        let row_depth = self.cache_tree.floor();
+        let row = leaf >> row_depth;
+        let leaves = if row < self.rows { 1 << row_depth } else { 0 };
+        (0..leaves).map(|index| self.past.leaf(row, index)).collect()
     }
 }
 
@@ -86,7 +108,10 @@ impl Prover {
             let path = match segment {
                 Segment::Program => rom.program.tree.path(rom.program.leaves.as_flattened(), leaf),
                 Segment::Weights => weights_tree.path(rom.weights.as_flattened(), leaf),
-                _ => timeline.history(segment).path(rom.past.as_flattened(), leaf),
+                Segment::Cache => {
+                    timeline.history(segment).path(rom.row_around(leaf).as_flattened(), leaf)
+                }
+                _ => timeline.history(segment).path(&[], leaf),
             };
             proof.extend(bytes);
             proof.extend_from_slice(bytemuck::cast_slice(&path));
@@ -105,7 +130,9 @@ impl Prover {
 struct Arrays<'a> {
     sizes: Sizes,
     instructions: &'a [Option<Instruction>],
+    /// The cache's part is not here, but in `past`.
     rom: [&'a [Leaf]; Segment::ALL.len()],
+    past: PastReader<'a>,
     /// The leaf at which each one's RAM begins.
     starts: [usize; Segment::ALL.len()],
     ram: &'a mut Ram,
@@ -119,13 +146,13 @@ impl<'a> Arrays<'a> {
         let rom = Segment::ALL.map(|segment| match segment {
             Segment::Program => &program.leaves,
             Segment::Weights => weights,
-            Segment::Cache => past,
             _ => &[],
         });
         let mut starts = rom.map(<[_]>::len);
         starts[Segment::Cache.index()] = rows << cache_tree.floor();
         let (sizes, instructions) = (Sizes::new(image.depths), &program.instructions);
-        Self { sizes, instructions, rom, starts, ram }
+        let past = PastReader { past, row_depth: cache_tree.floor(), last: None };
+        Self { sizes, instructions, rom, past, starts, ram }
     }
 }
 
@@ -139,7 +166,7 @@ impl Leaves for Arrays<'_> {
     fn read(&mut self, Place { segment, leaf }: Place) -> &Leaf {
         match leaf.checked_sub(self.starts[segment.index()]) {
             Some(at) => self.ram.segments[segment.index()].get(at).unwrap_or(&[0; LEAF_BYTES]),
-            None => &self.rom[segment.index()][leaf],
+            None => self.rom[segment.index()].get(leaf).unwrap_or_else(|| self.past.read(leaf)),
         }
     }
 
@@ -157,6 +184,25 @@ impl Leaves for Arrays<'_> {
     #[inline]
     fn instruction(&mut self, word: usize) -> Option<Instruction> {
         *self.instructions.get(word)?
+    }
+}
+
+/// Keeps the leaf that it last gave, since a block instruction reads only half of one.
+struct PastReader<'a> {
+    past: &'a dyn Past,
+    row_depth: u8,
+    last: Option<(usize, Leaf)>,
+}
+
+impl PastReader<'_> {
+    /// Out of line, so that the steps of other nodes pay nothing for it.
+    #[cold]
+    fn read(&mut self, leaf: usize) -> &Leaf {
+        let (row, index) = (leaf >> self.row_depth, leaf % (1 << self.row_depth));
+        if self.last.as_ref().is_some_and(|(last, _)| *last != leaf) {
+            self.last = None;
+        }
+        &self.last.get_or_insert_with(|| (leaf, self.past.leaf(row, index))).1
     }
 }
 

@@ -60,7 +60,7 @@ impl Booth {
             program: &program,
             weights: &[],
             rows: 0,
-            past: &[],
+            past: &(),
             cache_tree: &nothing,
         };
         let first_step =

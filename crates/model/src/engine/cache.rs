@@ -2,10 +2,13 @@
 //!
 //! The committed cache is laid out by position, which attention would have to read in long
 //! strides. Here each head's keys and values are panels instead, and rows are gathered to be hashed.
+//! The VM is given one leaf at a time, so a game never needs a second copy.
 
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice};
+use tollgate_merkle::Leaf;
+use tollgate_vm::Past;
 
 use crate::kernels::ColumnPair;
 use crate::spec::layout::PANEL_ROWS;
@@ -15,6 +18,9 @@ use crate::spec::shape::Shape;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C, align(64))]
 struct Pairs([[i16; 2]; PANEL_ROWS]);
+
+/// So many dimensions of one key or value as a panel has.
+type Block = [i16; PANEL_ROWS];
 
 /// One key head in one layer.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,17 +73,26 @@ impl Head {
 
     #[inline(always)]
     fn read(&self, position: usize, key: &mut [i16], value: &mut [i16]) {
-        let panels = self.keys[self.key_panel(position)].as_chunks::<{ PANEL_ROWS / 2 }>().0;
-        for (panel, key) in panels.iter().zip(key.as_chunks_mut::<PANEL_ROWS>().0) {
-            for (pairs, pair) in panel.iter().zip(key.as_chunks_mut().0) {
-                *pair = pairs.0[position % PANEL_ROWS];
-            }
+        let (keys, values) = (key.as_chunks_mut().0, value.as_chunks_mut().0);
+        for block in 0..self.values.len() {
+            self.read_key(position, block, &mut keys[block]);
+            self.read_value(position, block, &mut values[block]);
         }
-        for (panel, value) in self.values.iter().zip(value.as_chunks_mut::<PANEL_ROWS>().0) {
-            let lanes: [u32; PANEL_ROWS] = cast(panel[position / 2]);
-            for (value, lane) in value.iter_mut().zip(lanes) {
-                *value = (lane >> (position % 2 * 16)) as i16;
-            }
+    }
+
+    #[inline(always)]
+    fn read_key(&self, position: usize, block: usize, key: &mut Block) {
+        let panels = self.keys[self.key_panel(position)].as_chunks::<{ PANEL_ROWS / 2 }>().0;
+        for (pairs, pair) in panels[block].iter().zip(key.as_chunks_mut().0) {
+            *pair = pairs.0[position % PANEL_ROWS];
+        }
+    }
+
+    #[inline(always)]
+    fn read_value(&self, position: usize, block: usize, value: &mut Block) {
+        let lanes: [u32; PANEL_ROWS] = cast(self.values[block][position / 2]);
+        for (value, lane) in value.iter_mut().zip(lanes) {
+            *value = (lane >> (position % 2 * 16)) as i16;
         }
     }
 
@@ -197,5 +212,24 @@ impl Cache {
     pub fn heap_bytes(&self) -> usize {
         let pairs = |head: &Head| head.values.iter().chain([&head.keys]).map(Vec::capacity).sum();
         self.heads.iter().map::<usize, _>(pairs).sum::<usize>() * size_of::<Pairs>()
+    }
+}
+
+impl Past for Cache {
+    fn leaf(&self, position: usize, index: usize) -> Leaf {
+        let (head_blocks, kv_heads) = (self.heads[0].values.len(), self.kv_heads);
+        let mut leaf = [[0; PANEL_ROWS]; size_of::<Leaf>() / size_of::<Block>()];
+        for (block, numbers) in (index * leaf.len()..).zip(&mut leaf) {
+            // A layer's part of a row is each head's key, and then each head's value.
+            let (vector, block) = (block / head_blocks, block % head_blocks);
+            let (half, head) = (vector / kv_heads, vector % kv_heads);
+            match self.heads.get(half / 2 * kv_heads + head) {
+                Some(head) if half.is_multiple_of(2) => head.read_key(position, block, numbers),
+                Some(head) => head.read_value(position, block, numbers),
+                // Zeros pad the row to its stride.
+                None => {}
+            }
+        }
+        cast(leaf)
     }
 }

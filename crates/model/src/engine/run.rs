@@ -1,6 +1,6 @@
 //! One run's state.
 
-use tollgate_vm::{MAX_STOP_TOKENS, NodeIndex, Sampling, Task, Token, tokens_root};
+use tollgate_vm::{MAX_STOP_TOKENS, NodeIndex, Past, Sampling, Task, Token, tokens_root};
 
 use super::cache::Cache;
 use crate::kernels::{Isa, vectorised};
@@ -223,9 +223,9 @@ impl Run {
         self.finished = finished;
     }
 
-    /// The first `positions` rows as they are committed, each padded to `stride` numbers.
-    pub(crate) fn committed_rows(&self, positions: usize, stride: usize) -> Vec<i16> {
-        self.cache.rows(0..positions, stride)
+    /// The cache as the VM reads it.
+    pub fn past(&self) -> &impl Past {
+        &self.cache
     }
 
     /// A copy of the run's whole memory, given its scratch.

@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 
-use bytemuck::cast_slice;
 use tollgate_merkle::{Root, Tree};
 use tollgate_vm::{Machine, NodeIndex, Prover, Rom, StepIndex};
 
 use super::record::Record;
 use super::{Edit, Replay};
-use crate::{Model, NodeKind, Run};
+use crate::{Model, Run};
 
 /// The machine before a step.
 pub struct Checkpoint {
@@ -77,9 +76,8 @@ impl Record {
 /// What the steps of one node read, and the edit if it is in that node.
 pub struct Stepper<'a> {
     model: &'a Model,
-    prompt_len: usize,
+    run: &'a Run,
     rows: usize,
-    past: Vec<i16>,
     cache_tree: &'a Tree,
     edit: Option<Edit>,
 }
@@ -87,16 +85,13 @@ pub struct Stepper<'a> {
 impl<'a> Stepper<'a> {
     pub fn new(
         model: &'a Model,
-        run: &Run,
+        run: &'a Run,
         cache_tree: &'a Tree,
         node: NodeIndex,
         edit: Option<Edit>,
     ) -> Self {
-        let (node, stride) = (model.shape().node(node), model.cache_layout().row_stride);
-        let rows = node.position.min(run.position());
-        let rows_read = if node.kind == NodeKind::Attend { rows } else { 0 };
-        let past = run.committed_rows(rows_read, stride / size_of::<i16>());
-        Self { model, prompt_len: run.prompt().len(), rows, past, cache_tree, edit }
+        let rows = model.shape().node(node).position.min(run.position());
+        Self { model, run, rows, cache_tree, edit }
     }
 
     /// Takes `prover` through `steps`, and makes the edit if it falls among them.
@@ -106,7 +101,7 @@ impl<'a> Stepper<'a> {
         if let Some(edit) = self.edit.filter(is_due) {
             left -= prover.run(self.rom(), left.min((edit.step.0 - steps.start).saturating_add(1)));
             if edit.step.0 < steps.end || prover.machine == Machine::HALTED {
-                edit.apply(self.model, self.prompt_len, &mut prover.ram);
+                edit.apply(self.model, self.run.prompt().len(), &mut prover.ram);
             }
         }
         prover.run(self.rom(), left);
@@ -119,7 +114,7 @@ impl<'a> Stepper<'a> {
             weights: self.model.weights().bytes().as_chunks().0,
             cache_tree: self.cache_tree,
             rows: self.rows,
-            past: cast_slice(&self.past),
+            past: self.run.past(),
         }
     }
 }

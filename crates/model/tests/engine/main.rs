@@ -6,6 +6,7 @@ mod cases;
 mod fidelity;
 mod files;
 mod hand_over;
+mod past;
 mod replay;
 mod routines;
 mod runs;

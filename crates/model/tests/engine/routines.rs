@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytemuck::cast_slice;
 use proptest::prelude::*;
 use tollgate_catalog::Catalog;
-use tollgate_merkle::{LEAF_BYTES, Tree};
+use tollgate_merkle::{LEAF_BYTES, Tree, root_of};
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Engine, Kernels, Memory, Model, Run, Scratch};
@@ -20,30 +20,28 @@ use crate::cases::{finished, hostile_bytes, prompt, recipes, samplings, task};
 /// Takes every branch of the sampler.
 const NUCLEUS: Sampling = Sampling { temperature_q16: 50_000, top_p_q16: 60_000, seed: 7 };
 
-/// The cache before one position, as the VM reads it.
+/// The cache before one position, as the VM reads it. The tree is over whole rows, so a proof
+/// holds the engine's leaves to those.
 struct Past {
-    bytes: Vec<u8>,
+    run: Run,
+    rows: usize,
     tree: Tree,
 }
 
 impl Past {
-    fn new(model: &Model, rows: impl Iterator<Item = Vec<i16>>) -> Self {
-        let (layout, mut bytes) = (model.cache_layout(), Vec::new());
-        for (position, row) in rows.enumerate() {
-            bytes.extend_from_slice(cast_slice(&row));
-            bytes.resize((position + 1) * layout.row_stride, 0);
-        }
-        Self { tree: Tree::new(&bytes, model.image().depths.cache, layout.row_depth()), bytes }
+    fn new(model: &Model, run: Run, rows: usize) -> Self {
+        let (depth, row_depth) = (model.image().depths.cache, model.cache_layout().row_depth());
+        let root = |row| root_of(cast_slice(&run.cache_row(row)), row_depth);
+        Self { tree: Tree::from_floor((0..rows).map(root).collect(), depth, row_depth), run, rows }
     }
 
     fn rom<'a>(&'a self, model: &'a Model) -> Rom<'a> {
-        let (weights, past) = (model.weights().bytes().as_chunks().0, self.bytes.as_chunks().0);
         Rom {
             image: model.image(),
             program: model.program(),
-            weights,
-            rows: past.len() >> self.tree.floor(),
-            past,
+            weights: model.weights().bytes().as_chunks().0,
+            rows: self.rows,
+            past: self.run.past(),
             cache_tree: &self.tree,
         }
     }
@@ -113,7 +111,7 @@ impl Census {
 /// With a census, the first node of each kind is proved too.
 fn compare_position(engine: &Engine, run: &mut Run, mut census: Option<&mut Census>) {
     let (model, position) = (engine.model(), run.position());
-    let past = Past::new(model, (0..position).map(|position| run.cache_row(position)));
+    let past = Past::new(model, run.clone(), position);
     let (shape, mut scratch) = (model.shape(), Scratch::zero(model.scratch_layout()));
     let mut kinds = HashSet::new();
     for node in (shape.first_node(position).0..shape.first_node(position + 1).0).map(NodeIndex) {
@@ -214,7 +212,7 @@ proptest! {
         (before.output, before.task.stop) = (output, stop);
         let row = |row| hostile_bytes(random(seed, row), model.cache_layout().row_bytes);
         before.cache = (0..=position as u64).map(|at| cast_slice(&row(at)).to_vec()).collect();
-        let past = Past::new(&model, before.cache[..position].iter().cloned());
+        let past = Past::new(&model, Run::from_memory(&shape, &before, shape.first_node(position)), position);
 
         for node in (shape.first_node(position).0..shape.first_node(position + 1).0).map(NodeIndex) {
             let (layout, seed) = (model.scratch_layout(), random(seed, node.0.into()));

@@ -66,7 +66,7 @@ impl Toy {
             program: &self.program,
             weights: &[],
             rows: 0,
-            past: &[],
+            past: &(),
             cache_tree: &self.nothing,
         }
     }

@@ -30,7 +30,7 @@ impl Rig {
 
     pub fn rom(&self) -> Rom<'_> {
         let Self { image, program, weights, cache_tree, .. } = self;
-        Rom { image, program, weights, rows: 0, past: &[], cache_tree }
+        Rom { image, program, weights, rows: 0, past: &(), cache_tree }
     }
 
     /// Takes one step, and returns the root before it, its proof and the root after it.
