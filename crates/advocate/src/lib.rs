@@ -129,6 +129,12 @@ impl<D: Docket + 'static> Advocate<D> {
         self.0.shared.solver.idle().await;
     }
 
+    /// Its workers take up no more runs once those that they hold have so many positions together.
+    /// Other replays in the same memory should keep to that too. It is never zero.
+    pub fn hand_positions(&self) -> u64 {
+        self.0.shared.setup.hand_positions()
+    }
+
     /// What it has done and holds.
     pub fn stats(&self) -> Stats {
         let open_answers = self.0.shared.open_answers.load(Ordering::Relaxed);

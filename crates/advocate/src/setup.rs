@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use sysinfo::System;
 use tokio::runtime::Handle;
 use tollgate_client::{Listener, Party};
+use tollgate_merkle::LEAF_BYTES;
 use tollgate_player::Strategy;
 use tollgate_protocol::{Act, AnswerNo, By, Manifest, PartyKey, Refusal, Status};
 
@@ -31,6 +32,8 @@ pub struct Setup {
     pub workers: Arc<dyn Workers>,
     /// The most memory for traces that no worker has in hand.
     pub cache_bytes: usize,
+    /// The memory for traces that workers have in hand. It may be overdrawn by two traces.
+    pub hand_bytes: usize,
     /// How its acts reach the client.
     pub courier: Arc<dyn Courier>,
     /// Hears how games end. It is called on the advocate's own tasks, and must not block.
@@ -38,7 +41,8 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// Every core and a sixteenth of the memory, with nobody to notify. It needs a current runtime.
+    /// Every core, a quarter of the memory to work in and a sixteenth for the cache, with nobody to
+    /// notify. It needs a current runtime.
     pub fn new(manifest: Manifest, strategy: Arc<dyn Strategy>) -> Self {
         let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         Self {
@@ -46,6 +50,7 @@ impl Setup {
             strategy,
             workers: Arc::new(Threads::new(cores)),
             cache_bytes: *MEMORY_BYTES / 16,
+            hand_bytes: *MEMORY_BYTES / 4,
             courier: Arc::new(Direct),
             notify: Arc::new(drop),
         }
@@ -54,6 +59,13 @@ impl Setup {
     /// The same, with a cache of `mib` mebibytes if that is given.
     pub fn with_cache(self, mib: Option<u32>) -> Self {
         Self { cache_bytes: mib.map_or(self.cache_bytes, |mib| (mib as usize) << 20), ..self }
+    }
+
+    /// How many positions of traces fill [`Self::hand_bytes`], at a row of the cache for each.
+    pub(crate) fn hand_positions(&self) -> u64 {
+        let Manifest { image, context, .. } = *self.manifest;
+        let row_bytes = (LEAF_BYTES << image.depths.cache).div_ceil(context as usize);
+        (self.hand_bytes / row_bytes).max(1) as u64
     }
 }
 

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tollgate_player::{Line, Strategy, Trace};
 use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript};
 
-use crate::scheduler::{Job, Scheduler};
+use crate::scheduler::{Hands, Job, Scheduler};
 use crate::{Setup, Stats, Workers};
 
 type Deliver = Box<dyn Fn(AnswerNo, Line, Interval, Act) + Send + Sync>;
@@ -38,8 +38,9 @@ struct State {
 
 impl Solver {
     pub fn new(setup: &Setup, settings: &Settings, deliver: Deliver) -> Arc<Self> {
-        let (workers, window_ms) = (setup.workers.count().get(), settings.response_window_ms);
-        let scheduler = Scheduler::new(workers, setup.cache_bytes, setup.manifest.floor, window_ms);
+        let hands = Hands::new(setup.workers.count().get(), setup.hand_positions());
+        let (floor, window_ms) = (setup.manifest.floor, settings.response_window_ms);
+        let scheduler = Scheduler::new(hands, setup.cache_bytes, floor, window_ms);
         Arc::new(Self {
             manifest: setup.manifest.clone(),
             arity: settings.arity,

@@ -27,6 +27,12 @@ struct Finding {
     liars: Vec<PartyKey>,
 }
 
+/// The size of a handful.
+struct Handful {
+    answers: u64,
+    positions: u64,
+}
+
 /// Tells the worklist what a read has brought.
 type Update = Box<dyn FnOnce(&mut Worklist) + Send>;
 
@@ -35,8 +41,8 @@ pub(crate) struct Checker {
     advocate: Advocate<Prosecution>,
     config: Config,
     worklist: Worklist,
-    /// The size of each handful that a worker has, by its oldest answer.
-    in_hand: BTreeMap<AnswerNo, u64>,
+    /// Each handful that a worker has, by its oldest answer.
+    in_hand: BTreeMap<AnswerNo, Handful>,
     progress: Progress,
     was_behind: bool,
 }
@@ -70,7 +76,7 @@ impl Checker {
             }
             let now = self.client.now();
             self.worklist.handle_time(now);
-            while self.in_hand.len() < self.most_handfuls()
+            while self.has_room()
                 && let Some(handful) = self.take_handful(now)
             {
                 self.check(handful, sender.clone());
@@ -83,6 +89,12 @@ impl Checker {
             self.update_progress();
             reporter.send_replace(self.progress);
         }
+    }
+
+    /// Whoever makes claims chooses their lengths, and a long run on every worker might not fit.
+    fn has_room(&self) -> bool {
+        let positions = || self.in_hand.values().map(|handful| handful.positions).sum::<u64>();
+        self.in_hand.len() < self.most_handfuls() && positions() < self.advocate.hand_positions()
     }
 
     /// Games have deadlines of seconds and so come first, but no number of them may stop the checks.
@@ -108,7 +120,8 @@ impl Checker {
 
     fn check(&mut self, handful: Vec<Arc<Transcript>>, sender: mpsc::UnboundedSender<Finding>) {
         let first = handful.iter().map(|it| it.answer).min().expect("a handful is not empty");
-        self.in_hand.insert(first, handful.len() as u64);
+        let positions = handful.iter().map(|it| u64::from(it.lengths().positions())).sum();
+        self.in_hand.insert(first, Handful { answers: handful.len() as u64, positions });
         let (honest, accuse) = (Honest(self.config.model.clone()), self.config.accuse.clone());
         let advocate = self.advocate.clone();
         self.config.workers.spawn(Box::new(move || {
@@ -131,14 +144,15 @@ impl Checker {
     }
 
     fn handle_finding(&mut self, Finding { first, liars }: Finding) {
-        self.progress.checked += self.in_hand.remove(&first).expect("it was handed out");
+        self.progress.checked += self.in_hand.remove(&first).expect("it was handed out").answers;
         self.progress.wrong += liars.len() as u64;
         liars.into_iter().for_each(|liar| self.worklist.suspect(liar));
     }
 
     fn update_progress(&mut self) {
         let (lag_ms, missed) = (self.worklist.lag_ms(), self.worklist.missed());
-        let backlog = self.worklist.backlog() + self.in_hand.values().sum::<u64>();
+        let in_hand = self.in_hand.values().map(|handful| handful.answers);
+        let backlog = self.worklist.backlog() + in_hand.sum::<u64>();
         let waiting = self.worklist.frontier();
         let frontier = self.in_hand.keys().next().map_or(waiting, |&first| first.min(waiting));
         if missed.checked_ilog2() > self.progress.missed.checked_ilog2() {

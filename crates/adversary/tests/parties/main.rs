@@ -2,10 +2,12 @@
 
 mod town;
 
+use std::num::NonZeroUsize;
 use std::sync::{Arc, Mutex};
 
+use tokio::sync::mpsc;
 use tollgate_adversary::{Lie, Mob, Play, Plot};
-use tollgate_advocate::{Advocate, Notice, Setup};
+use tollgate_advocate::{Advocate, Notice, Setup, Workers};
 use tollgate_protocol::{By, Settings, Side, Status};
 
 use crate::town::{Town, everyone, setup};
@@ -49,6 +51,35 @@ async fn watchers_overturn_every_wrong_answer_from_before_and_after_they_start_a
     }
     assert_eq!(advocate.stats().replays, 0, "the run that found a lie serves all its games");
     assert_eq!(advocate.stats().cached_bytes, 0);
+}
+
+/// Many workers, whose jobs the test runs itself.
+struct ByHand(mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>);
+
+impl Workers for ByHand {
+    fn count(&self) -> NonZeroUsize {
+        NonZeroUsize::new(16).unwrap()
+    }
+
+    fn spawn(&self, job: Box<dyn FnOnce() + Send>) {
+        _ = self.0.send(job);
+    }
+}
+
+/// On one thread, the watcher hands out all that it will before the test looks.
+#[tokio::test]
+async fn a_watcher_that_is_short_of_memory_checks_every_answer_but_one_at_a_time() {
+    let town = Town::new(Settings::default(), vec![]).await;
+    let (answers, parties) = (town.sell(0..8).await, town.enlist(1).await);
+    let (sender, mut jobs) = mpsc::unbounded_channel();
+    let setup = Setup { workers: Arc::new(ByHand(sender)), hand_bytes: 0, ..setup() };
+    let (watcher, _advocate) = town.watch(&parties, setup);
+    for _ in &answers {
+        let job = jobs.recv().await.unwrap();
+        assert!(jobs.is_empty());
+        job();
+    }
+    watcher.progress().wait_for(|progress| progress.checked == 8).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,6 +7,7 @@
 //! that one would take them; beyond that, games that have been begun go first, and only so many are
 //! begun at a time.
 
+mod hands;
 mod pace;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -17,6 +18,7 @@ use rustc_hash::FxHashMap;
 use tollgate_player::{Line, Trace};
 use tollgate_protocol::{AnswerNo, Duty, FloorSpeed, Interval, LogTime, Transcript};
 
+pub(crate) use self::hands::Hands;
 use self::pace::Pace;
 use crate::Stats;
 use crate::cache::{Cache, Form, Need};
@@ -30,9 +32,7 @@ pub(crate) struct Scheduler {
     fresh: BTreeSet<Candidate>,
     begun: BTreeSet<Candidate>,
     pace: Pace,
-    workers: usize,
-    /// How many of them are on a move that was not the most urgent. One is always left for that.
-    out_of_order: usize,
+    hands: Hands,
     cache: Cache,
     stats: Stats,
 }
@@ -67,10 +67,10 @@ impl Job {
 }
 
 impl Scheduler {
-    pub fn new(workers: usize, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
+    pub fn new(hands: Hands, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
         let (entries, fresh, begun, stats) = Default::default();
         let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
-        Self { entries, fresh, begun, pace, workers, out_of_order: 0, cache, stats }
+        Self { entries, fresh, begun, pace, hands, cache, stats }
     }
 
     pub fn stats(&self) -> Stats {
@@ -157,13 +157,13 @@ impl Scheduler {
         }
 
         let (trace, form) = self.cache.take(answer).unzip();
-        self.out_of_order += usize::from(is_out_of_order);
+        self.hands.take(transcript.lengths(), is_out_of_order);
         self.stats.replays += u64::from(form != Some(Form::Whole));
         Some(Job { line, duty, transcript, trace, is_out_of_order, is_abandoned })
     }
 
     pub fn finish(&mut self, job: Job) {
-        self.out_of_order -= usize::from(job.is_out_of_order);
+        self.hands.release(job.transcript.lengths(), job.is_out_of_order);
         self.stats.backlog -= 1;
         let answer = job.duty.answer;
         // An abandoned answer may have a new entry by now, which is not this job's.
@@ -183,10 +183,13 @@ impl Scheduler {
 
     fn next(&self) -> Option<Candidate> {
         let (most_urgent, begun) = (self.most_urgent()?, self.begun.first().copied());
-        if self.pace.is_due() || self.workers == 1 || begun == Some(most_urgent) {
+        if self.hands.are_full() {
+            return self.hands.is_none_in_order().then_some(most_urgent);
+        }
+        if self.pace.is_due() || self.hands.is_lone() || begun == Some(most_urgent) {
             return Some(most_urgent);
         }
-        let begun = begun.filter(|_| self.out_of_order + 1 < self.workers);
+        let begun = begun.filter(|_| self.hands.has_one_to_spare());
         begun.or(self.pace.has_room().then_some(most_urgent))
     }
 

@@ -38,9 +38,13 @@ fn ballast() -> Box<dyn Trace> {
 }
 
 fn scheduler(workers: usize, cache_bytes: usize) -> Scheduler {
+    scheduler_with(Hands::new(workers, u64::MAX), cache_bytes)
+}
+
+fn scheduler_with(hands: Hands, cache_bytes: usize) -> Scheduler {
     let move_ns = MOVE_MS * 1_000_000;
     let floor = FloorSpeed { prefill_ns: 0, decode_ns: 0, attention_ns: 0, step_ns: 0, move_ns };
-    Scheduler::new(workers, cache_bytes, floor, WINDOW_MS)
+    Scheduler::new(hands, cache_bytes, floor, WINDOW_MS)
 }
 
 fn transcript(answer: u64) -> Arc<Transcript> {
@@ -103,6 +107,31 @@ fn games_that_have_been_begun_go_first_but_never_take_every_worker() {
     (0..5).for_each(|answer| owe(&mut scheduler, answer, 900));
     owe(&mut scheduler, 7, 20);
     assert_eq!([(); 4].map(|()| scheduler.take().unwrap().duty.answer.0), [0, 1, 2, 7]);
+}
+
+#[test]
+fn long_answers_are_taken_up_only_as_their_traces_fit_in_memory() {
+    let mut scheduler = scheduler_with(Hands::new(32, 3), 0);
+    (0..32).for_each(|answer| owe(&mut scheduler, answer, 10));
+    let mut jobs: Vec<_> = std::iter::from_fn(|| scheduler.take()).collect();
+    assert_eq!(jobs.len(), 3);
+    // A replay holds its memory until its worker has noticed that nobody needs it.
+    scheduler.abandon(AnswerNo(0));
+    assert!(!scheduler.has_job());
+    scheduler.finish(jobs.remove(0));
+    assert_eq!(work_while_allowed(&mut scheduler), Vec::from_iter(3..32));
+}
+
+#[test]
+fn the_most_urgent_move_never_waits_for_memory_that_begun_games_have_taken() {
+    let mut scheduler = scheduler_with(Hands::new(32, 1), 0);
+    owe(&mut scheduler, 0, 10);
+    work(&mut scheduler);
+    for (answer, deadline) in [(0, 900), (1, 20), (2, 30)] {
+        owe(&mut scheduler, answer, deadline);
+    }
+    let taken = std::iter::from_fn(|| scheduler.take()).map(|job| job.duty.answer.0);
+    assert_eq!(Vec::from_iter(taken), [0, 1]);
 }
 
 #[test]
