@@ -132,7 +132,10 @@ struct Arrays<'a> {
     instructions: &'a [Option<Instruction>],
     /// The cache's part is not here, but in `past`.
     rom: [&'a [Leaf]; Segment::ALL.len()],
-    past: PastReader<'a>,
+    past: &'a dyn Past,
+    row_depth: u8,
+    /// The leaf that was last read from there.
+    gathered: Leaf,
     /// The leaf at which each one's RAM begins.
     starts: [usize; Segment::ALL.len()],
     ram: &'a mut Ram,
@@ -151,8 +154,8 @@ impl<'a> Arrays<'a> {
         let mut starts = rom.map(<[_]>::len);
         starts[Segment::Cache.index()] = rows << cache_tree.floor();
         let (sizes, instructions) = (Sizes::new(image.depths), &program.instructions);
-        let past = PastReader { past, row_depth: cache_tree.floor(), last: None };
-        Self { sizes, instructions, rom, past, starts, ram }
+        let (row_depth, gathered) = (cache_tree.floor(), [0; LEAF_BYTES]);
+        Self { sizes, instructions, rom, past, row_depth, gathered, starts, ram }
     }
 }
 
@@ -166,7 +169,10 @@ impl Leaves for Arrays<'_> {
     fn read(&mut self, Place { segment, leaf }: Place) -> &Leaf {
         match leaf.checked_sub(self.starts[segment.index()]) {
             Some(at) => self.ram.segments[segment.index()].get(at).unwrap_or(&[0; LEAF_BYTES]),
-            None => self.rom[segment.index()].get(leaf).unwrap_or_else(|| self.past.read(leaf)),
+            None => self.rom[segment.index()].get(leaf).unwrap_or_else(|| {
+                self.gathered = gather(self.past, self.row_depth, leaf);
+                &self.gathered
+            }),
         }
     }
 
@@ -187,23 +193,11 @@ impl Leaves for Arrays<'_> {
     }
 }
 
-/// Keeps the leaf that it last gave, since a block instruction reads only half of one.
-struct PastReader<'a> {
-    past: &'a dyn Past,
-    row_depth: u8,
-    last: Option<(usize, Leaf)>,
-}
-
-impl PastReader<'_> {
-    /// Out of line, so that the steps of other nodes pay nothing for it.
-    #[cold]
-    fn read(&mut self, leaf: usize) -> &Leaf {
-        let (row, index) = (leaf >> self.row_depth, leaf % (1 << self.row_depth));
-        if self.last.as_ref().is_some_and(|(last, _)| *last != leaf) {
-            self.last = None;
-        }
-        &self.last.get_or_insert_with(|| (leaf, self.past.leaf(row, index))).1
-    }
+/// Out of line, so that the steps of other nodes pay nothing for it.
+#[cold]
+#[inline(never)]
+fn gather(past: &dyn Past, row_depth: u8, leaf: usize) -> Leaf {
+    past.leaf(leaf >> row_depth, leaf % (1 << row_depth))
 }
 
 /// Memory that notes each leaf that a step touches, as it was beforehand.
