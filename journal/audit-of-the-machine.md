@@ -87,10 +87,14 @@ I expected the find to be in the arithmetic: an `i32` that wraps in the engine w
 the routine too, or is held in range by a limit of `Shape`. I expected a step count to depend on data, but the assembler cannot write such a loop.
 Both finds were in what the game takes for granted: that a party is fast enough, and that it has one copy of each number.
 
+## Mended since
+
+A challenger could steer to attention at the end of a long answer, where each question copied the cache: 4 GiB at 7B, outside any budget, on each
+thread at once. A server without that room could be crashed, for the price of a lost game. Now [nothing is copied](traces.md#attention-in-a-long-answer),
+and [the traces that workers hold](traces.md#traces-in-hand) have a budget too.
+
 ## Left open
 
-- A challenger can steer to attention at the end of a long answer, where each question [copies the cache](traces.md#known-weaknesses): 4 GiB at 7B,
-  outside any budget, on each thread at once. A server without that room can be crashed, for the price of a lost game. Not tried.
 - The floor has no price for a node's fixed cost. It was measured on six shapes, and the check of fitness decodes only two positions.
 - Hashing side by side uses a part of `blake3` that is public and undocumented. Tests hold it to the documented one. The judge checks a claim's tokens with it, but no step.
 - Nothing was run on ARM, or on a real model's weights.

@@ -269,3 +269,9 @@ any sooner, and a short outage would make a forfeit of a game that nobody was wa
 **A server could hold a purchase for hours, and so fill a gateway.** Only silence was timed, so one token every nine seconds kept a buyer waiting long after the order had expired. A server that asks
 nothing is tried first, and each such purchase holds one of the gateway's 1,024 places even if its client has gone. The buyer now leaves when the order expires, since no claim can follow.
 That still takes over a minute. Test: gateway `a_server_that_drips_its_tokens`.
+
+**A game in attention copied the answer's whole cache for every move**, 4 GiB at 7B and in no budget. See [traces](traces.md#attention-in-a-long-answer).
+Test: model `a_game_in_attention_at_the_end`.
+
+**Every worker could hold a long answer's trace at once**, outside the budget, so challenges could run a server out of memory, and claims a watcher. See
+[traces](traces.md#traces-in-hand). Tests: advocate `long_answers_are_taken_up_only`, adversary `a_watcher_that_is_short_of_memory`.

@@ -61,7 +61,8 @@ engine: it saved half a position's work once or twice a game, and would have hel
 
 A look inside a position used to start from a copy of the cache up to there, and every question about steps gathered the
 earlier rows for the VM. Neither was needed. A node never looks at a later row, so the position is run again in place, with
-its own row zeroed and put back afterwards. And only attention reads earlier rows, so only it gets them.
+its own row zeroed and put back afterwards. And only attention reads earlier rows, so only it got them, until
+[that copy went too](#attention-in-a-long-answer).
 
 The copies were few microseconds. What they cost was fresh memory in many sizes, on every worker thread
 ([players and dockets](players-and-dockets.md#shards)).
@@ -80,6 +81,48 @@ interpreter a quarter, hashing a quarter, the native kernels an eighth.
 
 Reasoned about and not built: snapshots at the cuts would save a third of the interpreter's steps, for some 20 KB more in
 every game. A challenger could stop at the first false root, for about a tenth of its work.
+
+## Attention in a long answer
+
+The engine keeps its cache in panels, and the VM reads it by rows. So each question about the steps of attention gathered all the earlier
+rows: 4 GiB at 7B, in no budget. A challenger could steer there on every worker at once.
+
+| Option | |
+|---|---|
+| Count the copy in the budget | Reasoned only. It halves the answers that fit, and the copying stays |
+| Gather only the node's layer | Reasoned only. Still 128 MiB, and a proof's path needs a whole row |
+| Ask the cache for one leaf at a time (`vm::Past`), and remember the last | Built. A block instruction reads half a leaf, so this saves every second gathering at 7B |
+| **The same, remembering nothing** | Less code, and it could not be told from the last: 0.63 s in one run, against 0.77 to 1.42 |
+
+A proof gathers the one row that its leaf lies in. No root or proof changed.
+
+Measured on a busy machine, on 7B's cache (32 layers of 32 heads of 128) with narrow weights and 8,191 rows of noise. It is one side's five
+dissections and proof in the last attention, which has 17.7 million steps. Every root and proof was the same before and after.
+
+| | Peak memory beyond the trace's 4,096 MiB | Processor time |
+|---|---|---|
+| Before, three runs | 4,096 to 4,098 MiB | 37, 38 and 53 s |
+| After, four runs of the two kinds | 2 to 3 MiB | 0.6 to 1.4 s |
+
+I had thought of the copy as a matter of memory alone, but it was nearly all of the time too.
+
+It is not quite free on `tiny`. Callgrind counts 0.26% more instructions in the `dispute` bench, and 2.6% more in its questions about steps,
+which is some 3 us a game. Most of that is not gathering: with a call in it, the interpreter's loop keeps one more value on the stack. Two
+other ways to write the read did no better. It does not show in `tollgate load --floor` on 2,000 answers and one busy core. In sixteen turns each, the games took a median of
+0.159 of the replays' time both before (0.11 to 0.21) and after (0.13 to 0.25).
+
+## Traces in hand
+
+The copy was only half of it. The budget covered the traces that wait, and not the one that each worker holds. So challenging 32 long
+answers at once made a 32-core server replay 128 GiB at 7B, with no steering at all. Claiming as many did the same to a watcher.
+
+Now the traces in hand have a quarter of the memory, and each counts from the start at the size that its lengths imply. When that is full,
+only the most urgent move is taken, one at a time. Deadlines are set for one processor that does just that, so nobody forfeits for it.
+It may overdraw by two traces: the one that filled it, and the most urgent, which must not wait behind games that were taken out of order.
+A watcher's checks have another quarter.
+
+Fewer workers for a large model would have been simpler, but would have slowed every short answer for fear of a long one. A storm on `tiny`
+has a few megabytes in hand, and never meets the limit. This was tested with small limits, and not run at 7B.
 
 ## Shedding
 
@@ -100,9 +143,8 @@ a first step whose result is wrong.
 
 ## Known weaknesses
 
-- The engine keeps its cache in panels and the VM reads it by rows. A question about the steps of attention copies
-  the earlier rows for as long as it takes to answer. That is microseconds on `tiny`, but at 7B with a
-  full context it is a passing 4 GiB, each time.
+- The memory for traces in hand is a share of the machine's, whatever else runs there, and no flag sets it. Fewer `--threads` hold fewer.
+- The runs that a server is selling are limited in number and in work, but not in memory.
 - A replay runs on its caller's thread. Many answers use many cores; one long answer uses one.
-- The prover assumes that no routine writes to an earlier position's cache, and that only attention reads it. It panics otherwise.
+- The prover assumes that no routine writes to an earlier position's cache. It panics otherwise.
   The judge assumes nothing of the kind. Only a model's own program is ever proved.
