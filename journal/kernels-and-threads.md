@@ -221,3 +221,39 @@ threads takes 13,632 million, before and after. AVX-512 cannot be counted that w
 
 The second pass had been tested on one seeded model only, since the random shapes are too small to wake a helper. It is now held to
 the batch on hostile weights too, in three shapes. That found nothing.
+
+## Why prefill seemed to have slowed
+
+In the trial against llama.cpp, reading 512 tokens on one thread took 599 to 678 ms, and 499 to 550 in the baseline. Timed alone, the two
+builds were alike. **The difference is the first touch of huge pages, which now falls inside the clock.**
+
+The cache of 512 positions is 12 MB, and grows by copying. The baseline's allocator, mimalloc, has mostly touched that memory already while
+the model was opened. jemalloc touches less in all, but takes fresh pages for the cache. `perf` counted them, in seven turns with a pause of 6 s before each run:
+
+| | Huge pages before the prefill | In it | Clearing them, in it |
+|---|---|---|---|
+| Baseline | 49 to 59 | 0 to 5 | 0 to 24 ms, median 1 |
+| This build | 18 to 26 | 7 to 12 | 81 to 283 ms, median 134 |
+
+A huge page should take half a millisecond. But this virtual machine hands free ones back to its host after 2 s, and the next touch must fetch them again.
+A C loop touched sixteen in 7 ms when run back to back, and in up to 250 ms after a pause. Small pages took 21 to 45 ms either way.
+In the trial every run follows seconds of llama.cpp. Timed alone, a run gets the pages that the last one has just freed.
+
+Our half of the trial, in turns. These are medians in tokens a second; the host was so busy that single runs differ by a factor of two or more:
+
+| Threads | Runs | Turns | Baseline | This build | The same, with `thp:default` |
+|---|---|---|---|---|---|
+| 1 | After 4 s | 7 | 748 | 819 | 881 |
+| 1 | After 6 s | 7 | 618 | 543 | 656 |
+| 1 | After 5 s | 7 | 639 | 554 | 739 |
+| 8 | After 6 s | 5 | 1,776 | 1,360 | 1,856 |
+| 1 | Back to back | 7 | 791 | 619 | 840 |
+| 1 | Back to back | 7 | 645 | 559 | 667 |
+| 8 | Back to back | 7 | 1,266 | 2,130 | 2,264 |
+| 1 | Back to back, with no decoding | 15 | 577 | 662 | |
+
+Decoding on one thread takes seconds, so only the last two rows are free of pauses. These speeds are too noisy to prove anything by themselves, and the first
+row goes the other way. The count of pages is the evidence. Without huge pages this build was ahead of the baseline in every sitting, so we saw no sign of a price paid for decoding.
+
+Nothing was changed. The cost comes when a process grows, and a server that has run for a while has the pages. Huge pages are on for the storm's sake, and turning them off
+for `run` alone would flatter the trial. Reserving the prompt's whole cache at once would still take six fresh pages (reasoned). llama-bench warms up before it times, and we do not.
