@@ -275,3 +275,6 @@ Test: model `a_game_in_attention_at_the_end`.
 
 **Every worker could hold a long answer's trace at once**, outside the budget, so challenges could run a server out of memory, and claims a watcher. See
 [traces](traces.md#traces-in-hand). Tests: advocate `long_answers_are_taken_up_only`, adversary `a_watcher_that_is_short_of_memory`.
+
+**The runs on sale were in no budget of memory**, so buyers of many long answers from a large model could run a server out of it, and so end its defence. See
+[selling](selling.md#memory). Tests: gateway `an_order_that_does_not_fit`, `a_run_that_outgrows_the_memory`.

@@ -61,6 +61,42 @@ second and are then declined. Runs already begun go on. Pausing them was conside
 turn elsewhere and the work would go unpaid, while sharing the cores costs the defence at most half its
 speed, and the floor allows for a quarter.
 
+## Memory
+
+Runs were limited in number and in work, but a lane's 256 could each grow to 4 GiB at 7B. And a finished run
+keeps its trace until the receipt, so more piled up while the judge was away. A server that is out of memory
+stops defending.
+
+Now sales have a quarter of the memory, counted in positions as [traces in hand](traces.md#traces-in-hand) are,
+and apart from those. It is never less than one context, so one order alone always fits. The sale holds the room
+and not the lane, since the trace outlives the run. An order that finds none is declined as busy.
+
+| What an order takes (reasoned) | |
+|---|---|
+| Its length limit, as for its price and collateral | The plainest, and what I set out to do. But a chat's limit is the whole context by default, so 16 GiB would serve 16 chats of `smollm2`, with its memory nearly empty |
+| Only what it has used | At 7B a crowd of short prompts would all get in, and most would be stopped halfway |
+| **Its prompt and up to 512 tokens, and then more as it grows** | Only a longer answer can be stopped, and only when the budget is full |
+
+A stopped run is declined as busy too. Its buyer tries again or elsewhere, and the stream carries on where it was,
+as after a crash. Its tokens count as unpaid, or filling a server would be a way to get them free without limit.
+
+How many runs fit, by arithmetic. A position counts as its row in the committed cache:
+
+| | A position | 8 GiB | 16 GiB | 64 GiB |
+|---|---|---|---|---|
+| `tiny`, 105 + 23 tokens | 256 bytes | 65,536 | 131,072 | 524,288 |
+| `smollm2`, 64 + 64 | 32 KiB | 512 | 1,024 | 4,096 |
+| `smollm2`, a chat of 100 with no limit | | 107 | 214 | 856 |
+| 7B, the same | 512 KiB | 13 | 13 | 53 |
+| 7B, a whole context | | 1 | 1 | 4 |
+
+So `tiny` meets the limit of 32,768 sales first. `smollm2` meets that of 256 runs in a lane of eight threads, or of
+64 unlimited chats for one user. Only when many users chat at once, or prompts are long, does memory come first.
+The servers that share a process in `tollgate load` are one `Server`, with one budget.
+
+This was tested with a budget of one context on `tiny`, and not run at 7B. Growth is counted as it is reported, some
+20 ms late. A server that is kept full lets new orders compete with long answers for room, and may finish few of those.
+
 ## What it will not start
 
 Until the claim is in, the server bears the risk, so it makes every check that the judge will make:

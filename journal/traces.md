@@ -119,7 +119,7 @@ answers at once made a 32-core server replay 128 GiB at 7B, with no steering at 
 Now the traces in hand have a quarter of the memory, and each counts from the start at the size that its lengths imply. When that is full,
 only the most urgent move is taken, one at a time. Deadlines are set for one processor that does just that, so nobody forfeits for it.
 It may overdraw by two traces: the one that filled it, and the most urgent, which must not wait behind games that were taken out of order.
-A watcher's checks have another quarter.
+A watcher's checks have another quarter, and so have [a server's sales](selling.md#memory).
 
 Fewer workers for a large model would have been simpler, but would have slowed every short answer for fear of a long one. A storm on `tiny`
 has a few megabytes in hand, and never meets the limit. This was tested with small limits, and not run at 7B.
@@ -144,7 +144,6 @@ a first step whose result is wrong.
 ## Known weaknesses
 
 - The memory for traces in hand is a share of the machine's, whatever else runs there, and no flag sets it. Fewer `--threads` hold fewer.
-- The runs that a server is selling are limited in number and in work, but not in memory.
 - A replay runs on its caller's thread. Many answers use many cores; one long answer uses one.
 - The prover assumes that no routine writes to an earlier position's cache. It panics otherwise.
   The judge assumes nothing of the kind. Only a model's own program is ever proved.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{SemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{
     AnswerId, CHUNK_TOKENS, Claim, Credits, Decline, Delivery, Excerpt, Fund, Funds, Lengths,
@@ -28,6 +28,9 @@ const FILING_MS: u64 = 10_000;
 const ADVOCATE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long an order waits for the judge to say what its user can pay.
 const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
+/// How much of its output a run has room for from the start. A chat's length limit is the whole
+/// context by default, so setting all of that aside would turn buyers away from an empty server.
+const ASSURED_TOKENS: u32 = 512;
 
 pub struct Sale {
     pub shared: Arc<Shared>,
@@ -116,7 +119,10 @@ impl Sale {
     async fn run_and_claim(&self, cost: &mut Cost) -> Result<Signed<Receipt>, Decline> {
         let config = &self.shared.config;
         let admitted_at = config.client.now();
-        let Finished { output, cache_root, trace } = self.run().await?;
+        let task = &self.order.body.task;
+        // It is held until the receipt, because traces pile up here while the judge is away.
+        let mut room = self.room_for(task.prompt_len + task.max_tokens.min(ASSURED_TOKENS))?;
+        let Finished { output, cache_root, trace } = self.run(&mut room, cost).await?;
         let claim = Claim::new(self.order.clone(), &config.manifest.image, &output, cache_root);
         let lengths = claim.lengths();
 
@@ -137,8 +143,12 @@ impl Sale {
     }
 
     /// Streams the run's tokens. Those that have come by the time that one can be signed share the
-    /// signature.
-    async fn run(&self) -> Result<Finished, Decline> {
+    /// signature. A run that outgrows its `room` is stopped, if there is no more to be had.
+    async fn run<'a>(
+        &'a self,
+        room: &mut SemaphorePermit<'a>,
+        cost: &mut Cost,
+    ) -> Result<Finished, Decline> {
         let (progress, mut reports) = mpsc::unbounded_channel();
         let (order, prompt) = (self.order.body.clone(), self.prompt.clone());
         if !self.shared.config.runner.start(Job { id: self.id, order, prompt, progress }) {
@@ -163,8 +173,15 @@ impl Sale {
             if let Some(finished) = finished {
                 return Ok(finished);
             }
+            let positions = self.order.body.task.prompt_len + streamed;
+            let more = self.room_for(positions.saturating_sub(room.num_permits() as u32));
+            room.merge(more.inspect_err(|_| cost.unpaid_tokens = positions.into())?);
         }
         Err(BUSY)
+    }
+
+    fn room_for(&self, positions: u32) -> Result<SemaphorePermit<'_>, Decline> {
+        self.shared.room.try_acquire_many(positions).map_err(|_| BUSY)
     }
 
     fn transcript(&self, receipt: &Receipt, output: Vec<Token>) -> Transcript {

@@ -84,6 +84,9 @@ pub(crate) struct Shared {
     pub exposures: Mutex<Exposures>,
     /// Places for the orders that are waiting to hear from the judge what can be paid.
     pub readings: Semaphore,
+    /// Memory for the runs on sale, in positions. It is as much again as the advocate has for its
+    /// games, and never too little for one run alone.
+    pub room: Semaphore,
     /// The orders under way, so that a repeat can join in.
     sales: watch::Sender<BTreeMap<(AnswerId, PartyKey), Sent>>,
 }
@@ -106,11 +109,13 @@ impl Server {
         };
         let providers =
             stream::iter(providers).map(open).buffered(PROVIDERS_OPENED_AT_ONCE).try_collect();
+        let positions = config.advocate.hand_positions().max(config.manifest.context.into());
         let shared = Arc::new(Shared {
             providers: providers.await?,
             terms: config.client.overview().await.terms.into(),
             exposures: Exposures::new(config.limits.unclaimed_tokens).into(),
             readings: Semaphore::new(READINGS_AT_ONCE),
+            room: Semaphore::new(positions as usize),
             sales: watch::Sender::default(),
             config,
         });

@@ -3,6 +3,7 @@
 mod api;
 mod buying;
 mod dawdling;
+mod memory;
 mod rogue;
 mod selling;
 mod square;

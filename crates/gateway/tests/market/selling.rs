@@ -61,7 +61,7 @@ async fn deliveries(seller: &dyn Seller, order: &Signed<Order>) -> Vec<Delivery>
     seller.sell(order.clone(), PROMPT.to_vec()).collect().await
 }
 
-fn bytes_in(dir: &Path) -> u64 {
+pub fn bytes_in(dir: &Path) -> u64 {
     let sizes =
         fs::read_dir(dir).unwrap().flat_map(|entry| entry?.metadata().map(|file| file.len()));
     sizes.sum()

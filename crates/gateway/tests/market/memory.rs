@@ -1,0 +1,111 @@
+//! The runs on sale share a budget of memory.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tollgate_advocate::{Advocate, Setup};
+use tollgate_gateway::buyer::Listing;
+use tollgate_protocol::{Decline, Delivery, Identity, Token};
+use tollgate_server::{Config, Progress};
+use tollgate_vm::tokens_root;
+use tollgate_wire::market::Seller;
+
+use crate::selling::{Runs, bytes_in};
+use crate::square::{PLENTY, Square, eventually};
+
+type Sale = BoxStream<'static, Delivery>;
+
+/// A server with the least memory that there can be, which is one context's.
+struct Stall {
+    square: Square,
+    listing: Listing,
+    server: Arc<dyn Seller>,
+    runs: Runs,
+    context: u32,
+}
+
+impl Stall {
+    async fn open() -> Self {
+        let (square, mut runs) = (Square::open().await, None);
+        let context = square.manifest.context;
+        let shrink = |config: &mut Config| {
+            let setup = Setup { hand_bytes: 0, ..square.setup() };
+            config.advocate = Advocate::defend(&square.client, vec![], setup);
+            config.limits.unclaimed_tokens = 3 * u64::from(context) / 2;
+            runs = Some(Runs::hold(config));
+        };
+        let listing = square.server("server", shrink).await;
+        Self { server: square.seller(&listing), runs: runs.unwrap(), square, listing, context }
+    }
+
+    fn order(&self, user: &Identity, prompt_len: u32, max_tokens: u32) -> Sale {
+        let prompt: Vec<Token> = vec![1; prompt_len as usize];
+        let order = self.square.order(user, &self.listing, |order| {
+            (order.task.prompt_len, order.task.max_tokens) = (prompt_len, max_tokens);
+            order.task.prompt_root = tokens_root(&prompt);
+        });
+        self.server.sell(order, prompt)
+    }
+
+    /// How `sale` is declined. No further run may start meanwhile.
+    async fn decline(&mut self, sale: Sale) -> Decline {
+        let last = tokio::select! {
+            mut sent = sale.collect::<Vec<_>>() => sent.pop(),
+            _ = self.runs.next() => panic!("a run was started"),
+        };
+        let Some(Delivery::Declined(decline)) = last else { panic!("{last:?}") };
+        decline
+    }
+
+    async fn complete(&mut self, sale: Sale) {
+        let job = self.runs.next().await;
+        self.runs.release(job);
+        expect_receipt(sale).await;
+    }
+}
+
+async fn expect_receipt(sale: Sale) {
+    let last = sale.collect::<Vec<_>>().await.pop();
+    assert!(matches!(last, Some(Delivery::Receipt(_))), "{last:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_does_not_fit_is_declined_until_the_run_before_it_has_its_receipt() {
+    let mut stall = Stall::open().await;
+    let (user, half) = (stall.square.party(PLENTY).await, stall.context / 2);
+    let first = stall.order(&user, half, 1);
+    let job = stall.runs.next().await;
+    assert!(matches!(stall.decline(stall.order(&user, half, 1)).await, Decline::Busy { .. }));
+
+    (0..5).for_each(|replica| stall.square.judge.stop(replica));
+    stall.runs.release(job);
+    let outbox = stall.square.dir.path().join("server");
+    eventually("the claim is written down", async || bytes_in(&outbox) > 0).await;
+    assert!(matches!(stall.decline(stall.order(&user, half, 1)).await, Decline::Busy { .. }));
+
+    (0..5).for_each(|replica| stall.square.judge.restart(replica).unwrap());
+    expect_receipt(first).await;
+    stall.complete(stall.order(&user, half, 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_outgrows_the_memory_is_stopped_and_counts_as_unpaid_but_fits_alone() {
+    let mut stall = Stall::open().await;
+    let (user, other) = (stall.square.party(PLENTY).await, stall.square.party(PLENTY).await);
+    let (half, rest) = (stall.context / 2, stall.context - 1);
+    let neighbour = stall.order(&other, half, 1);
+    let neighbours_job = stall.runs.next().await;
+
+    // A length limit alone takes no room, or few chats could be served at once.
+    let chat = stall.order(&user, 1, rest);
+    let job = stall.runs.next().await;
+    job.progress.send(Progress::Tokens(vec![1; half as usize])).unwrap();
+    eventually("the run is stopped", async || job.progress.is_closed()).await;
+    assert!(matches!(stall.decline(chat).await, Decline::Busy { .. }));
+    assert!(matches!(stall.decline(stall.order(&user, 1, rest)).await, Decline::Capped { .. }));
+
+    stall.runs.release(neighbours_job);
+    expect_receipt(neighbour).await;
+    stall.complete(stall.order(&other, 1, rest)).await;
+}
