@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tollgate_protocol::{Overview, Query, Reply, Root};
 use tollgate_rules::Rules;
 
+use super::schedule::Memory;
 use super::{Buffer, Machine, Progress, open_rules};
 use crate::Position;
 use crate::host::{Changes, Export, LogEntry, Pool, Staged};
@@ -37,11 +38,15 @@ impl Machine {
         };
         let mut schedule = self.schedule.lock();
         rules.shed(schedule.poll_room(self.meters.connection_bytes.get() as usize));
-        self.meters.dispute_bytes.set(rules.held_bytes() as u64);
+        let memory = Memory {
+            buffered_bytes: rules.store().fresh_bytes(),
+            unsaved_bytes: rules.unsaved_bytes(),
+            held_bytes: rules.held_bytes(),
+            is_writing: rules.store().is_writing(),
+        };
+        self.meters.dispute_bytes.set(memory.held_bytes as u64);
         schedule.handle_entry(entry.commands.len(), counts.open_games, now);
-        let (buffer, unsaved_bytes) = (rules.store(), rules.unsaved_bytes());
-        let left_bytes =
-            schedule.poll_save(buffer.fresh_bytes(), unsaved_bytes, buffer.is_writing());
+        let left_bytes = schedule.poll_save(memory);
         left_bytes.inspect(|&left_bytes| rules.save_ahead(left_bytes));
         if !hash && left_bytes != Some(0) {
             return None;
