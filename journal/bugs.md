@@ -278,3 +278,6 @@ Test: model `a_game_in_attention_at_the_end`.
 
 **The runs on sale were in no budget of memory**, so buyers of many long answers from a large model could run a server out of it, and so end its defence. See
 [selling](selling.md#memory). Tests: gateway `an_order_that_does_not_fit`, `a_run_that_outgrows_the_memory`.
+
+**An overloaded server ran up to half of its orders twice, and then refused their honest buyers for ten minutes.** A buyer asked the judge before its pause, and not after.
+See [paying-once](paying-once.md#asking-the-judge-too-early). Test: gateway `an_order_that_was_claimed_while_its_buyer_paused`.

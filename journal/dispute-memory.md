@@ -147,8 +147,41 @@ executes 0.5% more instructions.
 Those changes were first timed only on a busy machine. Later, on a quiet one and in turns with `371416f`, whole games ran at 63,000 and 66,000 moves a second, against 98,000 twice.
 That is a third slower. The short tenfold storm took 10.2, 12.0, 13.1 and 13.4 s against 10.8 to 11.7, in 572 to 596 MiB against 750 to 784. The storm itself did not change.
 
-The comparison spans other changes too, the reserve of touched pages among them, and the cause has not been traced. My guess was that checkpoints now come more often. But letting
-them grow to 120 MiB, from 80, made the tenfold storm no quicker in three pairs, and took 140 MiB more.
+My first guess was that checkpoints now came more often. But letting them grow to 120 MiB, from 80, made the tenfold storm no quicker in three pairs, so I dropped it, and suspected the reserve of
+touched pages. **The first guess was right, and the tenfold storm was the wrong place to try it.**
+
+## A checkpoint in every round
+
+Each thread's processor time cleared the reserve: the rules' thread took what it had, and the store's threads two and a half times as much. A line for each checkpoint showed why.
+One round of 40,000 lone games changes every dispute, and those are 80 MiB or more. So a checkpoint was due again as soon as one was made: nine of them, for one game's nine rounds.
+Saving slowly had hidden that, since a checkpoint that dragged on for 160 entries covered three rounds. It also feeds itself. A judge that falls behind has more disputes open at once, and so saves more often.
+
+| One run each, on a busy machine | Whole games, moves a second | A replica's CPU, s | Peak, MiB |
+|---|--:|--:|--:|
+| `371416f` | 104,000 | 8.1 | 960 |
+| As it had become | 66,000 | 13.1 | 711 |
+| One worker for the store, so that none spins | 77,000 | 11.0 | 753 |
+| Compacting after eight files, not four | 75,000 | 11.4 | 696 |
+| Saving slowly again | 128,000 | 6.6 | 871 |
+| **Checkpoints borrow the room that disputes are not using** | 103,000 | 7.4 | 778 |
+
+Saving slowly is quick by accident, and leaves a checkpoint's size to whoever sends large entries. Borrowing has a bound: a checkpoint may take 80 MiB and half of what the disputes leave of their 288,
+since two can be in memory. So the worst case is what it was, unless disputes fill their room while a large checkpoint is still being written, which could add 70 MiB.
+An open game also puts a checkpoint off by 8 KiB now, which is what a lone game writes. The 512 bytes before were a guess that fitted neither a lone game nor one in a crowd.
+
+On a quiet EPYC, in turns, with the short form of each storm:
+
+| | Before | After |
+|---|---|---|
+| Whole games, thousands of moves a second | 96, 107, 108 | **190, 192, 203** |
+| Their peak, MiB | 708, 730, 739 | 826, 835, 842 |
+| The storm, verdict p99, s | 0.87, 0.93, 0.95 | 0.91, 0.94 |
+| Tenfold | 23.1, 23.1, 27.3 | 18.4, 25.1 |
+| Scattered | 1.3, 1.9, 2.2 | 2.3, 2.9 |
+
+So it costs 100 MiB there. The scattered storm looks worse, and six more pairs on a busy machine gave 0.5 to 2.3 s before and 1.6 to 3.8 after. I know of no way for the change to do that, since those runs are mostly too small for a
+checkpoint under either rule, and one build's runs differ fivefold. The short tenfold storm says little: its server is still selling when the challenges come. One run of it never ended, which was
+[an older bug](paying-once.md#asking-the-judge-too-early), and took the third figure from each storm.
 
 ## What is left
 

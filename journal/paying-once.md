@@ -1,7 +1,7 @@
 # Failing over, and paying once
 
 All of this is reasoned and then tested (`crates/gateway/tests/market`, and under kills in
-`crates/tollgate/tests/market/failover.rs`); nothing here is a measurement.
+`crates/tollgate/tests/market/failover.rs`); figures are only where it says *measured*.
 
 ## The problem
 
@@ -63,6 +63,24 @@ say that a retry "cannot make you pay twice", and now says when that holds.
 
 Silence is timed in log time. With the wall clock, every outage of the judge would send every buyer to a
 second server, which could not get a receipt either and would then work for nothing.
+
+## Asking the judge too early
+
+One benchmark of the tenfold storm never ended. It had used a whole run's processor time, so something was asleep. When it happened again, every verdict was in and the buyers' process sent nothing but pings.
+I suspected a lost claim, and then a query that was stuck. A breakpoint showed that no purchase was even being polled, which left a long `Retry-After`.
+
+A buyer who has heard nothing for ten seconds asks the judge, pauses, and orders again. **The claim of a server that is behind lands in that pause.** So the order was run a second time, by the server that could least afford
+it, and counted as unpaid against its user. Enough of those, and an honest user was [refused for ten minutes](selling.md). The buyer now asks the judge after the pause too.
+
+*Measured* with the short tenfold storm, once on each of twelve machines of eight cores, which it overloads badly:
+
+| | Before | After |
+|---|---|---|
+| Orders that were run again, of some 85,000 | 13,662 to 44,498 | 0 or 1 |
+| Runs in which a user was told to wait for minutes | 9 of 12 | 0 of 12. All twelve ended, with every promise kept |
+
+A cache of finished sales at the server would also have stopped the reruns (reasoned). But it needs a size, and overload is when it would be too small. The question costs a read, and only a purchase that has already gone wrong asks it.
+No workload had shown this, since none kept one server's claims waiting for over ten seconds and then let them through.
 
 ## Choosing a server
 

@@ -33,6 +33,8 @@ pub struct Buying<'a> {
     /// What has gone down the purchase's stream, and cannot be taken back.
     streamed: Vec<Token>,
     last_expiry: LogTime,
+    /// Whether some server may be running an earlier order still.
+    is_in_doubt: bool,
 }
 
 /// How an order to one server ended.
@@ -51,7 +53,8 @@ impl<'a> Buying<'a> {
         admitted.map_err(|refusal| Failure::Declined(refusal.into()))?;
         let (client, user) = (buyer.client.clone(), purchase.user.clone());
         let evidence = Evidence { client, user, id: buyer.id(&purchase), excerpts: vec![] };
-        Ok(Self { buyer, purchase, task, evidence, streamed: vec![], last_expiry: LogTime(0) })
+        let (streamed, last_expiry) = (vec![], LogTime(0));
+        Ok(Self { buyer, purchase, task, evidence, streamed, last_expiry, is_in_doubt: false })
     }
 
     pub async fn run(mut self) -> Result<Bought, Failure> {
@@ -87,6 +90,13 @@ impl<'a> Buying<'a> {
                     return Err(failures.into_iter().min_by_key(rank).unwrap_or(Failure::Unserved));
                 }
             }
+            // A slow claim has most likely landed in that pause. To order it again would have it
+            // run for nothing by a server that is behind already, and held against the user.
+            if self.is_in_doubt
+                && let Some(bought) = self.ask_judge().await?
+            {
+                return Ok(bought);
+            }
         }
     }
 
@@ -112,6 +122,7 @@ impl<'a> Buying<'a> {
             Attempt::Confirmed(..) | Attempt::Broken => Failure::Unserved,
         };
         // Whatever the server said, it may have claimed.
+        self.is_in_doubt = true;
         self.ask_judge().await?.ok_or(failure)
     }
 

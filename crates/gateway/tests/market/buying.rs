@@ -1,5 +1,8 @@
 //! What a buyer makes of servers that fail or cheat.
 
+use std::sync::Mutex;
+use std::time::Duration;
+
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::{Bought, Failure, Purchase};
 use tollgate_protocol::{
@@ -75,6 +78,29 @@ async fn so_is_one_that_hangs_up_and_claims_once_the_buyer_has_given_up() {
         .await;
     assert_eq!(square.status(id).await, Some(Status::Overturned(By::Contradiction)));
     assert_eq!(square.funds(&user).await.balance, PLENTY + square.reward().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_was_claimed_while_its_buyer_paused_is_not_sent_again() {
+    let square = Square::open().await;
+    let (user, (keep, deals)) = (square.party(PLENTY).await, mpsc::unbounded_channel());
+    let keep = Mutex::new(Some(keep));
+    let slow = square.rogue("slow", move |deal| {
+        keep.lock().unwrap().take().expect("it is ordered from once").send(deal).unwrap();
+        async { vec![] }
+    });
+    // The buyer comes here only once the judge has told it that there is no claim.
+    let deals = Mutex::new(deals);
+    let busy = square.rogue("busy", move |_| {
+        let late = deals.lock().unwrap().try_recv().unwrap();
+        async move {
+            late.claim(&late.truth).await.unwrap();
+            vec![Delivery::Declined(Decline::Busy { retry_after_ms: 1 })]
+        }
+    });
+    let purchase = purchase(&user, &[&slow.await, &busy.await]);
+    let bought = square.buyer.buy(Purchase { retry_for: Duration::MAX, ..purchase }).await;
+    assert_eq!(bought.unwrap().output, square.truth());
 }
 
 #[tokio::test(flavor = "multi_thread")]
