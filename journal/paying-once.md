@@ -80,7 +80,8 @@ it, and counted as unpaid against its user. Enough of those, and an honest user 
 | Runs in which a user was told to wait for minutes | 9 of 12 | 0 of 12. All twelve ended, with every promise kept |
 
 A cache of finished sales at the server would also have stopped the reruns (reasoned). But it needs a size, and overload is when it would be too small. The question costs a read, and only a purchase that has already gone wrong asks it.
-No workload had shown this, since none kept one server's claims waiting for over ten seconds and then let them through.
+In those runs the driver's count of settled answers still stands for up to a minute, while the judge overturns hundreds a second. It counts an answer only once its purchase has ended too, and I take
+it that tens of thousands of buyers in one process are queueing for their reads. A gateway has 1,024. No workload had shown the bug, since none kept one server's claims waiting for over ten seconds and then let them through.
 
 ## Choosing a server
 
