@@ -179,7 +179,7 @@ On a quiet EPYC, in turns, with the short form of each storm:
 | Tenfold | 23.1, 23.1, 27.3 | 18.4, 25.1 |
 | Scattered | 1.3, 1.9, 2.2 | 2.3, 2.9 |
 
-So it costs 100 MiB there. The scattered storm looked worse too, and went on doing so: the new build lost 11 of 14 more pairs, by about an eighth on a quiet machine. So I put both rules in one build.
+So it costs 100 MiB there. The scattered storm looked worse too, and went on doing so: the new build lost 10 of 14 more pairs, by about an eighth on a quiet machine. So I put both rules in one build.
 In eight pairs they averaged 1.89 s (old) and 1.87 (new), and only three of the sixteen runs made any checkpoint during the storm. The rule is not the cause; whether it is chance or the build, I do not know.
 The short tenfold storm says little: its server is still selling when the challenges come. One run of it never ended, which was
 [an older bug](paying-once.md#asking-the-judge-too-early), and took the third figure from each storm.
