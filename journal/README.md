@@ -65,7 +65,7 @@ and [rejoining](rejoining.md).
 | [simulator](simulator.md) | Whole clusters from a seed, and the planted bugs |
 | [replica-faults](replica-faults.md) | Five real replicas under faults |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
-| The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md) and [sixth](sixth-check.md) checks | Recorded histories held against each promise, independently |
+| The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md) and [seventh](seventh-check.md) checks | Recorded histories held against each promise, independently |
 
 ## Decisions without a file of their own
 

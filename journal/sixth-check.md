@@ -53,7 +53,7 @@ open, each in `long-siege` with 960 to 1,145, and each in `every-fault-in-play` 
 ## A partial repeat
 
 One failure [led to a fix](slow-checks.md#just-after-a-start) of one line. Too few machines could be had to repeat the whole check, so **19 of the 33 runs were not made**, and one did not finish.
-Among those is the profiled power cut that had shown the bug. Of the other 13, none lost anything acknowledged, had a wrong verdict or made an honest party forfeit. 10,000 simulated runs from seed 985,000,000 had no violation.
+Among those is the profiled power cut that had shown the bug. ([The seventh check](seventh-check.md) has since made all 33.) Of the other 13, none lost anything acknowledged, had a wrong verdict or made an honest party forfeit. 10,000 simulated runs from seed 985,000,000 had no violation.
 
 | Runs | Result |
 |---|---|

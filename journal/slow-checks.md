@@ -330,7 +330,7 @@ The rest is our reading of `lsm-tree`. A file that is written to the first level
 that overlaps nothing below it is moved down as it is. At the next start it is no longer in the first level, so its filter is not loaded until a claim needs it. The test of work counts that as one row.
 
 **The fix** pins that table's filters at every level. Only filters that are in one block get pinned, so it loads at the start just those that were pinned before it. To partition the first
-level's filters too would cost every claim more lookups, and was not built. A test shows the filter loaded at a start; **the run that showed it has not been repeated**, and a store that exists keeps its options. The 1,126 us itself was not logged, but it came at the same point, after a cut at the same time of the same workload.
+level's filters too would cost every claim more lookups, and was not built. A test shows the filter loaded at a start. A store that exists keeps its options. In [the seventh check](seventh-check.md#after-a-power-cut) the run that had shown it passed, and the filter was no longer read. **But another run failed after its power cut**, probably for other cold reads. The 1,126 us itself was not logged, but it came at the same point, after a cut at the same time of the same workload.
 
 **After a wipe, a long reading has no second opinion.** `peak-faults` ran three times on each of 16 new machines of eight cores. Half of them dropped their page cache whenever a replica died.
 **Ten of the 48 runs failed**: seven on `check-time` and five on `check-readings`, two of them on both.
