@@ -1,7 +1,7 @@
 //! What a replica takes of its machine, for operators to watch.
 
-use std::fs;
-use std::path::Path;
+use std::fs::{self, Metadata};
+use std::path::{Path, PathBuf};
 
 use tollgate_node::Probes;
 
@@ -30,11 +30,15 @@ fn memory_bytes(field: &str) -> Option<u64> {
     Some(kib << 10)
 }
 
-/// Files come and go while they are counted, so one that cannot be read counts for nothing.
-fn disk_bytes(directory: &Path) -> u64 {
-    let size = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(found) if found.is_dir() => disk_bytes(&entry.path()),
-        found => found.map_or(0, |file| file.len()),
+/// Files come and go while they are listed, so one that cannot be read is left out.
+pub fn files_under(directory: &Path) -> Vec<(PathBuf, Metadata)> {
+    let files = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(found) if found.is_dir() => files_under(&entry.path()),
+        found => Vec::from_iter(found.map(|file| (entry.path(), file))),
     };
-    fs::read_dir(directory).into_iter().flatten().flatten().map(size).sum()
+    fs::read_dir(directory).into_iter().flatten().flatten().flat_map(files).collect()
+}
+
+fn disk_bytes(directory: &Path) -> u64 {
+    files_under(directory).iter().map(|(_, file)| file.len()).sum()
 }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tollgate_rules::{FIRST_TOKENS, Table};
 
 use super::tuning::{open_database, options};
+use super::warming::warm;
 use crate::Position;
 use crate::host::{Changes, Export, Row, TableNo};
 
@@ -46,6 +47,15 @@ impl Generation {
         let position = keyspace(POSITION, Table::Singles)?;
         let (writing, forgotten) = Default::default();
         Ok(Self { tables, position, database, writing, forgotten, directory })
+    }
+
+    /// Has the kernel load the rows that checks read. Tokens and proofs are large, and mostly for queries.
+    pub fn warm(&self) {
+        let is_read =
+            |table: &Table| !matches!(table, Table::Tokens | Table::KeptTokens | Table::Proofs);
+        warm(
+            Table::ALL.into_iter().filter(is_read).map(|table| self.tables[table as usize].path()),
+        );
     }
 
     /// Reads the trees directly. One of `fjall`'s own snapshots would keep every later memtable in
@@ -186,6 +196,38 @@ mod tests {
         }
         drop(generation);
         assert!(open().tables[Table::Purchases as usize].tree.pinned_filter_size() > 0);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn an_answer_is_not_read_from_the_disk_by_the_first_check_after_a_power_cut() {
+        use rustix::fs::{Advice, fadvise};
+
+        use crate::host::StateDisk;
+        use crate::os::FileState;
+        use crate::os::footprint::files_under;
+
+        let directory = tempfile::tempdir().unwrap();
+        let generation = Generation::open(directory.path().join("0"), false).unwrap();
+        let answers = &generation.tables[Table::Answers as usize];
+        (0..1000u64).for_each(|no| answers.insert(no.to_be_bytes(), [1; 200]).unwrap());
+        answers.rotate_memtable_and_wait().unwrap();
+        generation.choose().unwrap();
+        let files = files_under(answers.path());
+        drop(generation);
+        for file in files.iter().filter_map(|(path, _)| File::open(path).ok()) {
+            fadvise(file, 0, None, Advice::DontNeed).unwrap();
+        }
+
+        let state = FileState::open(directory.path()).unwrap();
+        let from_disk = || {
+            let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+            counts.lines().find(|line| line.starts_with("read_bytes")).map(str::to_owned)
+        };
+        let read = |no: u64| state.get(Table::Answers as TableNo, &no.to_be_bytes()).unwrap();
+        let before = from_disk();
+        assert!(read(500).is_some());
+        assert_eq!(from_disk(), before);
     }
 
     #[test]

@@ -14,6 +14,7 @@ mod strobe;
 mod tests;
 mod threads;
 mod tuning;
+mod warming;
 
 pub(crate) use self::addresses::AddressBook;
 pub(crate) use self::directory::claim_directory;

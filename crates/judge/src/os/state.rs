@@ -40,6 +40,7 @@ impl FileState {
         let number = chosen.unwrap_or(0);
         let generation = Generation::open(path(number), chosen.is_some())?;
         generation.choose()?;
+        generation.warm();
         Ok(Self {
             directory: directory.to_owned(),
             current: Arc::new(RwLock::new(Arc::new(generation))),
