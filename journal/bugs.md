@@ -281,3 +281,5 @@ Test: model `a_game_in_attention_at_the_end`.
 
 **An overloaded server ran up to half of its orders twice, and then refused their honest buyers for ten minutes.** A buyer asked the judge before its pause, and not after.
 See [paying-once](paying-once.md#asking-the-judge-too-early). Test: gateway `an_order_that_was_claimed_while_its_buyer_paused`.
+
+**Checks after a power cut waited for a cold disk**, and took up to 1.5 ms. See [slow-checks](slow-checks.md#a-cold-disk). Test: judge `an_answer_is_not_read_from_the_disk`.

@@ -346,3 +346,16 @@ All seven failures of `check-time`, of 1,091 to 3,131 us, were claims on a repli
 had their thread preempted. In six, no replica had read over 200 us for the same entry; in the seventh, 542. Long readings are commoner in that replay, with 10 in 40 s against 23 in 446 s when the same entries were new. It falls at the
 storm's peak, so they are probably [stops that get billed](#the-storm-on-machines-of-two-cores), but no profile or control was run. They fail a run because the peers have restarted and forgotten their own readings, so nothing outvotes them.
 Keeping those readings across a restart would mend that. It would change the measure, and was not done.
+
+## A cold disk
+
+With the filter mended, [the seventh check](seventh-check.md#after-a-power-cut) still had checks of up to 1.5 ms after a power cut, in the starts that read most from the disk. An act may read eight rows, and each
+may be a wait. The trial above had already shown what ends those reads: having read the store's files beforehand. So a replica now does that at its start, newest first and for at most a second, leaving out tokens and proofs.
+
+| Not chosen | Why |
+|---|---|
+| Stop the kernel reading ahead | Tried from outside, and no quicker. The store has no way to ask for it either |
+| Read every file | Fourteen million answers are 5 GB, and a restart may take 5 s |
+| Fetch an entry's rows before its checks are timed | The rules would have to say beforehand what they will read, and the wait would only move out of the measure |
+
+**It is no bound.** A state that takes over a second to read stays partly cold, and the kernel may drop a page at any time. [The repeat](seventh-check.md#the-repeat) has what it did.
