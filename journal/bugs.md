@@ -283,3 +283,5 @@ Test: model `a_game_in_attention_at_the_end`.
 See [paying-once](paying-once.md#asking-the-judge-too-early). Test: gateway `an_order_that_was_claimed_while_its_buyer_paused`.
 
 **Checks after a power cut waited for a cold disk**, and took up to 1.5 ms. See [slow-checks](slow-checks.md#a-cold-disk). Test: judge `an_answer_is_not_read_from_the_disk`.
+
+**Five starved replicas passed the lead round**, each taking itself for the slow one, and a flood then outlasted its limit. Only [partly mended](stuck-replicas.md). Test: judge `where_whoever_leads_is_slow`.

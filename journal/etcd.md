@@ -72,4 +72,4 @@ consensus and its log 19%, the parties' connections 10%, signatures 8%. The larg
 fresh pages, at 12%.
 
 The whole games also took each replica to **about 1 GiB** (921 to 1,110 MiB), from 300 MiB after the picks. All 40,000 are
-open at once, with 155 MB of moves in five to ten seconds. That was [traced later](dispute-memory.md#forty-thousand-whole-games), and is now 690 to 770.
+open at once, with 155 MB of moves in five to ten seconds. That was [traced later](dispute-memory.md#forty-thousand-whole-games), and is now [about 830](dispute-memory.md#a-checkpoint-in-every-round).

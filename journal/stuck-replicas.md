@@ -50,6 +50,23 @@ flushes. A few of some 300 elections took over twice that, presumably for a spli
 if it keeps taking 250 ms to apply what is committed, the fault is its own. It asks first whether a peer has got further, so five slow
 replicas do not pass the lead round.
 
+**That was wrong where all five are starved.** In [one run of `flood.json`](seventh-check.md#the-repeat), with five replicas on one core, whoever led was the slowest, since a leader has the most to do. The lead moved eight
+times in half a minute, and the run missed its limit. An heir now keeps the lead for a minute before it may give way in turn. The price is that an heir whose disk really is slow is put up with for that long, unless it is stuck.
+
+**That removes the trigger, and not the collapse.** Log time stands still across a hand-over, so the flood's windows stay open, and hundreds of thousands of games that would have been refused or forfeited must be played. Followers were also
+checking signatures long after the last change, which points to batches left in the old leaders' lines. I forced hand-overs in that workload, one run each on a busy machine:
+
+| Build | Hand-overs forced | Result |
+|---|--:|---|
+| Before | 0; 1 | Passed |
+| Before | 8 | Missed its limit of 240 s, as the first run had |
+| With the minute | 2; 2 | At 95 s one was under way, and in the other log time had hardly moved. Both were stopped |
+| With the minute | 8 | Log time had not moved at 142 s; stopped |
+| And the client drops batches that it has since sent elsewhere | 3 | Passed |
+| The same | 8; 8 | One had recovered at 142 s, and one had not; both stopped |
+
+The last change looks like part of the cure, but three runs do not show it, and it is not in. **A judge that is this overloaded and changes its leader several times can all but stop for minutes.** The two such runs that were seen to their end lost nothing.
+
 ## After a partition
 
 On those machines, half of the claims waited about 3 s after two followers came back. A follower passes claims on over a connection
