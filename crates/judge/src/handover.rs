@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::select_ok;
 use openraft::raft::TransferLeaderRequest;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::peer::others;
 use crate::peer::proto::Succession;
@@ -22,13 +22,10 @@ const CATCHING_UP: Duration = Duration::from_secs(2);
 const SUCCESSION: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(5);
 /// A leader proposes only a few milliseconds' work ahead of its rules. So however busy it is, only a
-/// fault of its own or a starved machine makes it take this long to apply what is committed.
+/// fault of its own makes it take this long to apply what is committed.
 const SLOW: Duration = Duration::from_millis(250);
 /// It gives way once it has been that slow this many times more than it has not.
 const LAPSES: u32 = 6;
-/// An heir does not give way for this long. If all are starved, whoever leads is the slowest, and
-/// each hand-over stops log time and has every waiting batch sent again.
-const TENURE: Duration = Duration::from_secs(60);
 
 impl Replica {
     /// Passes the lead to `heir`, or else to the first peer that is fit for it, and says who leads
@@ -60,12 +57,11 @@ impl Replica {
             sleep(SLOW).await;
             let is_slow = || self.machine.applied().index < committed;
             lapses = if is_slow() && self.raft.is_leader() {
-                LAPSES.min(lapses + 1)
+                lapses + 1
             } else {
                 lapses.saturating_sub(1)
             };
-            let is_new = self.inherited_at.lock().is_some_and(|at| at.elapsed() < TENURE);
-            if lapses < LAPSES || !is_slow() || is_new {
+            if lapses < LAPSES || !is_slow() {
                 continue;
             }
             lapses = 0;
@@ -93,9 +89,6 @@ impl Replica {
             return Err(io::Error::other("this replica is rejoining, and may not campaign"));
         }
         let request = TransferLeaderRequest::decode(succession)?;
-        if request.to_node_id() == &self.id {
-            *self.inherited_at.lock() = Some(Instant::now());
-        }
         let taken = self.raft.handle_transfer_leader(request).await;
         taken.map_err(io::Error::other)?.map_err(io::Error::other)
     }

@@ -8,9 +8,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
-use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::Instant;
 use tollgate_protocol::{Genesis, Identity, LogTime, Query, Reply, Topics};
 use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pulse, Submission, Unavailable};
 
@@ -106,8 +104,6 @@ pub struct Parts {
     pub(crate) sequencer: Sequencer,
     pub(crate) reads: Reads,
     pub(crate) uplink: Uplink,
-    /// When a leader last named it as its heir.
-    pub(crate) inherited_at: Mutex<Option<Instant>>,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
 
@@ -148,7 +144,6 @@ impl Replica {
             sequencer,
             reads,
             uplink: Uplink::default(),
-            inherited_at: Mutex::default(),
             peers,
             leadership,
             host,

@@ -48,23 +48,6 @@ async fn a_leader_whose_state_is_slow_hands_over_unless_every_peer_is_as_slow() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn where_whoever_leads_is_slow_the_lead_moves_only_once_a_minute() {
-    let bench = Bench::new().await;
-    let nodes = bench.roles();
-    let first_term = nodes[0].replica.status().term;
-    for (seconds, hand_overs) in [(40, 1), (40, 2)] {
-        for _ in 0..seconds {
-            let leaders = nodes.iter().filter(|node| node.replica.status().role == Role::Leader);
-            leaders.for_each(|leader| leader.cpu.stall(Pool::Rules));
-            sleep(SECOND).await;
-            nodes.iter().for_each(|node| node.cpu.resume());
-            sleep(MOMENT / 10).await;
-        }
-        assert_eq!(nodes[0].replica.status().term, first_term + hand_overs);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_leader_goes_on_while_it_waits_for_a_lagging_peers_entries() {
     let bench = Bench::new().await;
     let [leader, lagging, ..] = bench.roles();
