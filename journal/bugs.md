@@ -284,4 +284,4 @@ See [paying-once](paying-once.md#asking-the-judge-too-early). Test: gateway `an_
 
 **Checks after a power cut waited for a cold disk**, and took up to 1.5 ms. See [slow-checks](slow-checks.md#a-cold-disk). Test: judge `an_answer_is_not_read_from_the_disk`.
 
-**Five starved replicas passed the lead round**, each taking itself for the slow one, and a flood then outlasted its limit. Only [partly mended](stuck-replicas.md). Test: judge `where_whoever_leads_is_slow`.
+**Open: a badly overloaded judge can stall for minutes after a change of leader.** See [stuck-replicas](stuck-replicas.md#a-flood-that-stalls-after-a-hand-over), which says how to reproduce it.

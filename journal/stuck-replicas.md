@@ -50,22 +50,34 @@ flushes. A few of some 300 elections took over twice that, presumably for a spli
 if it keeps taking 250 ms to apply what is committed, the fault is its own. It asks first whether a peer has got further, so five slow
 replicas do not pass the lead round.
 
-**That was wrong where all five are starved.** In [one run of `flood.json`](seventh-check.md#the-repeat), with five replicas on one core, whoever led was the slowest, since a leader has the most to do. The lead moved eight
-times in half a minute, and the run missed its limit. An heir now keeps the lead for a minute before it may give way in turn. The price is that an heir whose disk really is slow is put up with for that long, unless it is stuck.
+That was wrong where all five are starved, as the next section shows.
 
-**That removes the trigger, and not the collapse.** Log time stands still across a hand-over, so the flood's windows stay open, and hundreds of thousands of games that would have been refused or forfeited must be played. Followers were also
-checking signatures long after the last change, which points to batches left in the old leaders' lines. I forced hand-overs in that workload, one run each on a busy machine:
+## A flood that stalls after a hand-over
 
-| Build | Hand-overs forced | Result |
-|---|--:|---|
-| Before | 0; 1 | Passed |
-| Before | 8 | Missed its limit of 240 s, as the first run had |
-| With the minute | 2; 2 | At 95 s one was under way, and in the other log time had hardly moved. Both were stopped |
-| With the minute | 8 | Log time had not moved at 142 s; stopped |
-| And the client drops batches that it has since sent elsewhere | 3 | Passed |
-| The same | 8; 8 | One had recovered at 142 s, and one had not; both stopped |
+**This is not fixed.** In [the repeat of the seventh check](seventh-check.md#the-repeat), `flood.json` missed its limit, with five replicas on one core. Whoever led was the slowest, since a leader has the most
+to do, and the lead moved eight times in half a minute. Log time then all but stood still for 200 s. Nothing acknowledged was lost, and no honest party forfeited.
 
-The last change looks like part of the cure, but three runs do not show it, and it is not in. **A judge that is this overloaded and changes its leader several times can all but stop for minutes.** The two such runs that were seen to their end lost nothing.
+**My first guess was that the many hand-overs did it.** So an heir kept the lead for a minute (`b888c8e`). Three of eight floods still failed, each after a single hand-over. That rule also left a leader with a slow disk in place, so it was taken out.
+
+A stalled judge is not idle. It applied 25,000 acts a second, which is what one core allows it, and two followers were checking signatures half a minute after the last change. That suggested two causes:
+
+- Log time stands still across a hand-over, and then waits for every timed batch in the queue. So the flood's windows stay open, and games that would have been refused or forfeited must all be played.
+- Batches that a client has sent again to the new leader are still in its line to the old one, which passes them on.
+
+I tried two cures for the second, and forced hand-overs 2.5 s apart with `tollgate operator hand-over`, from 6 s on. The machine was busy, and most runs were stopped early.
+
+| Build | Hand-overs forced | Runs in which log time got going again within about 140 s |
+|---|--:|--:|
+| `1035473`, before the larger checkpoints | 8 | 0 of 3 |
+| `7370351` | 0; 1 | 2 of 2 |
+| The same | 8 | 0 of 1 |
+| An heir keeps the lead | 8 | 0 of 1 |
+| And the client drops unsent batches that it has since sent elsewhere | 3 | 1 of 1 |
+| The same | 8 | 1 of 2 |
+| `7370351`, and the client hangs up on a line that holds such a backlog | 8 | 0 of 3 |
+
+So the fault is older than the latest changes, and stale batches are at most part of it. Neither cure is in. What has not been tried: telling a starved leader from one with a slow disk, so that it does not give way at all, and
+a shorter queue for timed batches, which would let ticks through sooner. The first would only remove one trigger, since any change of leader seems to do.
 
 ## After a partition
 
