@@ -5,6 +5,9 @@ run nothing before, with its history checked. No limit, workload, fault or workl
 
 **Nothing acknowledged was lost, no verdict was wrong, and no honest party forfeited. The 1 ms failed in ten runs of 33**, against five before, and no other promise did.
 
+It was [repeated](#the-repeat) after each of two later changes. **At `7370351`, twelve runs of 33 failed: eleven on the 1 ms, and a `flood` in which the judge all but stopped for 200 s.** Again nothing was lost.
+Until that section, the figures are those of `9b1ad2b`.
+
 | Runs | Passed | Failed |
 |---|--:|--:|
 | On one machine | 20 | 5 |
@@ -60,7 +63,7 @@ So `long-storm` was run three times more, profiled, with 14 power cuts in all, a
 - **I blamed the kernel's reading ahead, and could not show it.** In the start that failed, two reads of 5 and 7 KB each made it fetch about 2.5 MiB, and took 783 and 711 us. But with reading ahead cut from 2,560 KiB
   to 16 on three replicas of five, their slowest checks in the two busy starts were 482 to 823 us, and the other two's 406 to 643.
 
-`perf` did not show which check was the slow one. It is probably a check that makes several reads from a cold disk. **This is not fixed.**
+`perf` did not show which check was the slow one. It is probably a check that makes several reads from a cold disk. [A later change](slow-checks.md#a-cold-disk) is aimed at that.
 
 ## What was added
 
@@ -105,3 +108,74 @@ limit on memory, but not one on their own service alone.
 
 As before, some faults strike with no game open: one of three in `storm-faults`, three of four in `long-answers`, 10 of 14 in `every-fault`, the last in `accomplices` and in `cold-crowd`, and the one each in `smoke` and `smollm2`.
 Each in `peak-faults` struck with 148,000 to 294,000 open, each in `long-siege` with 958 to 1,143, and each in `every-fault-in-play` with at least 18.
+
+## The repeat
+
+All 33 runs were made again, once each and on fresh machines, at `7370351`, where a replica [reads its state's files at its start](slow-checks.md#a-cold-disk). They were made once more at `b888c8e`, where an heir
+also kept the lead for a minute. That did not help, and was taken out, so the code is again that of `7370351`. Neither change loosened a test. **In no run was anything acknowledged lost, a verdict wrong, or an honest party made to forfeit.**
+
+| Failed | At `7370351` | At `b888c8e` |
+|---|---|---|
+| Of 25 on one machine | 7 | 4 |
+| Of eight on separate machines | 5 | 5 |
+| Of 30,000 simulated, from seeds 1,207,000,000 and 1,318,000,000 | 0 | 0 |
+| Added: six more of the profiled `flood` | | 2 |
+
+| Run | At `7370351`: check, and readings in us | At `b888c8e` |
+|---|---|---|
+| `flood` | | **Missed its limit**; `rounds`; `check-readings`, to 2,170 |
+| `flood`, profiled | **Missed its limit** | Passed, but two of the six added missed it, and failed `rounds` |
+| `siege` | `check-readings`, to 1,433 | |
+| `siege`, profiled | `check-time`, 3,993 on one replica | |
+| `storm-faults`, profiled | `check-time`, 1,250 on two, while the backlog was filed | |
+| `surge-faults` | `check-time`, 1,612 on one, while it rejoined after a kill | |
+| `surge` | `check-readings`, to 3,179 | |
+| `long-storm` on one machine | `check-readings`, to 3,113 | |
+| `peak-faults` | | `check-time`, 1,739 on one, just after its disk was wiped |
+| `cold-crowd`, profiled | | `check-time`, 6,843 on three, before the workload began |
+| `accomplices` | | `check-readings`, to 3,160 |
+| `long-storm` with partitions, profiled | `check-time`, 1,250 on one, 23 s after the restart from its power cut | |
+| `long-storm` at 80 ms, default tick | | `check-readings`, to 6,340 |
+| `storm` on machines of two cores: paused; power cut | `check-readings`, to 14,971; 14,724 | To 21,358; 16,732 |
+| Those on two cores of four | `check-readings`, to 2,197; 2,582 | To 3,298; 12,122 |
+
+None of these long readings was traced. At `7370351` the host took under 5 s from each failed run on one machine, but for the unprofiled `siege`, which lost 22.
+
+### The flood
+
+`flood` has all five replicas on one core. At `7370351` its leader gave way ten times, eight of them in 28 s, and log time gained under 2 s between the 6th second and the 208th. Then it recovered, too late:
+7,118 purchases were never delivered. The host took under a second. Its history passed every check. No replica restarted, so the reading of files had no part in it.
+
+At `b888c8e` three floods of eight stalled in the same way, after one hand-over and a second a minute later, and did not recover. They left 7,800 to 14,600 purchases undelivered, and 163,000 to 314,000 games open at the limit,
+which fails `rounds`. **All four floods in which the lead moved failed, and the six in which it did not passed. [This is not fixed](stuck-replicas.md).**
+
+So the unprofiled `flood` was run 20 times more, with one `operator hand-over` in about its seventh second, and no histories. These change no verdict above.
+
+| Build | Passed, after s | Missed the limit of 240 s |
+|---|---|--:|
+| `7370351` | 82, 101, 208 | 7 of 10 |
+| A trial, in which a client hangs up on a line that it has left with a backlog | 62, 119, 128, 182 | 6 of 10 |
+
+**One change of leader is usually enough.** The four runs in which the lead moved no more all passed. In the 13 that failed, leaders then gave way 9 to 56 times. None had a forfeit or a wrong verdict.
+
+### Did reading the files help?
+
+**It ends the cold reads, where the state is small.** A profiled `long-storm` at 80 ms had its power cut four times under `perf`. It was then stopped, so its history was not checked.
+
+| In a start after a power cut | At `9b1ad2b` | At `7370351`, 20 starts |
+|---|---|---|
+| Times that the rules' thread read from the disk | Over 120 in 20 starts of 50 | None, in 730 to 1,965 reads |
+| Slowest check, us | 133 to 1,250 | 140 to 575 |
+
+In the four profiled runs that have a power cut, no check took over 1 ms while a log was replayed. But the old build failed in few starts too, so these do not prove that it cannot. `surge-faults` still
+failed just after a kill, which leaves the files cached.
+
+It makes a start slower. These are one run each, on different hosts.
+
+| Seconds from the restart | At `9b1ad2b` | At `7370351` | At `b888c8e` |
+|---|---|---|---|
+| To the first receipt after a power cut: `long-storm`; at 80 ms | 1.1; 2.7 | 1.5; 2.4 | 1.7; 3.3 |
+| `storm`, with two million pending: on two cores; two of four | 1.6; 1.3 | 1.6; 2.2 | 2.0; 3.2 |
+| Until a follower answers, with 14 million pending; the limit is 5 | 1.0, 1.3, 1.5 | 3.0, 3.8, 3.0 | |
+
+That last run passed, with a peak of 437 MiB and refills of 60 to 69 s. Its restarts grew by about 2 s, and the reading is allowed one; the rest is not explained. In the other runs no replica took over 727 MiB.
