@@ -76,8 +76,10 @@ I tried two cures for the second, and forced hand-overs 2.5 s apart with `tollga
 | The same | 8 | 1 of 2 |
 | `7370351`, and the client hangs up on a line that holds such a backlog | 8 | 0 of 3 |
 
+On quiet machines, with one forced hand-over, `7370351` missed the limit in 7 runs of 10, and the build that hangs up in 6. All 13 had gone on to give way by themselves, 9 to 56 times. The four that never did all passed.
+
 So the fault is older than the latest changes, and stale batches are at most part of it. Neither cure is in. What has not been tried: telling a starved leader from one with a slow disk, so that it does not give way at all, and
-a shorter queue for timed batches, which would let ticks through sooner. The first would only remove one trigger, since any change of leader seems to do.
+a shorter queue for timed batches, which would let ticks through sooner. The first is the likeliest, but may not be enough: with the minute, one hand-over was.
 
 ## After a partition
 
