@@ -8,9 +8,10 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use tokio::runtime::{Builder, Runtime};
+use tollgate_listener::Listener;
 use tollgate_wire::{Addresses, Cluster, ReplicaSecrets};
 
-use crate::door::{Door, serve_parties};
+use crate::door::{PARTIES_ROOM_BYTES, serve_parties};
 use crate::os::{
     AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores,
     report_footprint, serve_peers, touch_program,
@@ -193,9 +194,10 @@ fn run(
     let config = Config { id, genesis, judge, log_retention_bytes, lane_room: Config::LANE_ROOM };
     let replica = parties.block_on(Replica::start(config, host))?;
 
-    let for_peers = Door::for_few(register(&consensus, listeners.peers)?);
-    let for_parties = Door::for_parties(register(&parties, listeners.parties)?);
-    let for_http = Door::for_few(register(&parties, listeners.http)?);
+    let for_peers = Listener::for_few(register(&consensus, listeners.peers)?);
+    let for_parties =
+        Listener::for_many(register(&parties, listeners.parties)?, PARTIES_ROOM_BYTES);
+    let for_http = Listener::for_few(register(&parties, listeners.http)?);
     let peers = consensus.spawn(serve_peers(
         replica.clone(),
         book.clone(),

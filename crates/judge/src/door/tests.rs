@@ -1,13 +1,16 @@
 //! A real replica behind a door with little room.
 
+use std::sync::Arc;
+
 use futures::future::select_all;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tollgate_listener::CONNECTION_BYTES;
 use tollgate_protocol::{Act, Batch, Credits, PartyKey, Settings, Terms, Topics, encode};
 use tollgate_wire::{Cluster, Dial, Judge, Pulse, Response, Submission};
 
-use super::calls::Lengths;
 use super::*;
 use crate::LocalJudge;
 
@@ -29,7 +32,7 @@ impl Bench {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut cluster = judge.cluster().clone();
         cluster.replicas[0].parties = listener.local_addr().unwrap().to_string();
-        let door = Door::new(listener, ROOM_BYTES, CONNECTION_BYTES);
+        let door = Listener::for_many(listener, ROOM_BYTES);
         let (replica, tls) = (judge.replica(0).unwrap().clone(), judge.secrets(0).party_tls());
         tokio::spawn(serve_parties(replica, tls, door));
         Self { judge, cluster, _directory: directory }
@@ -106,13 +109,4 @@ async fn whoever_holds_too_much_is_hung_up_on_and_nobody_else() {
     hung_up([deaf.pulses()].into_iter()).await;
 
     assert_beating(pulses).await;
-}
-
-#[test]
-fn a_length_is_seen_wherever_the_frames_are_cut() {
-    let stream = [&[0, 0, 0, 0, 2, 9, 9][..], &[0, 0, 0, 0, 0], &[0, 0, 1, 0, 0, 9, 9]].concat();
-    for size in 1..=stream.len() {
-        let mut lengths = Lengths::default();
-        assert_eq!(stream.chunks(size).map(|it| lengths.longest_in(it)).max(), Some(1 << 16));
-    }
 }

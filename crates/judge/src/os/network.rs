@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use tollgate_listener::{Listener, Owner, Tab};
 use tollgate_wire::{Cluster, ReplicaSecrets};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, Endpoint, Server, ServerTlsConfig};
 use tonic::{Code, Status, Streaming};
 
 use super::addresses::{AddressBook, Route};
-use crate::door::{Door, Guest, Owner};
 use crate::host::{Link, Network};
 use crate::peer::proto::peer_client::PeerClient;
 use crate::peer::proto::peer_server::{Peer, PeerServer};
@@ -127,7 +127,7 @@ pub async fn serve_peers(
     replica: Replica,
     book: Arc<AddressBook>,
     tls: ServerTlsConfig,
-    door: Door,
+    listener: Listener,
 ) -> Result<(), tonic::transport::Error> {
     Server::builder()
         .tls_config(tls)?
@@ -139,7 +139,7 @@ pub async fn serve_peers(
         .add_service(
             PeerServer::new(Service { replica, book }).max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
-        .serve_with_incoming(door.incoming())
+        .serve_with_incoming(listener.incoming())
         .await
 }
 
@@ -156,7 +156,7 @@ impl Peer for Service {
         &self,
         requests: tonic::Request<Streaming<Request>>,
     ) -> Result<tonic::Response<Self::ExchangeStream>, Status> {
-        Guest::of(requests.extensions()).identify(Owner::Peer);
+        Tab::of(requests.extensions()).identify(Owner::Peer);
         if requests.metadata().get(FORMAT) != Some(&OUR_FORMAT.into()) {
             return Err(Status::failed_precondition(
                 "I run a release with another format; run the same one",

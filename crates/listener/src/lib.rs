@@ -1,0 +1,17 @@
+//! The one way in which every role listens.
+//!
+//! Anyone may connect, and no limit on one connection bounds them all. Nor would a limit on their
+//! number do: whoever came first could keep everyone else out. So nobody is turned away. Each
+//! [`Connection`] has a [`Tab`], which is charged for what it makes the process hold. When the
+//! listener's room is used up, it hangs up on whoever holds the most.
+
+mod books;
+mod connection;
+pub mod grpc;
+mod listener;
+mod tab;
+
+pub use books::Owner;
+pub use connection::Connection;
+pub use listener::{CONNECTION_BYTES, Listener};
+pub use tab::{Charge, Tab};

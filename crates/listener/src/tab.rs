@@ -1,0 +1,91 @@
+//! What one connection is charged.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tonic::transport::server::TlsConnectInfo;
+
+use crate::Owner;
+use crate::books::{Books, TabNo};
+
+pub(crate) type SharedBooks = Arc<Mutex<Books<Arc<Eviction>>>>;
+
+/// A connection's page in its listener's books. Clones are the same tab.
+#[derive(Clone)]
+pub struct Tab {
+    books: SharedBooks,
+    number: TabNo,
+}
+
+impl Tab {
+    pub(crate) fn open(books: &SharedBooks, owner: Owner) -> (Self, Arc<Eviction>) {
+        let eviction = Arc::<Eviction>::default();
+        let number = books.lock().open(owner, eviction.clone());
+        (Self { books: books.clone(), number }, eviction)
+    }
+
+    pub(crate) fn close(&self) {
+        self.books.lock().close(self.number);
+    }
+
+    /// The tab of whoever made the request that has these extensions.
+    pub fn of(extensions: &tonic::Extensions) -> &Self {
+        let under_tls = extensions.get::<TlsConnectInfo<Self>>().map(TlsConnectInfo::get_ref);
+        under_tls.or_else(|| extensions.get()).expect("it came through a listener")
+    }
+
+    /// The connection has proved whose it is.
+    pub fn identify(&self, owner: Owner) {
+        self.books.lock().transfer(self.number, owner);
+    }
+
+    /// Puts `bytes` on the tab. That may evict any connection, this one included.
+    pub fn charge(&self, bytes: usize) -> Charge {
+        self.adjust(0, bytes);
+        Charge { tab: self.clone(), bytes: bytes.into() }
+    }
+
+    pub(crate) fn adjust(&self, from: usize, to: usize) {
+        if from == to {
+            return;
+        }
+        let evicted = self.books.lock().adjust(self.number, from, to);
+        for eviction in evicted {
+            eviction.is_due.store(true, Ordering::Release);
+            eviction.waker.wake();
+        }
+    }
+}
+
+/// Some of what is on a tab, until it is dropped. One task at a time may change it.
+pub struct Charge {
+    tab: Tab,
+    bytes: AtomicUsize,
+}
+
+impl Charge {
+    /// Changes the amount.
+    pub fn set(&self, bytes: usize) {
+        self.tab.adjust(self.bytes.swap(bytes, Ordering::Relaxed), bytes);
+    }
+
+    /// For a buffer, which grows and never shrinks.
+    pub fn raise(&self, bytes: usize) {
+        self.set(bytes.max(self.bytes.load(Ordering::Relaxed)));
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+/// How the books tell a connection to end.
+#[derive(Default)]
+pub(crate) struct Eviction {
+    pub is_due: AtomicBool,
+    pub waker: AtomicWaker,
+}
