@@ -40,17 +40,23 @@ fn botched(due: &Act) -> Act {
         Act::Dissect { roots, .. } => *roots = [roots, &[Root::from([0; 32])][..]].concat().into(),
         Act::Pick { segment, .. } => *segment = u8::MAX,
         Act::Prove { proof, .. } => *proof = proof.iter().map(|byte| byte ^ 1).collect(),
-        _ => {}
+        Act::Claim(_)
+        | Act::Challenge { .. }
+        | Act::Contradict(_)
+        | Act::Stake { .. }
+        | Act::Unstake { .. }
+        | Act::Offer { .. }
+        | Act::Issue { .. }
+        | Act::Register(_)
+        | Act::Amend { .. } => {}
     }
     act
 }
 
 /// A challenger's challenge once more, or a server's dissection in a game that does not exist.
 fn replayed(answer: AnswerNo, due: &Act) -> Act {
-    match due.clone() {
-        Act::Dissect { interval, roots, .. } => {
-            Act::Dissect { answer: AnswerNo(u64::MAX), interval, roots }
-        }
-        _ => Act::Challenge { answer },
-    }
+    let Act::Dissect { interval, roots, .. } = due.clone() else {
+        return Act::Challenge { answer };
+    };
+    Act::Dissect { answer: AnswerNo(u64::MAX), interval, roots }
 }

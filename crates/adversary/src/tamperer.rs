@@ -23,9 +23,9 @@ impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync + 'static> Tamperer<F> {
 
 impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync> Courier for Tamperer<F> {
     fn send(&self, party: &Party, mut acts: Vec<Act>, listener: &Arc<dyn Listener>) {
-        let play = |act: &Act| match act {
-            Act::Challenge { .. } => Play::Prompt,
-            _ => act.answer().map_or(Play::Prompt, |answer| (self.play)(party.key(), answer)),
+        let play = |act: &Act| {
+            let moved_in = act.answer().filter(|_| !matches!(act, Act::Challenge { .. }));
+            moved_in.map_or(Play::Prompt, |answer| (self.play)(party.key(), answer))
         };
         let late: Vec<_> = acts.extract_if(.., |act| play(act) == Play::LastMoment).collect();
         let spoiled: Vec<_> = acts.extract_if(.., |act| play(act) == Play::Garbage).collect();
@@ -81,7 +81,15 @@ fn holds_up(duty: &Duty, act: &Act) -> bool {
     match *act {
         Act::Dissect { interval, .. } => duty.interval == interval,
         Act::Pick { round, .. } => duty.round <= round,
-        _ => duty.turn == Turn::Prove,
+        Act::Prove { .. } | Act::Contradict(_) => duty.turn == Turn::Prove,
+        Act::Claim(_)
+        | Act::Challenge { .. }
+        | Act::Stake { .. }
+        | Act::Unstake { .. }
+        | Act::Offer { .. }
+        | Act::Issue { .. }
+        | Act::Register(_)
+        | Act::Amend { .. } => false,
     }
 }
 

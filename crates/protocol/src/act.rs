@@ -160,7 +160,12 @@ impl Act {
             Self::Dissect { .. } | Self::Pick { .. } | Self::Prove { .. } => Lane::Moves,
             Self::Challenge { .. } | Self::Contradict(_) => Lane::Challenges,
             Self::Claim(_) => Lane::Claims,
-            _ => Lane::Other,
+            Self::Stake { .. }
+            | Self::Unstake { .. }
+            | Self::Offer { .. }
+            | Self::Issue { .. }
+            | Self::Register(_)
+            | Self::Amend { .. } => Lane::Other,
         }
     }
 
@@ -172,7 +177,13 @@ impl Act {
             | Self::Pick { answer, .. }
             | Self::Prove { answer, .. } => Some(*answer),
             Self::Contradict(contradiction) => Some(contradiction.answer),
-            _ => None,
+            Self::Claim(_)
+            | Self::Stake { .. }
+            | Self::Unstake { .. }
+            | Self::Offer { .. }
+            | Self::Issue { .. }
+            | Self::Register(_)
+            | Self::Amend { .. } => None,
         }
     }
 
@@ -192,7 +203,14 @@ impl Act {
             }
             Self::Register(manifest) => manifest.check(),
             Self::Amend { terms, .. } => terms.check(),
-            _ => Ok(()),
+            Self::Challenge { .. }
+            | Self::Dissect { .. }
+            | Self::Pick { .. }
+            | Self::Prove { .. }
+            | Self::Stake { .. }
+            | Self::Unstake { .. }
+            | Self::Offer { .. }
+            | Self::Issue { .. } => Ok(()),
         }
     }
 }

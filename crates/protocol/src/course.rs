@@ -43,7 +43,7 @@ impl Interval {
             Self::Steps { node, start, .. } if self == Self::of_step(node, start) => {
                 Some((node, start))
             }
-            _ => None,
+            Self::Nodes { .. } | Self::Steps { .. } => None,
         }
     }
 }

@@ -5,6 +5,9 @@
 //! signature or a hash names a value and not one of its spellings. This crate does no I/O, reads no
 //! clock and draws no random numbers.
 
+// A new kind of act, or a new state, must not compile until every rule has said what to do with it.
+#![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 mod act;
 mod batch;
 mod claim;

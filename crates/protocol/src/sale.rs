@@ -65,7 +65,11 @@ impl Decline {
             Self::Capped { retry_after_ms } | Self::Busy { retry_after_ms } => {
                 Some(Duration::from_millis(retry_after_ms.into()))
             }
-            _ => None,
+            Self::Refused(_)
+            | Self::NotOffered
+            | Self::Underpriced { .. }
+            | Self::Expiring { .. }
+            | Self::Unfunded { .. } => None,
         }
     }
 }

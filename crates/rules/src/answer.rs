@@ -52,7 +52,7 @@ impl Answer {
     pub fn undisputed_status(&self, now: LogTime) -> Status {
         match self.settled {
             Status::Pending if now >= self.window_closes_at => Status::Final,
-            status => status,
+            status @ (Status::Pending | Status::Final | Status::Overturned(_)) => status,
         }
     }
 
@@ -88,7 +88,7 @@ impl<S: Store> Court<S> {
             Status::Pending if is_passed && !row.is_overdue => {
                 Answer { settled: Status::Final, ..row }
             }
-            _ => row,
+            Status::Pending | Status::Final | Status::Overturned(_) => row,
         }
     }
 

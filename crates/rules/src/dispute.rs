@@ -81,7 +81,7 @@ impl Game {
     pub fn lost(self) -> Option<By> {
         match self.standing {
             Standing::Lost(by) => Some(by),
-            _ => None,
+            Standing::Playing | Standing::Queued => None,
         }
     }
 

@@ -98,7 +98,9 @@ impl<S: Store> Court<S> {
             SpotState::Dissected if self.roots(dispute, spot).as_ref() == Some(roots) => {
                 return Err(Refusal::Repeated);
             }
-            _ => return Err(Refusal::OutOfTurn),
+            SpotState::Dissected | SpotState::Unproven | SpotState::Upheld => {
+                return Err(Refusal::OutOfTurn);
+            }
         };
         if roots.len() + 1 != self.course(dispute.answer.model).segments(interval).into() {
             return Err(Refusal::malformed("a dissection has one root for each cut"));
@@ -256,7 +258,7 @@ impl<S: Store> Court<S> {
         spot.present += 1;
         match game.standing {
             Standing::Queued => dispute.games.put(game),
-            _ => self.prompt(dispute, game),
+            Standing::Playing | Standing::Lost(_) => self.prompt(dispute, game),
         }
         Done::Arrived { ahead }
     }

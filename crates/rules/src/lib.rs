@@ -11,6 +11,9 @@
 //! changes nothing. And no call does work in proportion to the number of games: what fans out is
 //! left in the dispute as chores, for later ticks.
 
+// A new kind of act, or a new state, must not compile until every rule has said what to do with it.
+#![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 mod admin;
 mod answer;
 mod blocks;

@@ -114,7 +114,7 @@ impl Item for Spot {
     fn deadline(&self) -> Option<LogTime> {
         match self.state {
             SpotState::Demanded(debt) => Some(debt.deadline),
-            _ => None,
+            SpotState::Dissected | SpotState::Unproven | SpotState::Upheld => None,
         }
     }
 }

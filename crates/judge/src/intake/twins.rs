@@ -52,10 +52,8 @@ impl Twins {
 }
 
 fn step(act: &Act) -> Option<Step> {
-    match act {
-        Act::Prove { answer, node, step, .. } => Some((*answer, *node, *step)),
-        _ => None,
-    }
+    let Act::Prove { answer, node, step, .. } = *act else { return None };
+    Some((answer, node, step))
 }
 
 impl Twin {

@@ -70,7 +70,12 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
             json!({ "act": "prove", "answer": answer, "node": node.0, "step": step.0 })
         }
         Act::Contradict(evidence) => json!({ "act": "contradict", "answer": evidence.answer }),
-        _ => json!({ "act": "other" }),
+        Act::Stake { .. }
+        | Act::Unstake { .. }
+        | Act::Offer { .. }
+        | Act::Issue { .. }
+        | Act::Register(_)
+        | Act::Amend { .. } => json!({ "act": "other" }),
     };
     merge(fields, json!({ "bytes": encoded_len(act) }))
 }

@@ -140,7 +140,15 @@ impl History {
             Act::Dissect { interval, ref roots, .. } => {
                 answer.dissections.insert(interval, (roots.clone(), moment)).is_none()
             }
-            _ => true,
+            Act::Claim(_)
+            | Act::Prove { .. }
+            | Act::Contradict(_)
+            | Act::Stake { .. }
+            | Act::Unstake { .. }
+            | Act::Offer { .. }
+            | Act::Issue { .. }
+            | Act::Register(_)
+            | Act::Amend { .. } => true,
         };
         let (party, story) = (self.hosts[&by], &mut self.story);
         require!(story, Durability, is_new, "{party} has had {act:?} accepted twice");

@@ -103,13 +103,12 @@ impl Planner {
         let Place { line, interval, round, next_move: NextMove::Undecided } = dispute[place] else {
             return;
         };
-        dispute[place].next_move = match act {
-            Act::Pick { segment, .. } => {
-                let next = self.course().segment(interval, segment);
-                let next = next.expect("a strategy picks one of the interval's segments");
-                NextMove::Pick(act, self.reach(dispute, line, next, round + 1))
-            }
-            _ => NextMove::Proof(act),
+        dispute[place].next_move = if let Act::Pick { segment, .. } = act {
+            let next = self.course().segment(interval, segment);
+            let next = next.expect("a strategy picks one of the interval's segments");
+            NextMove::Pick(act, self.reach(dispute, line, next, round + 1))
+        } else {
+            NextMove::Proof(act)
         };
         dispute.decided_at = self.now;
         for game in &mut dispute.games {
