@@ -4,6 +4,8 @@
 //! encrypted nor authenticated, and carries the keys to the run's credits: it belongs on a test
 //! network.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{AnswerId, AnswerNo, Receipt};
 use tollgate_wire::Cluster;
@@ -48,6 +50,8 @@ pub struct Conduct {
     pub cache_mib: Option<u32>,
     /// Whether a storm's servers make no move until all its games are open.
     pub hold_back: bool,
+    /// How many connections to each replica a storm's false challengers are spread over.
+    pub mob_connections: NonZeroU32,
 }
 
 /// How far the run has got.

@@ -53,6 +53,9 @@ pub struct Args {
     /// Processes for the watchers; only watchers in one process share their replays
     #[arg(long, value_name = "N", default_value = "1")]
     watcher_shares: NonZeroU32,
+    /// Spread each storm's false challengers over this many connections to each replica
+    #[arg(long, value_name = "N", default_value = "1")]
+    mob_connections: NonZeroU32,
     /// The memory that each process of parties keeps traces in [default: a sixteenth of all]
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<u32>,
@@ -132,7 +135,11 @@ impl Args {
                 servers: self.server_shares,
                 watchers: self.watcher_shares,
             },
-            conduct: Conduct { cache_mib: self.cache_mib, hold_back: self.hold_back },
+            conduct: Conduct {
+                cache_mib: self.cache_mib,
+                hold_back: self.hold_back,
+                mob_connections: self.mob_connections,
+            },
             history: self.history.clone(),
             explorer: self.explorer,
         })

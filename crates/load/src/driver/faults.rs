@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use rand::seq::IndexedRandom;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
+use tollgate_wire::REPLICAS;
 
 use super::{POLL, Run};
 use crate::clock::Moment;
@@ -48,6 +49,9 @@ impl Run {
 
     async fn make_fault(&self, zero: Moment, index: usize, fault: &Fault) -> Result<()> {
         self.clock.sleep_until(zero + fault.at_s.0).await;
+        if fault.harm == Harm::Transfer {
+            return self.transfer(zero).await;
+        }
         let hosts = self.victims(index, fault).await?;
         let began = self.clock.now();
         self.apply("fault", zero, fault.harm, &hosts, Site::harm)?;
@@ -70,6 +74,12 @@ impl Run {
         self.on_site(|site| hosts.iter().try_for_each(|host| change(site, *host, harm)))
             .transpose()?;
         let done = self.clock.now();
+        let has_majority =
+            Host::replicas().filter(|it| self.is_unharmed(*it)).count() > REPLICAS / 2;
+        self.monitor
+            .lock()
+            .clock
+            .handle_majority(if has_majority { began } else { done }, has_majority);
         eprintln!(
             "{:>5.1} s  {kind}: {} {}",
             began.since(zero).as_secs_f64(),
@@ -86,14 +96,9 @@ impl Run {
         Ok(match fault.on {
             Target::StormServers | Target::Watchers => shares_hit(&self.plan, self.split, index),
             Target::Judges => Host::replicas().collect(),
-            Target::Leader => loop {
-                match self.leader() {
-                    Some(leader) => break vec![leader],
-                    None => sleep(POLL).await,
-                }
-            },
+            Target::Leader => vec![self.next_leader().await],
             Target::Followers => {
-                let (leader, count) = (self.leader(), fault.count as usize);
+                let (leader, count) = (self.leader(Instant::now() - FRESH), fault.count as usize);
                 let is_free = |host: &Host| Some(*host) != leader && self.is_unharmed(*host);
                 let free: Vec<_> = Host::replicas().filter(is_free).collect();
                 ensure!(
@@ -106,9 +111,24 @@ impl Run {
         })
     }
 
+    /// The replica that leads, or else the next to.
+    pub(super) async fn next_leader(&self) -> Host {
+        self.leader_after(Instant::now() - FRESH).await
+    }
+
+    /// Waits until a replica has said, after `since`, that it leads.
+    pub(super) async fn leader_after(&self, since: Instant) -> Host {
+        loop {
+            match self.leader(since.max(Instant::now() - FRESH)) {
+                Some(leader) => return leader,
+                None => sleep(POLL).await,
+            }
+        }
+    }
+
     /// One that is cut off may think that it leads, but it orders nothing.
-    fn leader(&self) -> Option<Host> {
-        let leader = self.monitor.lock().leader(Instant::now() - FRESH);
+    fn leader(&self, since: Instant) -> Option<Host> {
+        let leader = self.monitor.lock().leader(since);
         leader.map(Host::Replica).filter(|host| self.is_unharmed(*host))
     }
 

@@ -5,6 +5,7 @@ mod backlog;
 mod census;
 mod faults;
 mod figures;
+mod freeze;
 mod http;
 mod hub;
 mod monitor;
@@ -14,6 +15,7 @@ mod report;
 mod sampler;
 mod surge;
 mod tally;
+mod transfer;
 mod viewer;
 mod violations;
 

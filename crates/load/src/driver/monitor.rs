@@ -10,6 +10,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_wire::ReplicaId;
 
+use super::freeze::ClockRecord;
 use super::{Run, http};
 use crate::site::{Host, Usage};
 
@@ -52,6 +53,7 @@ pub struct Monitor {
     cpu_s: BTreeMap<(ReplicaId, u32), (f64, f64)>,
     rss_mib: BTreeMap<ReplicaId, f64>,
     worst: JudgeReport,
+    pub clock: ClockRecord,
 }
 
 impl Monitor {
@@ -121,6 +123,7 @@ impl Run {
         self.monitor.lock().handle_status(replica, status.clone());
         let (Status { role, term, log_time_ms, applied, .. }, returned) =
             (&status, self.clock.now());
+        self.monitor.lock().clock.handle_reading(returned, *log_time_ms);
         let line = json!({
             "kind": "status", "replica": replica, "sent_us": sent, "returned_us": returned,
             "role": role, "term": term, "log_time_ms": log_time_ms, "applied": applied,

@@ -11,6 +11,7 @@ use super::audit::Findings;
 use super::figures::{Figure, Spread, Wait, longest_outage_s};
 use super::monitor::JudgeReport;
 use super::tally::{Beat, Fight, Tally};
+use super::transfer::Transfers;
 use super::violations::Broken;
 use crate::clock::Moment;
 use crate::control::{Ending, Purchased, Spent};
@@ -36,6 +37,8 @@ pub struct Report {
     storm_receipt_ms: Spread,
     purchase_ms: Spread,
     longest_outage_s: Figure,
+    longest_freeze_s: Figure,
+    transfers: Transfers,
     judge: JudgeReport,
     replicas_pinned: bool,
     party_cpu_s: Figure,
@@ -103,6 +106,8 @@ impl Run {
             storm_receipt_ms: Spread::of(in_storm.copied().map(ms)),
             purchase_ms: Spread::of(purchases.map(ms)),
             longest_outage_s: Figure(longest_outage_s(&claims)),
+            longest_freeze_s: Figure(self.monitor.lock().clock.longest_freeze_s(zero, ended)),
+            transfers: tally.transfers,
             judge,
             replicas_pinned: self.site.lock().as_ref().is_some_and(Site::has_pinned_replicas),
             party_cpu_s: Figure(players().map(|spent| spent.cpu_s).sum()),
@@ -233,6 +238,10 @@ impl fmt::Display for Report {
         writeln!(f, "  in a storm       {}", self.storm_receipt_ms)?;
         writeln!(f, "whole purchase, ms {}", self.purchase_ms)?;
         writeln!(f, "longest outage     {:.2} s", self.longest_outage_s.0)?;
+        writeln!(f, "longest freeze     {:.2} s", self.longest_freeze_s.0)?;
+        if let Transfers { tried: tried @ 1.., moved } = self.transfers {
+            writeln!(f, "transfers          {moved} of {tried} moved the lead")?;
+        }
         writeln!(f, "worst checks       {largest_check_bytes} bytes, {slowest_check_us} us")?;
         writeln!(f, "  by the clock     {longest_reading_us} us")?;
         if let (Some(cpu_s), Some(mib)) = (self.judge.cpu_s, self.judge.peak_rss_mib) {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use tollgate_protocol::{AnswerId, AnswerNo};
 
+use super::transfer::Transfers;
 use super::violations::{Broken, Violations};
 use crate::clock::Moment;
 use crate::control::{Ending, Filed, Note, Purchased, Spent, Stub};
@@ -12,6 +13,7 @@ use crate::plan::{Contest, Plan, Share, Split, Ticket};
 
 #[derive(Default)]
 pub struct Tally {
+    pub transfers: Transfers,
     pub shares: BTreeSet<Share>,
     pub ready: BTreeSet<Share>,
     pub lives: Vec<Life>,

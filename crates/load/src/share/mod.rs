@@ -55,6 +55,8 @@ struct Stage {
     model: Arc<Model>,
     manifest: Manifest,
     client: Client,
+    /// The clients that the parties take in turn. The first is `client`.
+    clients: Vec<Client>,
     clock: Clock,
     phase: watch::Receiver<Phase>,
     scribe: Scribe,
@@ -77,10 +79,17 @@ pub async fn play(options: ShareOptions) -> Result<()> {
         scribe.clone(),
         clock.clone(),
     );
-    let seed = u64::from_le_bytes(tollgate_wire::random());
-    let client = Client::new(briefing.cluster.genesis.clone(), tap.clone(), seed);
+    let connect = |_| {
+        let seed = u64::from_le_bytes(tollgate_wire::random());
+        Client::new(briefing.cluster.genesis.clone(), tap.clone(), seed)
+    };
+    let is_mob = matches!(options.share, Share::Challengers(_));
+    let connections = if is_mob { briefing.conduct.mob_connections.get() } else { 1 };
+    let clients: Vec<_> = (0..connections).map(connect).collect();
+    let client = clients[0].clone();
 
     let perform = {
+        let clients = clients.clone();
         let (client, phase, scribe) = (client.clone(), phase.clone(), scribe.clone());
         async move {
             let manifest = client.models().await.into_iter().find(|it| it.root() == model.root());
@@ -92,6 +101,7 @@ pub async fn play(options: ShareOptions) -> Result<()> {
                 model,
                 manifest,
                 client,
+                clients,
                 clock,
                 phase,
                 scribe,
@@ -127,15 +137,16 @@ impl Stage {
         let cpu_before_s = if is_restart { 0.0 } else { cpu_s() };
         loop {
             tokio::time::sleep(SPENDING_INTERVAL).await;
-            let stats = self.client.stats();
+            let stats: Vec<_> = self.clients.iter().map(Client::stats).collect();
+            let busy = |lane| stats.iter().map(|it| it.busy(lane)).sum();
             self.scribe.note(Note::Spent(Spent {
                 cpu_s: cpu_s() - cpu_before_s,
                 replays: replays(),
-                batches: stats.batches,
-                resent_batches: stats.unanswered,
-                busy_claims: stats.busy(Lane::Claims),
-                busy_challenges: stats.busy(Lane::Challenges),
-                busy_moves: stats.busy(Lane::Moves),
+                batches: stats.iter().map(|it| it.batches).sum(),
+                resent_batches: stats.iter().map(|it| it.unanswered).sum(),
+                busy_claims: busy(Lane::Claims),
+                busy_challenges: busy(Lane::Challenges),
+                busy_moves: busy(Lane::Moves),
             }));
         }
     }
@@ -156,8 +167,8 @@ impl Stage {
     }
 
     fn parties(&self) -> Vec<Party> {
-        let party = |member: &Member| self.client.party(self.briefing.cast.identity(*member));
-        self.members.iter().map(party).collect()
+        let identities = self.members.iter().map(|member| self.briefing.cast.identity(*member));
+        identities.zip(self.clients.iter().cycle()).map(|(it, client)| client.party(it)).collect()
     }
 
     fn honest_setup(&self) -> Setup {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use std::{fmt, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
+use tokio::process::Command;
 use tollgate_catalog::ModelName;
 use tollgate_cluster::{Layout, Node, Ports, Role, Supervisor};
 use tollgate_protocol::{Settings, Terms};
@@ -139,6 +140,13 @@ impl Site {
         Ok(pages)
     }
 
+    /// `tollgate operator` on this cluster, to which a subcommand is to be added.
+    pub fn operator(&self) -> Command {
+        let mut command = Command::new(&self.program);
+        command.arg("operator").arg("--dir").arg(self.layout.dir()).kill_on_drop(true);
+        command
+    }
+
     /// Copies a process's disk for a later [`Harm::Restore`]. Freezing it meanwhile gives just what
     /// a crash would have left.
     pub fn back_up(&mut self, host: Host) -> Result<()> {
@@ -171,6 +179,7 @@ impl Site {
             Harm::Pause => self.supervisor.pause(&name)?,
             Harm::Cut => self.relays.set_cut(host, true),
             Harm::Kill | Harm::Wipe | Harm::Restore | Harm::Lose => self.supervisor.kill(&name)?,
+            Harm::Transfer => bail!("a transfer is the operator's to make, and harms no process"),
         }
         let data = self.layout.data(&name);
         if harm.takes_the_disk() && data.exists() {

@@ -66,7 +66,13 @@ impl Workload {
 
     fn check_fault(&self, fault: &Fault) -> Result<()> {
         let is_loss = fault.harm == Harm::Lose;
-        ensure!(fault.for_s.is_none() == is_loss, "every fault but `lose` has `for_s`");
+        let is_transfer = fault.harm == Harm::Transfer;
+        let lasts = !is_loss && !is_transfer;
+        ensure!(
+            fault.for_s.is_some() == lasts,
+            "every fault but `lose` and `transfer` has `for_s`"
+        );
+        ensure!(!is_transfer || fault.on == Target::Leader, "`transfer` is only on `leader`");
         match fault.on {
             Target::Leader | Target::Judges => {}
             Target::Followers => {
@@ -124,6 +130,8 @@ mod tests {
             ("\"server_play\": [\"prompt\"]", "\"server_play\": [\"throw\"]", "throw"),
             ("[16, 0.6, 64]", "[16, 0.6, 2048]", "context"),
             (pause, r#""do": "pause", "on": "leader""#, "for_s"),
+            (pause, r#""do": "transfer", "on": "leader", "for_s": 3"#, "for_s"),
+            (pause, r#""do": "transfer", "on": "followers""#, "only on `leader`"),
             (pause, r#""do": "lose", "on": "followers", "count": 3"#, "two judge replicas"),
             (pause, r#""do": "wipe", "on": "watchers", "for_s": 1"#, "watchers"),
         ] {

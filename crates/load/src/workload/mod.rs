@@ -111,6 +111,7 @@ pub enum Harm {
     Wipe,
     Restore,
     Lose,
+    Transfer,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,7 +149,7 @@ impl Surge {
 
 impl Harm {
     pub fn ends_the_process(self) -> bool {
-        !matches!(self, Self::Pause | Self::Cut)
+        matches!(self, Self::Kill | Self::Wipe | Self::Restore | Self::Lose)
     }
 
     pub fn takes_the_disk(self) -> bool {
