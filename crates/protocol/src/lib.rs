@@ -34,8 +34,8 @@ pub use name::{AnswerId, BadName, ClusterId, PartyKey};
 pub use order::{Order, Tariff};
 pub use outcome::{By, Done, Fund, Outcome, Refusal, Status, Verdict};
 pub use query::{
-    AccountView, AnswerRef, AnswerView, Counts, Duty, Funds, GameView, Overview, Page, Query,
-    Record, Reply, Scope, Story, StoryRound, Turn,
+    AccountView, AnswerRef, AnswerView, Counts, Duty, Funds, GameView, Obligation, Overview, Page,
+    Query, Record, Reply, Scope, Story, StoryRound, Turn,
 };
 pub use sale::{Decline, Delivery};
 pub use settings::{Genesis, Settings, Terms};

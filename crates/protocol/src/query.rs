@@ -141,10 +141,25 @@ pub struct AccountView {
     pub owed_moves: u64,
     /// Their work.
     pub owed_work: Work,
+    /// What it must stay online for: one entry for each model on which it has anything open.
+    pub obligations: Vec<Obligation>,
     /// The version of its last offer.
     pub offer_version: u64,
     /// What it sells.
     pub offer: Option<Offer>,
+}
+
+/// What a party has open on one model. It can lose all of that unless it runs the model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Obligation {
+    /// The model's root.
+    pub model: Root,
+    /// The answers that it has claimed and that are not settled.
+    pub answers: u64,
+    /// The games that it has started as a challenger and that are not over.
+    pub games: u64,
+    /// None of those answers can be challenged from then on. Games may go on for longer.
+    pub last_window_closes_at: LogTime,
 }
 
 /// A party's credits. The first four hold all that it has; the rest are the totals that acts name.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    AnswerNo, Done, Fund, Manifest, Piece, Refusal, Status, Stream, Task, Token,
+    AnswerNo, Done, Fund, Manifest, Piece, Refusal, Side, Status, Stream, Task, Token,
 };
 
 use crate::Quote;
@@ -66,6 +66,7 @@ impl<S: Store> Court<S> {
         self.ledger.escrow(answer.user, answer.price);
         self.ledger.lock(answer.server, answer.collateral);
         self.ledger[answer.server].record.claimed += 1;
+        self.ledger[answer.server].obligations.open(Side::Server, answer);
         self.head.counts.claimed += 1;
         self.store.write(Table::Answers, &answer.key(), answer);
         self.store.put(Table::Tokens, &answer.key(), tokens.clone());

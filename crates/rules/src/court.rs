@@ -15,7 +15,7 @@ use crate::store::{FIRST_TOKENS, Rows, Store, Table};
 use crate::{ForeignStore, quote};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 10;
+pub const FORMAT: u32 = 11;
 
 pub(crate) struct Court<S> {
     pub store: S,
@@ -47,7 +47,7 @@ pub(crate) struct Head {
 }
 
 /// A model's place among those registered.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ModelNo(u32);
 
 impl<S: Store> Court<S> {

@@ -75,6 +75,7 @@ impl<S: Store> Court<S> {
             self.reach(dispute, None, whole, ends, challenger);
         }
         let game = dispute.enter(challenger, wager);
+        self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
         self.head.counts.games += 1;
         self.head.counts.open_games += 1;
         Ok(self.arrive(dispute, game))

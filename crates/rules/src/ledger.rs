@@ -11,6 +11,7 @@ use tollgate_protocol::{Credits, Fund, Funds, Offer, PartyKey, Record, Refusal};
 
 use crate::blocks::Blocks;
 use crate::clock::Clock;
+use crate::obligations::Obligations;
 use crate::store::{Rows, Store, Table};
 
 /// An account's place in the order of opening.
@@ -25,6 +26,7 @@ pub(crate) struct Account {
     pub funds: Funds,
     pub clock: Clock,
     pub record: Record,
+    pub obligations: Obligations,
     pub offer_version: u64,
     pub offer: Option<Box<Offer>>,
     #[borsh(skip)]
@@ -106,9 +108,18 @@ impl Ledger {
 
     pub fn issue(&mut self, key: PartyKey, amount: Credits) {
         let to = self.find(key).unwrap_or_else(|| {
-            let (funds, clock, record) = Default::default();
+            let (funds, clock, record, obligations) = Default::default();
             let (offer_version, offer, unsaved) = (0, None, false);
-            self.push(Account { key, funds, clock, record, offer_version, offer, unsaved })
+            self.push(Account {
+                key,
+                funds,
+                clock,
+                record,
+                obligations,
+                offer_version,
+                offer,
+                unsaved,
+            })
         });
         self.issued += amount;
         self[to].funds.balance += amount;

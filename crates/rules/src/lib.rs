@@ -27,6 +27,7 @@ mod few;
 mod game;
 mod ledger;
 mod news;
+mod obligations;
 mod packed;
 mod query;
 mod quote;

@@ -26,7 +26,10 @@ impl<S: Store> Rules<S> {
             Query::Offers { from } => {
                 let sellers = ledger.sellers.range(account_from(*from)..);
                 let sellers = sellers.map(|&no| (no.0.into(), no));
-                Reply::Offers(page(sellers, |no| (4, [self.account(no)])))
+                Reply::Offers(page(sellers, |no| {
+                    let account = self.account(no);
+                    (4 + account.obligations.len(), [account])
+                }))
             }
             Query::Answer { answer, games_from } => {
                 Reply::Answer(self.answer(*answer, *games_from))
@@ -60,6 +63,7 @@ impl<S: Store> Rules<S> {
             allowance_ms: account.clock.allowance.left_ms(&self.court.genesis.settings, self.now()),
             owed_moves: account.clock.owed_moves,
             owed_work: account.clock.owed_work,
+            obligations: account.obligations.view(|model| self.court.manifest(model).root()),
             offer_version: account.offer_version,
             offer: account.offer.as_deref().cloned(),
         }

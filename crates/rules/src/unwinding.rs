@@ -2,7 +2,7 @@
 //! dissections. There may be any number of each, so they are dealt with one chore at a time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Credits, Refusal};
+use tollgate_protocol::{Credits, Refusal, Side};
 
 use crate::court::Court;
 use crate::dispute::{Dispute, Game, Wager};
@@ -107,6 +107,7 @@ impl<S: Store> Court<S> {
         let Wager { bond, reserve, .. } = dispute.wager(game);
         self.ledger.unlock(challenger, bond + reserve);
         self.ledger[challenger].record.challenges_won += 1;
+        self.ledger[challenger].obligations.close(Side::Challenger, &dispute.answer);
         let left = dispute.left();
         if left.winning_path.contains(&game.spot) {
             self.ledger.reward(server, challenger, left.share());

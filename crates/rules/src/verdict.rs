@@ -1,6 +1,6 @@
 //! How games end and answers are settled, and who gets what.
 
-use tollgate_protocol::{By, Contradiction, Credits, Event, Refusal, Status};
+use tollgate_protocol::{By, Contradiction, Credits, Event, Refusal, Side, Status};
 
 use crate::Rules;
 use crate::answer::Answer;
@@ -51,6 +51,7 @@ impl<S: Store> Court<S> {
         self.ledger.award(challenger, server, bond - burned);
         self.ledger.unlock(challenger, reserve);
         self.ledger[challenger].record.challenges_lost += 1;
+        self.ledger[challenger].obligations.close(Side::Challenger, &dispute.answer);
         dispute.open_games -= 1;
         self.head.counts.open_games -= 1;
         self.events.push(Event::Dismissed { answer, challenger: self.ledger[challenger].key, by });
@@ -90,6 +91,7 @@ impl<S: Store> Court<S> {
     fn settle(&mut self, answer: &mut Answer, status: Status) {
         assert_eq!(answer.settled, Status::Pending, "an answer is settled once");
         answer.settled = status;
+        self.ledger[answer.server].obligations.close(Side::Server, answer);
         let server = self.ledger[answer.server].key;
         self.events.push(Event::Settled { answer: answer.no, id: answer.id, server, status });
     }

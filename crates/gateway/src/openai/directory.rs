@@ -166,6 +166,7 @@ mod tests {
             allowance_ms: 0,
             owed_moves: 0,
             owed_work: Work(0),
+            obligations: vec![],
             offer_version: 1,
             offer: Some(Offer {
                 name: name.to_owned(),

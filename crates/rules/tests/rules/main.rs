@@ -10,6 +10,7 @@ mod damage;
 mod games;
 mod hostile;
 mod money;
+mod obligations;
 mod properties;
 mod reference;
 mod toy;

@@ -2,8 +2,8 @@
 
 use tollgate_protocol::{
     AccountView, AnswerRef, AnswerView, Counts, Duty, FloorSpeed, Funds, GameView, Lengths,
-    Manifest, Offer, Overview, Page, Query, Receipt, Record, Reply, Scope, Settings, Story,
-    StoryRound, Tariff, Terms, Transcript, Turn, Verdict,
+    Manifest, Obligation, Offer, Overview, Page, Query, Receipt, Record, Reply, Scope, Settings,
+    Story, StoryRound, Tariff, Terms, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -27,8 +27,9 @@ messages! {
     FloorSpeed => FloorSpeed { prefill_ns, decode_ns, attention_ns, step_ns, move_ns }
 
     AccountView => AccountView {
-        key, funds, record, allowance_ms, owed_moves, owed_work, offer_version, offer
+        key, funds, record, allowance_ms, owed_moves, owed_work, obligations, offer_version, offer
     }
+    Obligation => Obligation { model, answers, games, last_window_closes_at }
     Funds => Funds { balance, escrowed, stake, locked, total_issued, total_staked, total_unstaked }
     Record => Record { claimed, paid, overturned, challenges_won, challenges_lost }
     Offer => Offer { name, endpoint, model, tariff }

@@ -1,0 +1,71 @@
+//! What each party must stay online for, by model.
+//!
+//! A party that restarts has to know whether it is leaving answers or games behind, and its disk
+//! may be empty. Finding them could take a scan of millions of rows, so they are counted as they
+//! come and go.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{LogTime, Obligation, Root, Side};
+
+use crate::answer::Answer;
+use crate::court::ModelNo;
+use crate::few::Few;
+
+/// One party's. It has an entry only for the models on which something is open.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Obligations(Few<Entry>);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Entry {
+    model: ModelNo,
+    answers: u64,
+    games: u64,
+    last_window_closes_at: LogTime,
+}
+
+impl Entry {
+    fn count(&mut self, side: Side) -> &mut u64 {
+        match side {
+            Side::Server => &mut self.answers,
+            Side::Challenger => &mut self.games,
+        }
+    }
+}
+
+impl Obligations {
+    /// The party has claimed `answer`, or has challenged it.
+    pub fn open(&mut self, side: Side, answer: &Answer) {
+        let place = self.place(answer.model).unwrap_or_else(|| {
+            let (model, last_window_closes_at) = (answer.model, answer.window_closes_at);
+            self.0.push(Entry { model, answers: 0, games: 0, last_window_closes_at });
+            self.0.len() - 1
+        });
+        let entry = &mut self.0[place];
+        *entry.count(side) += 1;
+        entry.last_window_closes_at = entry.last_window_closes_at.max(answer.window_closes_at);
+    }
+
+    /// The party's `answer` is settled, or its game on it is over.
+    pub fn close(&mut self, side: Side, answer: &Answer) {
+        let place = self.place(answer.model).expect("only what was opened is closed");
+        let entry = &mut self.0[place];
+        *entry.count(side) -= 1;
+        if entry.answers + entry.games == 0 {
+            self.0.remove(place);
+        }
+    }
+
+    pub fn view(&self, root_of: impl Fn(ModelNo) -> Root) -> Vec<Obligation> {
+        let view = |&Entry { model, answers, games, last_window_closes_at }| Obligation {
+            model: root_of(model),
+            answers,
+            games,
+            last_window_closes_at,
+        };
+        self.0.iter().map(view).collect()
+    }
+
+    fn place(&self, model: ModelNo) -> Option<usize> {
+        self.0.iter().position(|entry| entry.model == model)
+    }
+}
