@@ -63,7 +63,7 @@ impl Client {
         ask!(self, Query::Account(party) => Account)
     }
 
-    /// Every account that has an offer.
+    /// Every bonded account whose offer has not expired.
     pub async fn offers(&self) -> Vec<AccountView> {
         let (mut offers, mut next) = (vec![], Some(0));
         while let Some(from) = next {

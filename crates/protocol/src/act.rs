@@ -69,7 +69,7 @@ pub enum Act {
         /// All that it has ever unstaked, this included.
         total: Credits,
     },
-    /// A server says what it sells, or that it sells nothing.
+    /// A server says what it sells, or that it sells nothing. The same offer again renews it.
     Offer {
         /// Higher than that of its last offer.
         version: u64,
@@ -119,7 +119,7 @@ pub struct Offer {
     pub endpoint: String,
     /// The model that it runs.
     pub model: Root,
-    /// The least that it accepts.
+    /// What it charges. It accepts no more than that either, since its collateral follows the price.
     pub tariff: Tariff,
 }
 

@@ -35,9 +35,9 @@ pub use order::{Order, Tariff};
 pub use outcome::{By, Done, Fund, Outcome, Refusal, Status, Verdict};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Duty, Funds, GameView, Obligation, Overview, Page,
-    Query, Record, Reply, Scope, Story, StoryRound, Turn,
+    Query, RecentSales, Record, Reply, Scope, Story, StoryRound, Turn,
 };
-pub use sale::{Decline, Delivery};
+pub use sale::{CROWDING, Decline, Delivery};
 pub use settings::{Genesis, Settings, Terms};
 pub use signed::{Identity, Signable, Signed};
 pub use tokens::{CHUNK_TOKENS, Chunk, Stream};

@@ -19,7 +19,7 @@ pub enum Query {
     Models,
     /// One party's account.
     Account(PartyKey),
-    /// The accounts that have an offer.
+    /// The bonded accounts whose offer has not expired.
     Offers {
         /// 0, or the last page's `next`.
         from: u64,
@@ -63,13 +63,15 @@ pub enum Reply {
     Duties(Page<Duty>),
 }
 
-/// Either name of an answer.
+/// A way to name an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AnswerRef {
     /// The name that users know.
     Id(AnswerId),
     /// The name that moves use.
     No(AnswerNo),
+    /// Whichever answer has used up the purchase that this id is for. It may have another id.
+    Purchase(AnswerId),
 }
 
 /// A set of answers.
@@ -145,8 +147,21 @@ pub struct AccountView {
     pub obligations: Vec<Obligation>,
     /// The version of its last offer.
     pub offer_version: u64,
-    /// What it sells.
+    /// Its last offer, whether or not that is still listed.
     pub offer: Option<Offer>,
+    /// When that offer expires.
+    pub offer_expires_at: LogTime,
+    /// How many of its latest answers are under challenge.
+    pub recent: RecentSales,
+}
+
+/// A server's latest answers: at least its last 64, and at least those of its last minute of selling.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecentSales {
+    /// How many they are.
+    pub sold: u32,
+    /// How many of them have a game open. An answer counts once, however many games it has.
+    pub challenged: u32,
 }
 
 /// What a party has open on one model. It can lose all of that unless it runs the model.

@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use crate::{Credits, Excerpt, Receipt, Refusal, Signed, Tariff};
 
+/// A server shares its time among its buyers, so a run may take this many times its work at the floor
+/// speed. An order must not expire sooner.
+pub const CROWDING: u64 = 4;
+
 /// One message of a sale: excerpts in order from the first token on, and then one of the others.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Delivery {
@@ -24,9 +28,10 @@ pub enum Decline {
     /// The order names a server or a model that is not at this endpoint.
     #[error("that server does not sell that model here; read its offer again")]
     NotOffered,
-    /// The order pays less than the server asks.
-    #[error("the tariff is below the server's; read its offer again")]
-    Underpriced {
+    /// The order pays less than the server asks, or more. A higher price would lock more of the
+    /// server's stake, and so let the buyer choose what the server risks.
+    #[error("the tariff is not the server's; read its offer again")]
+    WrongTariff {
         /// What it asks.
         tariff: Tariff,
     },
@@ -67,7 +72,7 @@ impl Decline {
             }
             Self::Refused(_)
             | Self::NotOffered
-            | Self::Underpriced { .. }
+            | Self::WrongTariff { .. }
             | Self::Expiring { .. }
             | Self::Unfunded { .. } => None,
         }

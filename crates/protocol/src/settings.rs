@@ -95,7 +95,7 @@ impl Settings {
 )]
 #[serde(default, deny_unknown_fields)]
 pub struct Terms {
-    /// The stake, free or locked, that makes a party bonded. Only bonded parties claim and
+    /// The stake, free or locked, that makes a party bonded. Only bonded parties offer, claim and
     /// challenge, and each is guaranteed a share of the judge.
     pub min_stake: Credits,
     /// What a challenge stands to lose, on top of as much as its game's fees.
@@ -108,6 +108,8 @@ pub struct Terms {
     /// The share of a lost bond or collateral that nobody gets, so that losing to an accomplice is
     /// never free.
     pub burn_percent: u8,
+    /// How long an offer is listed, unless its server posts it again.
+    pub offer_lifetime_ms: u64,
 }
 
 impl Default for Terms {
@@ -118,17 +120,21 @@ impl Default for Terms {
             collateral_multiple: 100,
             fee_per_work_ms: Credits(1),
             burn_percent: 50,
+            offer_lifetime_ms: 3_600_000,
         }
     }
 }
 
 impl Terms {
-    /// Checks that a loser always burns something and a winner always gets something.
+    /// Checks that a loser always burns something, a winner always gets something, and a server has
+    /// time to renew its offer.
     pub fn check(&self) -> Result<(), Refusal> {
-        if (1..100).contains(&self.burn_percent) {
-            Ok(())
-        } else {
-            Err(Refusal::malformed("the burn must be from 1 to 99 percent"))
+        if !(1..100).contains(&self.burn_percent) {
+            return Err(Refusal::malformed("the burn must be from 1 to 99 percent"));
         }
+        if self.offer_lifetime_ms < 1000 {
+            return Err(Refusal::malformed("an offer must be listed for at least a second"));
+        }
+        Ok(())
     }
 }

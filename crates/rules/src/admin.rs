@@ -48,7 +48,14 @@ impl<S: Store> Court<S> {
         }
         let account = &mut self.ledger[party];
         (account.offer_version, account.offer) = (version, offer.cloned().map(Box::new));
+        account.offer_expires_at = self.head.now.after(self.head.terms.offer_lifetime_ms);
         Ok(())
+    }
+
+    /// Whether a seller's offer is shown to buyers. That is a comparison, so no entry has to look for
+    /// the offers that have lapsed.
+    pub fn is_listed(&self, seller: AccountNo) -> bool {
+        self.head.now < self.ledger[seller].offer_expires_at && self.bonded(Some(seller)).is_ok()
     }
 
     pub fn issue(&mut self, signer: PartyKey, to: PartyKey, total: Credits) -> Result<(), Refusal> {

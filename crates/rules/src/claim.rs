@@ -67,6 +67,7 @@ impl<S: Store> Court<S> {
         self.ledger.lock(answer.server, answer.collateral);
         self.ledger[answer.server].record.claimed += 1;
         self.ledger[answer.server].obligations.open(Side::Server, answer);
+        self.ledger[answer.server].recent.sell(answer.no, answer.claimed_at);
         self.head.counts.claimed += 1;
         self.store.write(Table::Answers, &answer.key(), answer);
         self.store.put(Table::Tokens, &answer.key(), tokens.clone());

@@ -15,7 +15,7 @@ use crate::store::{FIRST_TOKENS, Rows, Store, Table};
 use crate::{ForeignStore, quote};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 11;
+pub const FORMAT: u32 = 12;
 
 pub(crate) struct Court<S> {
     pub store: S,

@@ -74,6 +74,9 @@ impl<S: Store> Court<S> {
             let ends = (answer.start_root, answer.root);
             self.reach(dispute, None, whole, ends, challenger);
         }
+        if dispute.open_games == 0 {
+            self.ledger[dispute.answer.server].recent.challenge(dispute.answer.no);
+        }
         let game = dispute.enter(challenger, wager);
         self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
         self.head.counts.games += 1;

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Credits, Fund, Funds, Offer, PartyKey, Record, Refusal};
+use tollgate_protocol::{Credits, Fund, Funds, LogTime, Offer, PartyKey, Record, Refusal};
 
 use crate::blocks::Blocks;
 use crate::clock::Clock;
 use crate::obligations::Obligations;
+use crate::recent::Recent;
 use crate::store::{Rows, Store, Table};
 
 /// An account's place in the order of opening.
@@ -27,13 +28,30 @@ pub(crate) struct Account {
     pub clock: Clock,
     pub record: Record,
     pub obligations: Obligations,
+    pub recent: Recent,
     pub offer_version: u64,
     pub offer: Option<Box<Offer>>,
+    pub offer_expires_at: LogTime,
     #[borsh(skip)]
     unsaved: bool,
 }
 
 impl Account {
+    fn new(key: PartyKey) -> Self {
+        Self {
+            key,
+            funds: Funds::default(),
+            clock: Clock::default(),
+            record: Record::default(),
+            obligations: Obligations::default(),
+            recent: Recent::default(),
+            offer_version: 0,
+            offer: None,
+            offer_expires_at: LogTime(0),
+            unsaved: false,
+        }
+    }
+
     pub fn staked(&self) -> Credits {
         self.funds.stake + self.funds.locked
     }
@@ -47,7 +65,7 @@ pub(crate) struct Ledger {
     last_signer: Option<(PartyKey, AccountNo)>,
     /// A tree, since a vector would now and then have one act move a megabyte.
     unsaved: BTreeSet<AccountNo>,
-    /// The accounts that have an offer.
+    /// The accounts that have an offer, listed or not.
     pub sellers: BTreeSet<AccountNo>,
     pub issued: Credits,
     pub burned: Credits,
@@ -107,20 +125,7 @@ impl Ledger {
     }
 
     pub fn issue(&mut self, key: PartyKey, amount: Credits) {
-        let to = self.find(key).unwrap_or_else(|| {
-            let (funds, clock, record, obligations) = Default::default();
-            let (offer_version, offer, unsaved) = (0, None, false);
-            self.push(Account {
-                key,
-                funds,
-                clock,
-                record,
-                obligations,
-                offer_version,
-                offer,
-                unsaved,
-            })
-        });
+        let to = self.find(key).unwrap_or_else(|| self.push(Account::new(key)));
         self.issued += amount;
         self[to].funds.balance += amount;
         self[to].funds.total_issued += amount;

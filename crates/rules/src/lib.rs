@@ -31,6 +31,7 @@ mod obligations;
 mod packed;
 mod query;
 mod quote;
+mod recent;
 mod roll;
 mod shelf;
 mod spot;

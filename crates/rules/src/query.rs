@@ -27,8 +27,8 @@ impl<S: Store> Rules<S> {
                 let sellers = ledger.sellers.range(account_from(*from)..);
                 let sellers = sellers.map(|&no| (no.0.into(), no));
                 Reply::Offers(page(sellers, |no| {
-                    let account = self.account(no);
-                    (4 + account.obligations.len(), [account])
+                    let listed = self.court.is_listed(no).then(|| self.account(no));
+                    (listed.as_ref().map_or(1, |account| 4 + account.obligations.len()), listed)
                 }))
             }
             Query::Answer { answer, games_from } => {
@@ -66,6 +66,8 @@ impl<S: Store> Rules<S> {
             obligations: account.obligations.view(|model| self.court.manifest(model).root()),
             offer_version: account.offer_version,
             offer: account.offer.as_deref().cloned(),
+            offer_expires_at: account.offer_expires_at,
+            recent: account.recent.sales(),
         }
     }
 
@@ -74,6 +76,7 @@ impl<S: Store> Rules<S> {
         let answer = match name {
             AnswerRef::Id(id) => court.purchased(id).filter(|answer| answer.id == id)?,
             AnswerRef::No(no) => court.answer(no).ok()?,
+            AnswerRef::Purchase(id) => court.purchased(id)?,
         };
         let disputed = self.shelf.read(&court.store, answer.no, |dispute| {
             let games = dispute.games.iter_from(&court.store, account_from(games_from).0);

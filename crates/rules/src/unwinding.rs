@@ -51,6 +51,9 @@ impl Dispute {
 impl<S: Store> Court<S> {
     /// Ends every game on a settled answer at a stroke.
     pub fn close(&mut self, dispute: &mut Dispute, unwinding: Unwinding) {
+        if dispute.open_games > 0 {
+            self.ledger[dispute.answer.server].recent.clear(dispute.answer.no);
+        }
         self.head.counts.open_games -= u64::from(std::mem::take(&mut dispute.open_games));
         dispute.unwinding = Some(unwinding);
     }

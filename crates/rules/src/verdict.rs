@@ -56,6 +56,7 @@ impl<S: Store> Court<S> {
         self.head.counts.open_games -= 1;
         self.events.push(Event::Dismissed { answer, challenger: self.ledger[challenger].key, by });
         if dispute.open_games == 0 {
+            self.ledger[server].recent.clear(answer);
             self.events.push(Event::Cleared { answer, server: self.ledger[server].key });
         }
     }

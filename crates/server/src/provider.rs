@@ -14,7 +14,7 @@ pub struct Provider {
     pub identity: Identity,
     /// What its offer calls it.
     pub name: String,
-    /// The least that it accepts.
+    /// What it charges.
     pub tariff: Tariff,
     /// What to bring its stake up to when it opens, as far as its balance goes.
     pub stake: Credits,

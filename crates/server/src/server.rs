@@ -183,8 +183,8 @@ impl Shared {
         let (order, manifest) = (&signed.body, &self.config.manifest);
         let provider = self.providers.get(&order.server).filter(|_| order.model == manifest.root());
         let tariff = provider.ok_or(Decline::NotOffered)?.tariff;
-        if !order.tariff.covers(tariff) {
-            return Err(Decline::Underpriced { tariff });
+        if order.tariff != tariff {
+            return Err(Decline::WrongTariff { tariff });
         }
         manifest.admits(&order.task)?;
         if prompt.len() != order.task.prompt_len as usize

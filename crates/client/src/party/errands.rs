@@ -104,18 +104,19 @@ impl Party {
         self.ensure(Act::Register(Box::new(manifest))).await
     }
 
-    /// Sees that the party's listing is `offer`.
+    /// Sees that the party's listing is `offer`, and gives that a whole lifetime from now.
     pub async fn offer(&self, offer: Option<Offer>) -> Result<(), Refusal> {
+        let mut is_posted = false;
         loop {
             let account = self.client().account(self.key()).await;
             let (version, listed) = account.map_or((0, None), |it| (it.offer_version, it.offer));
-            if listed == offer {
+            if listed == offer && (is_posted || offer.is_none()) {
                 return Ok(());
             }
             let act = Act::Offer { version: version + 1, offer: offer.clone().map(Box::new) };
             match self.act(act).await {
                 // The version was taken, by this offer or by another: look again.
-                Err(Refusal::Repeated) => {}
+                Err(Refusal::Repeated) => is_posted = true,
                 outcome => return outcome.map(drop),
             }
         }

@@ -6,8 +6,8 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, AnswerRef, CHUNK_TOKENS, Credits, Decline, Delivery, Fund, Lengths, LogTime, Order,
-    Receipt, Refusal, Side, Signed, Task, Token,
+    AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, Credits, Decline, Delivery, Fund, Lengths,
+    LogTime, Order, Receipt, Refusal, Side, Signed, Task, Token,
 };
 
 use super::evidence::Evidence;
@@ -18,8 +18,6 @@ use super::{Bought, Buyer, Failure, Listing, Purchase};
 const LIFETIME_MS: u64 = 60_000;
 /// How long a server may be silent, beyond the time for the prompt and the longest excerpt.
 const PATIENCE_MS: u64 = 10_000;
-/// A server shares its time among its buyers, so each may get this much less than the floor speed.
-const CROWDING: u64 = 4;
 /// How long the judge may stand still before the user is told so.
 const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
 /// How long to wait for a server that has not said how long.

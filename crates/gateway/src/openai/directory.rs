@@ -168,6 +168,8 @@ mod tests {
             owed_work: Work(0),
             obligations: vec![],
             offer_version: 1,
+            offer_expires_at: Default::default(),
+            recent: Default::default(),
             offer: Some(Offer {
                 name: name.to_owned(),
                 endpoint: String::new(),

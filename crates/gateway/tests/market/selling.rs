@@ -127,7 +127,7 @@ async fn an_order_that_would_not_be_paid_for_is_declined_before_it_runs() {
     assert_eq!(decline(order(|it| it.server = new_identity().key())).await, Decline::NotOffered);
     assert_eq!(decline(order(|it| it.model = Root::from([0; 32]))).await, Decline::NotOffered);
     let cheap = order(|it| it.tariff.output_token = Credits(1));
-    assert_eq!(decline(cheap).await, Decline::Underpriced { tariff: TARIFF });
+    assert_eq!(decline(cheap).await, Decline::WrongTariff { tariff: TARIFF });
     assert!(matches!(decline(order(|it| it.expires_at.0 = 0)).await, Decline::Expiring { .. }));
     let traps: [fn(&mut Order); 5] = [
         |it| it.task.max_tokens = u32::MAX,

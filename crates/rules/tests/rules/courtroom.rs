@@ -250,6 +250,7 @@ impl<S: Store> Courtroom<S> {
         assert_eq!(self.overview().counts.open_games, 0);
         for account in (1..self.parties).map(|party| self.account(Party(party))) {
             let left = [account.funds.locked.0, account.funds.escrowed.0, account.owed_work.0];
+            assert_eq!(account.recent.challenged, 0);
             assert_eq!((left, account.owed_moves), ([0; 3], 0), "{account:?}");
             assert_eq!(account.obligations, []);
         }

@@ -11,6 +11,7 @@ mod games;
 mod hostile;
 mod money;
 mod obligations;
+mod offers;
 mod properties;
 mod reference;
 mod toy;

@@ -101,8 +101,14 @@ fn a_change_of_terms_strands_nothing() {
     room.challenge(WATCHER, wrong);
     room.challenge(RIVAL, right);
     let (bond, fee_per_work_ms, min_stake) = (Credits(1), Credits(9999), STAKE.times(2));
-    let terms =
-        Terms { bond, fee_per_work_ms, min_stake, collateral_multiple: 0, burn_percent: 99 };
+    let terms = Terms {
+        bond,
+        fee_per_work_ms,
+        min_stake,
+        collateral_multiple: 0,
+        burn_percent: 99,
+        ..Terms::default()
+    };
     room.must(OPERATOR, Act::Amend { version: 1, terms: Box::new(terms) });
     assert!(room.rules.is_bonded(WATCHER.key()));
     room.play_out(wrong, &[(SERVER, &lie), (WATCHER, &honest)]);

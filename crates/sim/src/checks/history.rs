@@ -188,7 +188,7 @@ impl History {
             (Query::Answer { answer, .. }, Reply::Answer(None)) => {
                 let was_known = match *answer {
                     AnswerRef::No(no) => no.0 < asked.claimed,
-                    AnswerRef::Id(id) => {
+                    AnswerRef::Id(id) | AnswerRef::Purchase(id) => {
                         self.numbers.get(&id).is_some_and(|no| no.0 < asked.claimed)
                     }
                 };

@@ -2,8 +2,8 @@
 
 use tollgate_protocol::{
     AccountView, AnswerRef, AnswerView, Counts, Duty, FloorSpeed, Funds, GameView, Lengths,
-    Manifest, Obligation, Offer, Overview, Page, Query, Receipt, Record, Reply, Scope, Settings,
-    Story, StoryRound, Tariff, Terms, Transcript, Turn, Verdict,
+    Manifest, Obligation, Offer, Overview, Page, Query, Receipt, RecentSales, Record, Reply, Scope,
+    Settings, Story, StoryRound, Tariff, Terms, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -15,7 +15,9 @@ messages! {
     Settings => Settings {
         arity, challenge_window_ms, response_window_ms, allowance_ms, max_tick_ms, retention_ms
     }
-    Terms => Terms { min_stake, bond, collateral_multiple, fee_per_work_ms, burn_percent }
+    Terms => Terms {
+        min_stake, bond, collateral_multiple, fee_per_work_ms, burn_percent, offer_lifetime_ms
+    }
     Counts => Counts { claimed, paid, overturned, games, open_games }
 
     Manifest => Manifest { name, image, graph, vocabulary, context, floor }
@@ -27,9 +29,11 @@ messages! {
     FloorSpeed => FloorSpeed { prefill_ns, decode_ns, attention_ns, step_ns, move_ns }
 
     AccountView => AccountView {
-        key, funds, record, allowance_ms, owed_moves, owed_work, obligations, offer_version, offer
+        key, funds, record, allowance_ms, owed_moves, owed_work, obligations, offer_version, offer,
+        offer_expires_at, recent
     }
     Obligation => Obligation { model, answers, games, last_window_closes_at }
+    RecentSales => RecentSales { sold, challenged }
     Funds => Funds { balance, escrowed, stake, locked, total_issued, total_staked, total_unstaked }
     Record => Record { claimed, paid, overturned, challenges_won, challenges_lost }
     Offer => Offer { name, endpoint, model, tariff }
@@ -133,6 +137,7 @@ impl Convert<Option<answer_query::Answer>> for AnswerRef {
         Some(match self {
             Self::Id(id) => answer_query::Answer::Id(id.to_proto()),
             Self::No(no) => answer_query::Answer::No(no.0),
+            Self::Purchase(id) => answer_query::Answer::Purchase(id.to_proto()),
         })
     }
 
@@ -140,6 +145,7 @@ impl Convert<Option<answer_query::Answer>> for AnswerRef {
         match answer.ok_or(UNKNOWN_CASE)? {
             answer_query::Answer::Id(id) => get(id).map(Self::Id),
             answer_query::Answer::No(no) => get(no).map(Self::No),
+            answer_query::Answer::Purchase(id) => get(id).map(Self::Purchase),
         }
     }
 }

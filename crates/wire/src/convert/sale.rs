@@ -35,7 +35,7 @@ impl Convert<proto::Decline> for Decline {
         let kind = match self {
             Self::Refused(refusal) => Kind::Refused(refusal.to_proto()),
             Self::NotOffered => Kind::NotOffered(Nothing {}),
-            Self::Underpriced { tariff } => Kind::Underpriced(tariff.to_proto()),
+            Self::WrongTariff { tariff } => Kind::WrongTariff(tariff.to_proto()),
             Self::Expiring { needed_ms } => Kind::Expiring(*needed_ms),
             Self::Unfunded { needed, available } => {
                 Kind::Unfunded(proto::Shortfall { needed: needed.0, available: available.0 })
@@ -51,7 +51,7 @@ impl Convert<proto::Decline> for Decline {
         Ok(match decline.kind.ok_or(UNKNOWN_CASE)? {
             Kind::Refused(refusal) => Self::Refused(get(refusal)?),
             Kind::NotOffered(_) => Self::NotOffered,
-            Kind::Underpriced(tariff) => Self::Underpriced { tariff: get(tariff)? },
+            Kind::WrongTariff(tariff) => Self::WrongTariff { tariff: get(tariff)? },
             Kind::Expiring(needed_ms) => Self::Expiring { needed_ms },
             Kind::Unfunded(proto::Shortfall { needed, available }) => {
                 Self::Unfunded { needed: get(needed)?, available: get(available)? }

@@ -1,0 +1,112 @@
+//! What the judge tells buyers about servers.
+
+use tollgate_protocol::{
+    Act, AnswerRef, Credits, Offer, PartyKey, Query, RecentSales, Refusal, Reply, Tariff,
+};
+
+use crate::courtroom::{Courtroom, Party, RIVAL, SERVER, SETTINGS, STAKE, WATCHER, ask};
+use crate::toy::{Run, TOY};
+
+fn offer(version: u64) -> Act {
+    let offer = Offer {
+        name: "acme".into(),
+        endpoint: "http://acme.example".into(),
+        model: TOY.manifest.root(),
+        tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
+    };
+    Act::Offer { version, offer: Some(offer.into()) }
+}
+
+fn listed(room: &Courtroom) -> Vec<PartyKey> {
+    ask!(room, Offers { from: 0 }).items.iter().map(|account| account.key).collect()
+}
+
+fn recent(room: &Courtroom) -> (u32, u32) {
+    let RecentSales { sold, challenged } = room.account(SERVER).recent;
+    (sold, challenged)
+}
+
+#[test]
+fn an_offer_is_listed_for_its_lifetime_and_only_its_server_can_renew_it() {
+    let mut room = Courtroom::new();
+    room.must(SERVER, offer(1));
+    room.wait(room.overview().terms.offer_lifetime_ms - 1);
+    room.restart();
+    assert_eq!(listed(&room), [SERVER.key()]);
+
+    room.wait(1);
+    assert_eq!(listed(&room), []);
+    assert_eq!(room.refusal(SERVER, &offer(1)), Refusal::Repeated);
+    room.must(SERVER, offer(2));
+    assert_eq!(listed(&room), [SERVER.key()]);
+}
+
+#[test]
+fn an_offer_is_listed_only_while_its_server_has_the_least_stake() {
+    let mut room = Courtroom::new();
+    let min_stake = room.overview().terms.min_stake;
+    room.must(SERVER, offer(1));
+    room.must(SERVER, Act::Unstake { total: STAKE - min_stake });
+    assert_eq!(listed(&room), [SERVER.key()]);
+
+    room.must(SERVER, Act::Unstake { total: STAKE - min_stake + Credits(1) });
+    assert_eq!(listed(&room), []);
+    assert_eq!(room.refusal(SERVER, &offer(2)), Refusal::NotBonded { min_stake });
+}
+
+#[test]
+fn lapsed_offers_do_not_make_one_page_dearer() {
+    let mut room = Courtroom::with(SETTINGS, 3000);
+    for party in (SERVER.0..3000).map(Party) {
+        room.must(party, offer(1));
+        room.must(party, Act::Unstake { total: STAKE });
+    }
+    let page = ask!(room, Offers { from: 0 });
+    assert!(page.items.is_empty() && page.next.is_some());
+}
+
+#[test]
+fn a_challenged_answer_counts_once_and_only_while_a_game_on_it_is_open() {
+    let mut room = Courtroom::new();
+    let (honest, lie) = (Run::honest(), Run::lying(4, 4));
+    let (right, wrong) = (room.sell(&honest), room.sell(&lie));
+    room.challenge(WATCHER, right);
+    room.challenge(RIVAL, right);
+    assert_eq!(recent(&room), (2, 1));
+    room.challenge(WATCHER, wrong);
+    assert_eq!(recent(&room), (2, 2));
+
+    room.play_out(wrong, &[(SERVER, &lie), (WATCHER, &honest)]);
+    assert_eq!(recent(&room), (2, 1));
+    room.make_move(SERVER, right, &honest);
+    room.wait(0);
+    room.wait_until(room.deadline(WATCHER, right).max(room.deadline(RIVAL, right)).after(1));
+    assert_eq!(recent(&room), (2, 0));
+}
+
+#[test]
+fn only_selling_for_a_while_makes_sales_cease_to_be_recent() {
+    let mut room = Courtroom::new();
+    let honest = Run::honest();
+    let sell = |room: &mut Courtroom, count| (0..count).map(|_| room.sell(&honest)).last().unwrap();
+    sell(&mut room, 200);
+    room.wait(600_000);
+    assert_eq!(recent(&room), (200, 0));
+
+    sell(&mut room, 64);
+    room.wait(60_000);
+    let last = sell(&mut room, 1);
+    room.challenge(WATCHER, last);
+    assert_eq!(recent(&room), (65, 1));
+}
+
+#[test]
+fn a_purchase_is_found_by_the_id_of_any_of_its_orders() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::honest());
+    let mut other = room.answer(answer).receipt.id;
+    other.0[31] ^= 1;
+    let find = |answer| ask!(room, Answer { answer, games_from: 0 }).map(|it| it.receipt.answer);
+    assert_eq!(find(AnswerRef::Id(other)), None);
+    assert_eq!(find(AnswerRef::Purchase(other)), Some(answer));
+}
