@@ -8,9 +8,9 @@ use std::{fmt, iter, thread};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::Violation;
 use crate::checks::{Story, Tally};
 use crate::run::simulate;
+use crate::{Kind, Violation};
 
 /// Which runs to make.
 #[derive(Clone, Copy, Debug)]
@@ -19,6 +19,8 @@ pub struct Campaign {
     pub seed: u64,
     /// How many.
     pub runs: u64,
+    /// The kind of them all. By default it is [`Kind::Faults`].
+    pub kind: Option<Kind>,
     /// How many at once. It makes no difference to the result.
     pub threads: NonZeroUsize,
     /// Whether to end with the first run that breaks a promise.
@@ -96,7 +98,8 @@ impl Campaign {
     fn make(self, run: u64) -> Outcome {
         let seed = self.seed.wrapping_add(run);
         let thread = thread::Builder::new().name(format!("seed {seed}"));
-        let running = thread.spawn(move || simulate(seed)).expect("a thread can be started");
+        let kind = self.kind.unwrap_or(Kind::Faults);
+        let running = thread.spawn(move || simulate(seed, kind)).expect("a thread can be started");
         let Story { digest, violation, tally, account, .. } =
             running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
         let account = if violation.is_some() || self.runs == 1 { account } else { String::new() };

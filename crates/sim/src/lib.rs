@@ -5,7 +5,7 @@
 //!
 //! | Module | Its part |
 //! |---|---|
-//! | `scenario` | what a seed decides before the run: settings, purchases, lies and plays |
+//! | `scenario` | what a seed decides before the run: its [`Kind`], settings, machines, purchases and attacks |
 //! | `world` | processes, the network, disks and processors |
 //! | `cast` | each role, wired to those |
 //! | `faults` | what goes wrong, and when |
@@ -25,3 +25,4 @@ mod world;
 
 pub use campaign::{Campaign, Failure, Summary, Unseedable};
 pub use checks::{Promise, Violation};
+pub use scenario::Kind;

@@ -11,7 +11,7 @@ use crate::cast::{Actor, Milestones};
 use crate::checks::{Promise, Story, Survey, require};
 use crate::faults::{Fault, Loss, Nemesis, Spell};
 use crate::luck::Luck;
-use crate::scenario::Scenario;
+use crate::scenario::{Attack, Kind, Scenario};
 use crate::world::{Conditions, Disk, Node, Outage, Process, World};
 
 const SURVEY_MS: u64 = 20;
@@ -45,9 +45,9 @@ struct Machine {
 }
 
 /// Plays out `seed`, up to the first broken promise.
-pub fn simulate(seed: u64) -> Story {
+pub fn simulate(seed: u64, kind: Kind) -> Story {
     let mut run = Run {
-        world: Arc::new(World::new(Scenario::draw(seed))),
+        world: Arc::new(World::new(Scenario::draw(seed, kind))),
         milestones: Arc::default(),
         machines: Default::default(),
         nemesis: None,
@@ -64,6 +64,7 @@ pub fn simulate(seed: u64) -> Story {
     Node::all().for_each(|node| run.kill(node, Outage::PowerCut));
     run.world.network.close();
     let mut story = std::mem::take(&mut run.world.history.lock().story);
+    story.tell(format_args!("log time's longest freeze was {} ms", run.survey.longest_freeze_ms));
     story.count_many("simulated seconds", story.now_ms / 1000);
     story
 }
@@ -74,6 +75,14 @@ impl Run {
         let story = &mut self.world.history.lock().story;
         story.tell(format_args!("{:?}", genesis.settings));
         story.tell(format_args!("{step_ms} ms a hop; {log_retention_bytes} B of log; {plays:?}"));
+        let Scenario { party_machine, judge_machine, watcher_stake, attack, .. } =
+            &self.world.scenario;
+        if let Some(machine) = party_machine {
+            let min_stake = genesis.terms.min_stake;
+            story.tell(format_args!("{machine:?}; watchers stake {watcher_stake} of {min_stake}"));
+        }
+        judge_machine.inspect(|machine| story.tell(format_args!("{machine:?}")));
+        attack.as_ref().inspect(|attack| story.tell(format_args!("{attack:?}")));
     }
 
     fn step(&mut self) {
@@ -94,7 +103,8 @@ impl Run {
             machine.paused_ms += step_ms;
             return;
         }
-        let is_wanted = node <= Node::AUDITOR || self.nemesis.is_some();
+        let has_part = node != Node::ATTACKER || world.scenario.attack.is_some();
+        let is_wanted = node <= Node::AUDITOR || (self.nemesis.is_some() && has_part);
         if health.outage.is_some() || world.now_ms() < machine.starts_at_ms || !is_wanted {
             return;
         }
@@ -125,6 +135,7 @@ impl Run {
         }
         self.world.network.handle_death(node, outage);
         self.machines[node.index()].process = None;
+        self.world.history.lock().forget_findings(node);
         self.world.disks[node.index()].lock().crash(&self.luck);
     }
 
@@ -177,12 +188,22 @@ impl Run {
             }
             Fault::CorruptBlocks(_) => return,
             Fault::ClockJump(node, ms) => self.machines[node.index()].paused_ms += ms,
+            Fault::HandOver(heir) => self.hand_over(heir),
             _ => {}
         }
         let story = &mut self.world.history.lock().story;
         story.tell(format_args!("{} ({} ms)", spell.fault, spell.until_ms - spell.from_ms));
         story.count(spell.fault.kind());
         self.in_force.push(spell);
+    }
+
+    fn hand_over(&self, heir: Node) {
+        if let Some(leader) = self.survey.leader
+            && let Some(replica) = self.world.network.service::<Replica>(leader)
+            && let Some(process) = &self.machines[leader.index()].process
+        {
+            process.spawn(async move { drop(replica.hand_over(heir.replica()).await) });
+        }
     }
 
     fn may_lose_disk(&mut self, node: Node) -> bool {
@@ -221,7 +242,12 @@ impl Run {
             (None, _) => OPENING_MS,
             (_, Some(healed_at_ms)) => healed_at_ms + world.scenario.settling_ms(),
             (Some(_), None) => {
-                self.nemesis.get_or_insert_with(|| Nemesis::new(world.scenario.seed, now_ms));
+                if self.nemesis.is_none() && matches!(world.scenario.attack, Some(Attack::Flood(_)))
+                {
+                    let (from_ms, until_ms) = (now_ms + 1000, now_ms + world.scenario.trouble_ms);
+                    self.coming.push(Spell { from_ms, until_ms, fault: Fault::Flood });
+                }
+                self.nemesis.get_or_insert_with(|| Nemesis::new(&world.scenario, now_ms));
                 u64::MAX
             }
         };

@@ -2,10 +2,12 @@
 
 use std::num::NonZeroUsize;
 
-use tollgate_sim::{Campaign, Summary};
+use tollgate_sim::{Campaign, Kind, Summary};
 
-fn conduct(runs: u64, threads: NonZeroUsize) -> Summary {
-    Campaign { seed: 0, runs, threads, stops_early: true }.conduct(|_, _| {}).unwrap()
+fn conduct(kind: Kind, runs: u64, threads: NonZeroUsize) -> Summary {
+    Campaign { seed: 0, runs, kind: Some(kind), threads, stops_early: true }
+        .conduct(|_, _| {})
+        .unwrap()
 }
 
 fn cores() -> NonZeroUsize {
@@ -14,7 +16,7 @@ fn cores() -> NonZeroUsize {
 
 #[test]
 fn every_promise_holds_under_every_kind_of_fault() {
-    let summary = conduct(300, cores());
+    let summary = conduct(Kind::Faults, 300, cores());
     assert_eq!(summary.violations, 0, "\n{summary}");
     for event in [
         "busy refusals",
@@ -42,13 +44,14 @@ fn every_promise_holds_under_every_kind_of_fault() {
 
 #[test]
 fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
-    let [alone, together] = [1, 5].map(|threads| conduct(10, threads.try_into().unwrap()));
+    let [alone, together] =
+        [1, 5].map(|threads| conduct(Kind::Faults, 10, threads.try_into().unwrap()));
     assert_eq!(alone, together);
 }
 
 #[test]
 #[ignore = "takes an hour or two of processor time"]
 fn every_promise_holds_in_ten_thousand_runs() {
-    let summary = conduct(10_000, cores());
+    let summary = conduct(Kind::Faults, 10_000, cores());
     assert_eq!(summary.violations, 0, "\n{summary}");
 }

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 
 use indicatif::ProgressBar;
-use tollgate_sim::Campaign;
+use tollgate_sim::{Campaign, Kind};
 
 use crate::output::Output;
 
@@ -15,6 +15,9 @@ pub struct Args {
     /// How many runs to make. A single run is told in full, and logs as $TOLLGATE_LOG says
     #[arg(long, value_name = "N", default_value_t = 100)]
     runs: u64,
+    /// Make runs of one kind only: faults, deadlines or overload [default: faults]
+    #[arg(long)]
+    kind: Option<Kind>,
     /// How many to make at once, which does not change the result [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -24,7 +27,7 @@ pub struct Args {
 }
 
 pub fn execute(
-    Args { seed, runs, threads, stop_early }: Args,
+    Args { seed, runs, kind, threads, stop_early }: Args,
     output: Output,
 ) -> anyhow::Result<()> {
     if runs == 1 {
@@ -32,7 +35,7 @@ pub fn execute(
     }
     let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
     let (campaign, bar) =
-        (Campaign { seed, runs, threads, stops_early: stop_early }, ProgressBar::new(runs));
+        (Campaign { seed, runs, kind, threads, stops_early: stop_early }, ProgressBar::new(runs));
     let summary = campaign.conduct(|seed, violation| {
         if let Some(violation) = violation.filter(|_| runs > 1) {
             bar.suspend(|| eprintln!("seed {seed} broke {violation}"));
@@ -42,7 +45,8 @@ pub fn execute(
     bar.finish_and_clear();
     output.print(&summary)?;
     if let Some(first) = summary.failures.first() {
-        anyhow::bail!("a promise was broken; replay it with --seed {} --runs 1", first.seed);
+        let kind = kind.map(|kind| format!(" --kind {kind}")).unwrap_or_default();
+        anyhow::bail!("a promise was broken; replay it with --seed {} --runs 1{kind}", first.seed);
     }
     Ok(())
 }

@@ -7,15 +7,13 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::timeout;
 use tollgate_client::{Client, Party};
 use tollgate_judge::Peers;
-use tollgate_protocol::{AnswerNo, AnswerRef, Counts, Credits, Overview, Query};
+use tollgate_protocol::{AnswerNo, AnswerRef, Counts, Overview, Query};
 
 use super::{Actor, sleep_ms};
 use crate::checks::{check_books, require};
+use crate::scenario::STAKE;
 use crate::world::Node;
 
-/// So much that no party is ever short.
-pub const STAKE: Credits = Credits(100_000_000);
-const ENDOWMENT: Credits = Credits(2 * STAKE.0);
 const POLL_MS: u64 = 500;
 
 impl Actor {
@@ -23,11 +21,18 @@ impl Actor {
         let (client, parties) = self.connect();
         self.open_market(&parties[0]).await;
         tokio::spawn(self.clone().probe());
+        if self.world.scenario.party_machine.is_some() {
+            tokio::spawn(self.clone().follow_watchers(client.clone()));
+        }
         let errands = self.world.scenario.errands.len();
         self.wait_for("the faults and the purchases to end", || async {
             let milestones = self.milestones.lock();
             let ended = milestones.errands.values().filter(|&&has_ended| has_ended).count();
             milestones.healed_at_ms.is_some() && ended == errands
+        })
+        .await;
+        self.wait_for("the attack to end", || async {
+            self.world.scenario.attack.is_none() || self.milestones.lock().has_attack_ended
         })
         .await;
         self.wait_for("every answer to settle", || self.close_books(&client)).await;
@@ -46,9 +51,11 @@ impl Actor {
         let scenario = &self.world.scenario;
         self.milestones.lock().awaited = "the market to open".to_owned();
         let endow = scenario.parties().iter().map(|(node, identity)| async move {
-            operator.issue(identity.key(), ENDOWMENT).await?;
-            match Node::WATCHERS.contains(node) || *node == Node::MOB {
-                true => operator.client().party(identity.clone()).stake(STAKE).await,
+            let is_watcher = Node::WATCHERS.contains(node);
+            let stake = if is_watcher { scenario.watcher_stake } else { STAKE };
+            operator.issue(identity.key(), stake.times(2)).await?;
+            match is_watcher || [Node::MOB, Node::ATTACKER].contains(node) {
+                true => operator.client().party(identity.clone()).stake(stake).await,
                 false => Ok(()),
             }
         });
@@ -72,6 +79,17 @@ impl Actor {
             };
             let reply = self.interface().judge(luck.choose(&Node::REPLICAS)).query(query);
             tokio::spawn(timeout(Duration::from_secs(15), reply));
+        }
+    }
+
+    async fn follow_watchers(self, client: Client) {
+        let scenario = &self.world.scenario;
+        loop {
+            sleep_ms(POLL_MS).await;
+            for watcher in scenario.watchers.iter().flat_map(|&node| scenario.identities(node)) {
+                let Some(account) = client.account(watcher.key()).await else { continue };
+                self.world.history.lock().check_watcher(scenario, client.now(), &account);
+            }
         }
     }
 

@@ -6,13 +6,11 @@ use bytes::Bytes;
 use tollgate_adversary::Mob;
 use tollgate_advocate::{Advocate, PartyNo};
 use tollgate_client::{News, Party};
-use tollgate_protocol::{
-    Act, AnswerNo, Batch, Event, Interval, NodeIndex, Root, Settings, StepIndex, Topics, encode,
-};
+use tollgate_protocol::{AnswerNo, Batch, Event, Topics, Transcript, encode};
 use tollgate_watcher::{Config, Watcher};
 
 use super::{Actor, sleep_ms};
-use crate::scenario::MODEL;
+use crate::scenario::{Junk, MODEL};
 
 /// How many batches a flood sends at once, five times a second.
 const FLOOD_BATCHES: usize = 40;
@@ -24,15 +22,27 @@ impl Actor {
         let setup = self.setup(&client).await;
         let (workers, all) = (setup.workers.clone(), (0..parties.len() as u32).map(PartyNo));
         let identity = parties[0].identity().clone();
+        let keys = Vec::from_iter(parties.iter().map(Party::key));
+        let strategy = setup.strategy.clone();
         let advocate = Advocate::prosecute(&client, parties, setup);
-        let accuser = advocate.clone();
+        let (accuser, world) = (advocate.clone(), self.world.clone());
+        let accuse = move |wrong: Arc<Transcript>| {
+            if world.scenario.party_machine.is_some() {
+                let mut trace = strategy.trace(&wrong);
+                while trace.advance(world.scenario.course().whole(wrong.lengths())) {}
+            }
+            for &key in &keys {
+                world.history.lock().handle_finding(&world.scenario, key, &wrong);
+            }
+            accuser.challenge(wrong, all.clone().collect());
+        };
         let config = Config {
             model: MODEL.clone(),
             identity,
             workers,
             from: AnswerNo(0),
             select: Arc::new(|_| true),
-            accuse: Arc::new(move |wrong| accuser.challenge(wrong, all.clone().collect())),
+            accuse: Arc::new(accuse),
         };
         let _watcher = Watcher::start(&client, advocate, config);
         std::future::pending().await
@@ -45,7 +55,9 @@ impl Actor {
             (&world.scenario, &world.luck, Mob::new(world.scenario.cheat()));
         let setup = mob.setup(self.setup(&client).await);
         let advocate = Advocate::prosecute(&client, parties.clone(), setup);
-        tokio::spawn(self.clone().flood(parties[0].clone()));
+        if scenario.attack.is_none() {
+            tokio::spawn(self.clone().flood(parties[0].clone()));
+        }
         let mut feed = client.feed(Topics { claims: true, ..Topics::default() });
         loop {
             let News::Events { events, .. } = feed.next().await else { continue };
@@ -67,12 +79,7 @@ impl Actor {
 
     /// Sends full batches of moves that pass every check before the log, and fail in the rules.
     async fn flood(self, party: Party) {
-        let junk = Act::Dissect {
-            answer: AnswerNo(u64::MAX),
-            interval: Interval::of_step(NodeIndex(0), StepIndex(0)),
-            roots: vec![Root::from([0; 32]); Settings::MAX_ARITY.into()].into(),
-        };
-        let (client, batch) = (party.client(), Batch { acts: vec![junk] });
+        let (client, batch) = (party.client(), Batch { acts: vec![Junk::Dissections.act()] });
         let batch = Bytes::from(encode(&party.identity().sign(client.cluster(), batch)));
         loop {
             if self.world.conditions.lock().is_flooded {

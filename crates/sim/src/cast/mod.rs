@@ -2,7 +2,10 @@
 
 mod auditor;
 mod challengers;
+mod flooders;
 mod gateway;
+mod paced;
+mod schemer;
 mod server;
 
 use std::sync::Arc;
@@ -13,11 +16,14 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tollgate_advocate::Setup;
 use tollgate_client::{Client, Party};
+use tollgate_judge::host::Cpu;
 use tollgate_judge::{Boot, Config, Host, Replica, Stopped};
 use tollgate_player::Honest;
+use tollgate_protocol::Side;
 
-use crate::scenario::MODEL;
-use crate::world::{Drive, Interface, Node, Processor, World};
+use self::paced::Paced;
+use crate::scenario::{Attack, MODEL, PartyMachine};
+use crate::world::{Cores, Drive, Interface, Node, Processor, WeakProcessor, World};
 
 /// How far the roles have got. It outlives their processes.
 #[derive(Default)]
@@ -30,6 +36,8 @@ pub struct Milestones {
     pub stopped: Vec<(Node, Stopped)>,
     /// The errands that the gateway has begun, and whether each has ended.
     pub errands: std::collections::BTreeMap<usize, bool>,
+    /// Whether the attacker has nothing more to begin.
+    pub has_attack_ended: bool,
     /// What the auditor is waiting for.
     pub awaited: String,
     pub is_audited: bool,
@@ -51,6 +59,7 @@ impl Actor {
             Node::GATEWAY => self.buy().boxed(),
             Node::SERVER | Node::CHEATER => self.sell().boxed(),
             Node::MOB => self.harass().boxed(),
+            Node::ATTACKER => self.attack().boxed(),
             node if self.world.scenario.watchers.contains(&node) => self.watch().boxed(),
             _ => std::future::pending().boxed(),
         }
@@ -59,11 +68,15 @@ impl Actor {
     async fn judge(self) {
         let Self { world, node, .. } = &self;
         let drive = Drive::new(world, *node);
+        let cpu: Arc<dyn Cpu> = match world.scenario.judge_machine {
+            Some(machine) => WeakProcessor::new(world, *node, machine),
+            None => Processor::new(world, *node),
+        };
         let host = Host {
             log: drive.clone(),
             state: drive,
             network: Arc::new(self.interface()),
-            cpu: Processor::new(world, *node),
+            cpu,
             consensus: Handle::current(),
             boot: Boot(world.luck.number()),
         };
@@ -84,21 +97,43 @@ impl Actor {
         self.milestones.lock().stopped.push((*node, why));
     }
 
+    async fn attack(self) {
+        match &self.world.clone().scenario.attack {
+            Some(Attack::Scheme(scheme)) => self.scheme(scheme).await,
+            Some(Attack::Flood(flood)) => self.overload(flood).await,
+            None => {}
+        }
+    }
+
     fn interface(&self) -> Interface {
         Interface::new(&self.world, self.node)
     }
 
+    fn client(&self) -> Client {
+        let World { scenario, luck, .. } = &*self.world;
+        Client::new(scenario.genesis.clone(), self.interface(), luck.number())
+    }
+
     /// A client, and this node's identities on it.
     fn connect(&self) -> (Client, Vec<Party>) {
-        let World { scenario, luck, .. } = &*self.world;
-        let client = Client::new(scenario.genesis.clone(), self.interface(), luck.number());
-        let parties = scenario.identities(self.node).into_iter().map(|it| client.party(it));
+        let client = self.client();
+        let parties =
+            self.world.scenario.identities(self.node).into_iter().map(|it| client.party(it));
         (client.clone(), parties.collect())
     }
 
     /// An honest advocate's means, once the judge has named the model. Some have no cache at all.
     async fn setup(&self, client: &Client) -> Setup {
         let manifest = client.models().await.pop().expect("the market is open");
+        if let Some(machine) = self.world.scenario.party_machine
+            && Node::HONEST_PLAYERS.contains(&self.node)
+        {
+            let PartyMachine { cores, percent, cache_bytes } = machine;
+            let side = if self.node == Node::SERVER { Side::Server } else { Side::Challenger };
+            let strategy = Arc::new(Paced { floor: manifest.floor, side, percent });
+            let workers = Arc::new(Cores::new(cores));
+            return Setup { workers, cache_bytes, ..Setup::new(manifest, strategy) };
+        }
         Setup {
             workers: Processor::new(&self.world, self.node),
             cache_bytes: self.world.luck.choose(&[0, 1 << 30, 1 << 30, 1 << 30]),

@@ -7,10 +7,9 @@ use tollgate_advocate::{Advocate, Workers};
 use tollgate_protocol::Identity;
 use tollgate_server::{Config, Finished, Job, Limits, Progress, Provider, Runner, Server};
 
-use super::auditor::STAKE;
 use super::{Actor, sleep_ms};
 use crate::checks::Promise;
-use crate::scenario::{MODEL, TARIFF};
+use crate::scenario::{MODEL, STAKE, TARIFF};
 use crate::world::{Drive, Node, World};
 
 impl Actor {

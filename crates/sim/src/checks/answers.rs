@@ -66,8 +66,14 @@ impl History {
         let (age_ms, window_ms) =
             (view.now.since(claimed_at), scenario.genesis.settings.challenge_window_ms);
         require!(self.story, Finality, age_ms >= window_ms, "{no} is final after {age_ms} ms");
-        let is_watched =
-            scenario.watchers.iter().any(|&node| self.is_within_allowance(scenario, node));
+        let has_means = |node| {
+            scenario.party_machine.is_none()
+                || self.last_lie == Some(no)
+                || self.could_challenge(scenario, node, no)
+        };
+        let is_watching =
+            |&node: &Node| self.is_within_allowance(scenario, node) && has_means(node);
+        let is_watched = scenario.watchers.iter().any(is_watching);
         let is_right = self.truths.get(&id) == Some(&root);
         require!(self.story, Soundness, is_right || !is_watched, "{no} is wrong, and final");
     }
@@ -75,7 +81,7 @@ impl History {
     /// An honest party can lose only to the clock, and only once it has been away for too long.
     fn check_loss(&mut self, scenario: &Scenario, view: &AnswerView, loser: PartyKey, by: By) {
         let (no, node) = (view.receipt.answer, self.hosts[&loser]);
-        let is_honest = node == Node::SERVER || Node::WATCHERS.contains(&node);
+        let is_honest = Node::HONEST_PLAYERS.contains(&node);
         let is_excused = by == By::Timeout && !self.is_within_allowance(scenario, node);
         let away_ms = self.cut_off_ms[node.index()];
         require!(

@@ -13,6 +13,7 @@ use tollgate_protocol::{
 };
 use tollgate_wire::{Bulletin, Cursor};
 
+use super::watchers::Watch;
 use super::{Story, require};
 use crate::scenario::{MODEL, Scenario};
 use crate::world::Node;
@@ -21,6 +22,9 @@ pub struct History {
     pub story: Story,
     /// The log time for which each party has had no way to the judge.
     pub cut_off_ms: [u64; Node::COUNT],
+    /// The lie that a schemer files when all else is over.
+    pub last_lie: Option<AnswerNo>,
+    pub(super) watches: BTreeMap<PartyKey, Watch>,
     /// When each batch that awaits its acknowledgement was sent, by its stream and its id there.
     pub(super) unanswered: BTreeMap<(Moment, u64), (u64, [Node; 2])>,
     pub(super) answers: BTreeMap<AnswerNo, Answer>,
@@ -64,6 +68,8 @@ impl History {
         Self {
             story: Story::default(),
             cut_off_ms: [0; Node::COUNT],
+            last_lie: None,
+            watches: BTreeMap::new(),
             unanswered: BTreeMap::new(),
             answers: BTreeMap::new(),
             hosts: scenario.parties().iter().map(|(node, party)| (party.key(), *node)).collect(),

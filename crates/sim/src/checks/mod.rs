@@ -9,6 +9,7 @@ mod settlement;
 mod story;
 mod survey;
 mod tap;
+mod watchers;
 
 use std::fmt;
 
@@ -42,6 +43,10 @@ pub enum Promise {
     Response,
     /// A wrong answer that a watcher could challenge is never final.
     Soundness,
+    /// An honest watcher that has lost no game stays bonded.
+    Vigilance,
+    /// While no fault is in force, log time does not stand still for long, however busy the judge is.
+    Pace,
     /// A buyer gets the tokens that its receipt is for.
     Delivery,
     /// Credits are conserved, and users pay for final answers only.

@@ -37,7 +37,7 @@ pub fn check_books(
         });
         answer.games.items.iter().for_each(|_| history.story.count("games"));
     }
-    for node in [Node::SERVER, Node::WATCHERS[0], Node::WATCHERS[1]] {
+    for node in Node::HONEST_PLAYERS {
         if !history.is_within_allowance(&world.scenario, node) {
             history.story.count("parties away beyond the allowance");
         }

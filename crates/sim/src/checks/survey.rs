@@ -1,5 +1,7 @@
 //! The checks that need to know which faults were in force, and not only what parties saw.
 
+use std::collections::VecDeque;
+
 use tollgate_judge::{Replica, Role, Status};
 use tollgate_protocol::LogTime;
 
@@ -14,6 +16,9 @@ const BURST_TICKS: u64 = 4;
 /// How long a replica with no fault to blame may take over a batch.
 const ANSWER_MS: u64 = 5000;
 
+/// The longest in which log time may gain less than a second, with no fault to blame.
+const LONGEST_FREEZE_MS: u64 = 5000;
+
 /// Follows what each replica says of itself, as `/v1/status` would.
 #[derive(Default)]
 pub struct Survey {
@@ -23,6 +28,9 @@ pub struct Survey {
     now: LogTime,
     /// How far log time has got ahead of the time for which the judge could work.
     lead_ms: u64,
+    /// The true time and the log time of each survey since log time was a second behind the present.
+    recent: VecDeque<(u64, LogTime)>,
+    pub longest_freeze_ms: u64,
 }
 
 impl Survey {
@@ -42,6 +50,7 @@ impl Survey {
         let passed_ms = now.since(std::mem::replace(&mut self.now, now));
         let conditions = world.conditions.lock().clone();
         self.check_pace(world, &conditions, passed_ms);
+        self.check_freeze(world, &conditions);
 
         let history = &mut *world.history.lock();
         for party in Node::all().filter(|&node| !self.is_in_touch(&conditions, node)) {
@@ -85,6 +94,22 @@ impl Survey {
             LogTime,
             lead_ms <= BURST_TICKS * tick_ms,
             "{lead_ms} ms of log time have passed in which the judge could serve nobody"
+        );
+    }
+
+    fn check_freeze(&mut self, world: &World, conditions: &Conditions) {
+        if conditions.is_judge_impaired {
+            self.recent.clear();
+        }
+        self.recent.push_back((world.now_ms(), self.now));
+        while self.recent.pop_front_if(|(_, then)| self.now.since(*then) >= 1000).is_some() {}
+        let freeze_ms = world.now_ms() - self.recent[0].0;
+        self.longest_freeze_ms = self.longest_freeze_ms.max(freeze_ms);
+        require!(
+            world.history.lock().story,
+            Pace,
+            freeze_ms <= LONGEST_FREEZE_MS,
+            "log time has gained less than a second in {freeze_ms} ms, with no fault to blame"
         );
     }
 

@@ -5,7 +5,7 @@
 
 use super::{Fault, Loss, Spell};
 use crate::luck::Luck;
-use crate::scenario::TROUBLE_MS;
+use crate::scenario::{Kind, Scenario};
 use crate::world::{Node, Outage};
 
 /// The most that a fault lasts: longer than a response window and an allowance together.
@@ -30,6 +30,19 @@ const EPISODES: [Episode; 12] = [
     |script| script.flood(),
 ];
 
+const HAND_OVER: Episode = |script| script.add(0, 0, Fault::HandOver(script.replicas[1]));
+
+/// Those that leave a party at floor speed as fast as that, by the judge's clock.
+const OUTAGES: [Episode; 7] = [
+    HAND_OVER,
+    |script| script.stop_some(),
+    |script| script.stop_all(),
+    |script| script.partition(),
+    |script| script.cut_links(),
+    |script| script.trouble_a_party(),
+    |script| script.add(0, script.duration_ms(), Fault::Noise),
+];
+
 /// Decides a run's faults.
 pub struct Nemesis {
     luck: Luck,
@@ -41,11 +54,16 @@ pub struct Nemesis {
 }
 
 impl Nemesis {
-    pub fn new(seed: u64, now_ms: u64) -> Self {
-        let luck = Luck::new(seed, "faults");
-        let (episodes, gap_ms) = (luck.some_of(&EPISODES), luck.choose(&[1500, 3000, 6000]));
+    pub fn new(scenario: &Scenario, now_ms: u64) -> Self {
+        let luck = Luck::new(scenario.seed, "faults");
+        let (episodes, gaps_ms) = match scenario.kind {
+            Kind::Faults => (&EPISODES[..], [1500, 3000, 6000]),
+            _ if scenario.has_outages => (&OUTAGES[..], [6000, 12_000, 24_000]),
+            Kind::Deadlines | Kind::Overload => (&[HAND_OVER][..], [3000, 6000, 24_000]),
+        };
+        let (episodes, gap_ms) = (luck.some_of(episodes), luck.choose(&gaps_ms));
         let next_ms = now_ms + luck.within(0..=gap_ms);
-        Self { luck, episodes, gap_ms, next_ms, last_ms: now_ms + TROUBLE_MS }
+        Self { luck, episodes, gap_ms, next_ms, last_ms: now_ms + scenario.trouble_ms }
     }
 
     pub fn is_done(&self) -> bool {

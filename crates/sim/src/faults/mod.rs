@@ -31,6 +31,8 @@ pub enum Fault {
     CorruptBlocks(Node),
     Noise,
     Flood,
+    /// The operator asks the leader to give way to this replica.
+    HandOver(Node),
 }
 
 /// What a crash takes from a disk.
@@ -44,6 +46,7 @@ pub enum Loss {
 
 impl Spell {
     pub fn impose(&self, conditions: &mut Conditions) {
+        conditions.is_judge_impaired |= self.fault.impairs_the_judge();
         let mut cut = |senders: &[Node], receivers: &[Node]| {
             for &sender in senders {
                 for receiver in receivers.iter().filter(|&&receiver| receiver != sender) {
@@ -65,12 +68,31 @@ impl Spell {
             Fault::FullDisk(node) => conditions[node].is_disk_full = true,
             Fault::Noise => conditions.is_noisy = true,
             Fault::Flood => conditions.is_flooded = true,
-            Fault::ClockJump(..) | Fault::CorruptBlocks(_) => {}
+            Fault::ClockJump(..) | Fault::CorruptBlocks(_) | Fault::HandOver(_) => {}
         }
     }
 }
 
 impl Fault {
+    fn impairs_the_judge(&self) -> bool {
+        let has_replica = |nodes: &[Node]| nodes.iter().any(|node| node.replica().is_some());
+        match *self {
+            Self::Pause(node)
+            | Self::Crash(node, ..)
+            | Self::ClockJump(node, _)
+            | Self::ClockDrift(node, _)
+            | Self::SlowCpu(node, _)
+            | Self::SlowDisk(node, _)
+            | Self::FullDisk(node)
+            | Self::CorruptBlocks(node) => node.replica().is_some(),
+            Self::OneWayCut(ref some, ref others) | Self::Cut(ref some, ref others) => {
+                has_replica(some) && has_replica(others)
+            }
+            Self::Noise => true,
+            Self::Flood | Self::HandOver(_) => false,
+        }
+    }
+
     /// What it is counted as.
     pub fn kind(&self) -> &'static str {
         match self {
@@ -86,6 +108,7 @@ impl Fault {
             Self::CorruptBlocks(_) => "corrupt disks",
             Self::Noise => "noisy spells",
             Self::Flood => "floods",
+            Self::HandOver(_) => "hand-overs",
         }
     }
 }
@@ -116,6 +139,7 @@ impl fmt::Display for Fault {
             Self::CorruptBlocks(node) => write!(f, "{node}'s disk has corrupt blocks"),
             Self::Noise => f.write_str("connections break, and messages come late or twice"),
             Self::Flood => f.write_str("the mob floods the judge"),
+            Self::HandOver(heir) => write!(f, "the lead is to be handed to {heir}"),
         }
     }
 }

@@ -20,6 +20,8 @@ pub struct Conditions {
     pub is_noisy: bool,
     /// Whether the mob sends more than the judge can take.
     pub is_flooded: bool,
+    /// Whether any fault is on a replica, or between two. What parties do is not among them.
+    pub is_judge_impaired: bool,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -1,6 +1,7 @@
 //! The machines that a market runs on.
 
 mod conditions;
+mod cores;
 mod cpu;
 mod disk;
 mod links;
@@ -8,6 +9,7 @@ mod log;
 mod network;
 mod process;
 mod state;
+mod weak_cpu;
 
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,11 +18,13 @@ use parking_lot::Mutex;
 use tollgate_wire::{REPLICAS, ReplicaId};
 
 pub use self::conditions::{Conditions, Outage};
+pub use self::cores::{Cores, compute};
 pub use self::cpu::Processor;
 pub use self::disk::{Disk, Drive};
 pub use self::links::Interface;
 pub use self::network::Network;
 pub use self::process::Process;
+pub use self::weak_cpu::WeakProcessor;
 use crate::checks::History;
 use crate::luck::Luck;
 use crate::scenario::Scenario;
@@ -37,8 +41,11 @@ impl Node {
     pub const SERVER: Self = Self(7);
     pub const CHEATER: Self = Self(8);
     pub const WATCHERS: [Self; 2] = [Self(9), Self(10)];
+    pub const HONEST_PLAYERS: [Self; 3] = [Self::SERVER, Self::WATCHERS[0], Self::WATCHERS[1]];
     pub const MOB: Self = Self(11);
-    pub const COUNT: usize = 12;
+    /// A schemer or a flood, in the runs that have one.
+    pub const ATTACKER: Self = Self(12);
+    pub const COUNT: usize = 13;
 
     pub fn all() -> impl Iterator<Item = Self> {
         (0..Self::COUNT as u8).map(Self)
@@ -55,7 +62,16 @@ impl Node {
 
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let parties = ["auditor", "gateway", "server", "cheater", "watcher-0", "watcher-1", "mob"];
+        let parties = [
+            "auditor",
+            "gateway",
+            "server",
+            "cheater",
+            "watcher-0",
+            "watcher-1",
+            "mob",
+            "attacker",
+        ];
         match self.replica() {
             Some(id) => write!(f, "judge-{id}"),
             None => f.write_str(parties[self.index() - REPLICAS]),

@@ -30,6 +30,10 @@ impl Process {
         self.runtime.block_on(async { tokio::time::sleep(shown).await });
     }
 
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(task);
+    }
+
     /// Moves its clock on with nothing run meanwhile.
     pub fn jump(&mut self, ms: u64) {
         self.runtime.block_on(tokio::time::advance(Duration::from_millis(ms)));

@@ -1,5 +1,9 @@
 //! What a seed decides before its run begins.
 
+mod flood;
+mod kinds;
+mod scheme;
+
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -8,17 +12,23 @@ use tollgate_gateway::buyer::{Listing, Purchase};
 use tollgate_model::{Model, Shape, Weights};
 use tollgate_protocol::{
     AnswerId, ClusterId, Course, Credits, Genesis, Identity, Lengths, Manifest, Sampling, Settings,
-    Tariff, Task, Terms, Token,
+    Side, Tariff, Task, Terms, Token,
 };
+use tollgate_rules::Quote;
 use tollgate_vm::tokens_root;
 
+pub use self::flood::{Flood, JudgeMachine, Junk};
+pub use self::kinds::{Kind, PartyMachine};
+pub use self::scheme::{Ending, MoveOrder, Scheme};
 use crate::luck::Luck;
 use crate::world::Node;
 
-/// How long faults strike and purchases begin, once the market is open.
-pub const TROUBLE_MS: u64 = 12_000;
+/// So much that a party is never short.
+pub const STAKE: Credits = Credits(100_000_000);
 pub const TARIFF: Tariff = Tariff { prompt_token: Credits(1), output_token: Credits(4) };
 
+/// How long purchases begin, once the market is open, and the least for which faults strike.
+const TROUBLE_MS: u64 = 12_000;
 const RESPONSE_WINDOW_MS: u64 = 4000;
 const ALLOWANCE_MS: u64 = 6000;
 const SHORT_PROMPT: u64 = 6;
@@ -34,6 +44,7 @@ pub static MODEL: LazyLock<Arc<Model>> = LazyLock::new(|| {
 
 pub struct Scenario {
     pub seed: u64,
+    pub kind: Kind,
     pub genesis: Genesis,
     pub manifest: Manifest,
     pub judge: Identity,
@@ -47,8 +58,25 @@ pub struct Scenario {
     pub watchers: Vec<Node>,
     /// How the cheater and the mob play.
     pub plays: Vec<Play>,
+    /// How long faults strike, once the market is open.
+    pub trouble_ms: u64,
+    /// Whether they include any that can cut a party off.
+    pub has_outages: bool,
+    /// Where these are none, work takes only a drawn delay.
+    pub party_machine: Option<PartyMachine>,
+    pub judge_machine: Option<JudgeMachine>,
+    /// Each watcher is issued twice as much.
+    pub watcher_stake: Credits,
+    pub attack: Option<Attack>,
     lies: Vec<Lie>,
     identities: Vec<(Node, Identity)>,
+}
+
+/// What the attacker does, beside the cheater and the mob.
+#[derive(Debug)]
+pub enum Attack {
+    Scheme(Scheme),
+    Flood(Flood),
 }
 
 /// A purchase, and when the gateway is asked for it.
@@ -58,7 +86,7 @@ pub struct Errand {
 }
 
 impl Scenario {
-    pub fn draw(seed: u64) -> Self {
+    pub fn draw(seed: u64, kind: Kind) -> Self {
         let luck = Luck::new(seed, "scenario");
         let identity = || Identity::from_secret(luck.bytes());
         let hosts = [(Node::AUDITOR, 1), (Node::GATEWAY, 3), (Node::SERVER, 2), (Node::CHEATER, 1)]
@@ -79,6 +107,7 @@ impl Scenario {
         let plays = Play::ALL.into_iter().filter(|&play| stalls || play != Play::LastMoment);
         let mut scenario = Self {
             seed,
+            kind,
             genesis,
             manifest: tollgate_player::manifest(&MODEL, "simulated"),
             judge,
@@ -91,9 +120,20 @@ impl Scenario {
                 .into(),
             plays: luck.some_of(&Vec::from_iter(plays)),
             lies: luck.some_of(&Lie::ALL),
+            trouble_ms: TROUBLE_MS,
+            has_outages: true,
+            party_machine: None,
+            judge_machine: None,
+            watcher_stake: STAKE,
+            attack: None,
             identities,
         };
         scenario.errands = (0..luck.within(6..=20)).map(|_| scenario.errand(&luck)).collect();
+        match kind {
+            Kind::Faults => {}
+            Kind::Deadlines => scenario.tighten_deadlines(&luck),
+            Kind::Overload => scenario.overload_the_judge(&luck),
+        }
         scenario
     }
 
@@ -134,11 +174,22 @@ impl Scenario {
         Course::new(&self.manifest.graph, self.genesis.settings.arity)
     }
 
+    /// The stake that a challenge of such an answer locks.
+    pub fn wager(&self, lengths: Lengths) -> Credits {
+        let Genesis { settings, terms, .. } = &self.genesis;
+        let quote = Quote::new(settings, *terms, &self.manifest, lengths);
+        quote.bond + quote.reserve
+    }
+
     /// Time for the last order to expire, for its window, and for both sides of its game to stall.
     pub fn settling_ms(&self) -> u64 {
         let moves = 2 * (u64::from(self.course().round_bound(LONGEST)) + 1);
         let games_ms = moves * (RESPONSE_WINDOW_MS + 1000) + 2 * ALLOWANCE_MS;
-        70_000 + self.genesis.settings.challenge_window_ms + games_ms
+        let settling_ms = 70_000 + self.genesis.settings.challenge_window_ms + games_ms;
+        let Some(Attack::Scheme(scheme)) = &self.attack else { return settling_ms };
+        // Each move may wait for one on every other answer, and the last lie comes after them all.
+        let work_ms = |lengths| self.manifest.floor.work(Side::Challenger, lengths, 0).ms();
+        2 * settling_ms + moves * scheme.answers().map(work_ms).sum::<u64>()
     }
 
     fn errand(&self, luck: &Luck) -> Errand {

@@ -1,0 +1,86 @@
+//! Honest play on a machine that is no faster than it has to be.
+
+use std::time::Duration;
+
+use tollgate_player::{Honest, Strategy, Trace};
+use tollgate_protocol::{
+    FloorSpeed, Interval, Lengths, NodeIndex, Root, Side, StepIndex, Transcript, Work,
+};
+
+use crate::scenario::MODEL;
+use crate::world::compute;
+
+/// A replay can be given up, or put aside, this many times on its way.
+const STRETCHES: u64 = 8;
+
+/// A strategy whose move, with nothing cached, takes `percent` of the time that its deadline counts.
+#[derive(Clone, Copy)]
+pub struct Paced {
+    pub floor: FloorSpeed,
+    pub side: Side,
+    pub percent: u64,
+}
+
+impl Strategy for Paced {
+    fn trace(&self, transcript: &Transcript) -> Box<dyn Trace> {
+        let trace = Honest(MODEL.clone()).trace(transcript);
+        let lengths = transcript.lengths();
+        Box::new(PacedTrace { pace: *self, lengths, trace, stretches_left: STRETCHES })
+    }
+}
+
+struct PacedTrace {
+    pace: Paced,
+    lengths: Lengths,
+    trace: Box<dyn Trace>,
+    stretches_left: u64,
+}
+
+impl PacedTrace {
+    fn charge(&self, work: Work) {
+        compute(Duration::from_nanos(work.0 * 10 * self.pace.percent));
+    }
+
+    fn replay(&mut self, stretches: u64) {
+        let Paced { floor, side, .. } = self.pace;
+        let whole = FloorSpeed { move_ns: 0, ..floor }.work(side, self.lengths, 0);
+        let stretches = stretches.min(self.stretches_left);
+        self.stretches_left -= stretches;
+        self.charge(Work(whole.0 * stretches / STRETCHES));
+    }
+
+    fn make_move(&mut self, steps: u32) {
+        let FloorSpeed { step_ns, move_ns, .. } = self.pace.floor;
+        self.replay(STRETCHES);
+        self.charge(Work((move_ns + step_ns * u64::from(steps)) / 1000));
+    }
+}
+
+impl Trace for PacedTrace {
+    fn advance(&mut self, _: Interval) -> bool {
+        self.replay(1);
+        self.stretches_left > 0
+    }
+
+    fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root> {
+        self.make_move(match interval {
+            Interval::Nodes { .. } => 0,
+            Interval::Steps { end, .. } => end.0,
+        });
+        self.trace.roots(interval, cuts)
+    }
+
+    fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
+        self.make_move(step.0 + 1);
+        self.trace.prove(node, step)
+    }
+
+    fn shed(&mut self) {
+        self.stretches_left = STRETCHES;
+        self.trace.shed();
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.trace.heap_bytes()
+    }
+}

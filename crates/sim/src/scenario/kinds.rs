@@ -1,0 +1,120 @@
+//! The kinds of run, and how each differs from a market under faults.
+
+use std::fmt;
+use std::num::NonZeroUsize;
+use std::str::FromStr;
+
+use tollgate_adversary::Play;
+use tollgate_protocol::{Credits, FloorSpeed, Identity, Lengths, Side};
+
+use super::scheme::DECOY_TOKENS;
+use super::{Attack, Flood, JudgeMachine, Scenario, Scheme};
+use crate::luck::Luck;
+use crate::world::Node;
+
+/// The small model is registered as if it were a large one: a decoy takes about a second.
+const SLOW_FLOOR: FloorSpeed = FloorSpeed {
+    prefill_ns: 20_000_000,
+    decode_ns: 40_000_000,
+    attention_ns: 100_000,
+    step_ns: 500,
+    move_ns: 20_000_000,
+};
+
+/// What a run puts under strain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Every kind of fault strikes a market in which work takes next to no time.
+    Faults,
+    /// Honest parties are as slow and as poor as they may be, and a schemer exploits that.
+    Deadlines,
+    /// The judge's processors are weak, a crowd floods it, and its lead is handed over.
+    Overload,
+}
+
+/// What each honest server and watcher runs on.
+#[derive(Clone, Copy, Debug)]
+pub struct PartyMachine {
+    pub cores: NonZeroUsize,
+    /// How long a core takes, as a percentage of the time at floor speed.
+    pub percent: u64,
+    pub cache_bytes: usize,
+}
+
+impl Kind {
+    const ALL: [Self; 3] = [Self::Faults, Self::Deadlines, Self::Overload];
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl FromStr for Kind {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
+        kind.ok_or("the kinds are faults, deadlines and overload")
+    }
+}
+
+impl Scenario {
+    pub(super) fn tighten_deadlines(&mut self, luck: &Luck) {
+        self.manifest.floor = SLOW_FLOOR;
+        self.party_machine = Some(PartyMachine {
+            cores: NonZeroUsize::MIN.saturating_add(luck.choose(&[0, 0, 0, 1, 3])),
+            percent: luck.choose(&[100, 100, 100, 90, 50]),
+            cache_bytes: luck.choose(&[0, 0, 0, 1 << 30]),
+        });
+        self.step_ms = 20;
+        let settings = &mut self.genesis.settings;
+        settings.arity = settings.arity.max(32);
+        settings.max_tick_ms = 200;
+        // With nothing to be cut off by, a party needs no allowance, and has none to hide a mistake.
+        self.has_outages = luck.one_in(3);
+        if !self.has_outages {
+            settings.response_window_ms = 2000;
+            settings.allowance_ms = luck.choose(&[0, 0, 1000]);
+        }
+
+        let scheme = Scheme::draw(luck);
+        let check_ms = |lengths| SLOW_FLOOR.work(Side::Challenger, lengths, 0).ms();
+        settings.challenge_window_ms += scheme.answers().map(check_ms).sum::<u64>();
+        self.trouble_ms += settings.challenge_window_ms;
+        self.attack = Some(Attack::Scheme(scheme));
+        self.make_room_for_attackers(3, luck);
+        self.errands.truncate(luck.within(1..=8) as usize);
+        for errand in self.errands.iter_mut() {
+            let tokens = luck.within(1..=DECOY_TOKENS - 5);
+            errand.purchase.prompt.resize(tokens as usize, 0);
+        }
+
+        let dearest = self.wager(Lengths { prompt: DECOY_TOKENS as u32 - 1, output: 1 });
+        if !luck.one_in(3) {
+            self.watcher_stake = dearest.times(luck.within(1..=6)) + Credits(luck.within(0..=999));
+            let spare = luck.choose(&[Credits::ZERO, Credits::ZERO, dearest.percent(50)]);
+            self.genesis.terms.min_stake = self.watcher_stake - spare;
+        }
+    }
+
+    pub(super) fn overload_the_judge(&mut self, luck: &Luck) {
+        let flood = Flood::draw(luck);
+        self.make_room_for_attackers(flood.parties, luck);
+        self.attack = Some(Attack::Flood(flood));
+        self.judge_machine = Some(JudgeMachine::draw(luck));
+        self.has_outages = false;
+        self.step_ms = self.step_ms.max(10);
+    }
+
+    fn make_room_for_attackers(&mut self, count: usize, luck: &Luck) {
+        self.lane_room = tollgate_judge::Config::LANE_ROOM;
+        self.log_retention_bytes = tollgate_judge::Config::LOG_RETENTION_BYTES;
+        // An attack makes a run long enough without stalling.
+        self.plays.retain(|&play| play != Play::LastMoment);
+        self.plays.extend(self.plays.is_empty().then_some(Play::Prompt));
+        let attacker = |_| (Node::ATTACKER, Identity::from_secret(luck.bytes()));
+        self.identities.extend((0..count).map(attacker));
+    }
+}
