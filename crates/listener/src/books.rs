@@ -1,7 +1,7 @@
 //! What each connection holds, and who must go when that is too much.
 //!
-//! Strangers and those who have proved who they are can each count on half of the room. On the side
-//! that is over its half, the owner who holds the most loses its largest connection. So no number
+//! Strangers and those who have proved who they are can each count on a part of the room. On the side
+//! that is over its part, the owner who holds the most loses its largest connection. So no number
 //! of addresses can evict a bonded party, and no number of stakes can keep a newcomer out.
 
 use std::cmp::Reverse;
@@ -46,10 +46,12 @@ pub struct TabNo(u64);
 /// `T` is what it takes to hang up on a connection.
 pub struct Books<T> {
     room_bytes: usize,
+    strangers_room_bytes: usize,
     held_bytes: usize,
     tabs: BTreeMap<TabNo, (Owner, T)>,
     holdings: BTreeMap<Owner, Holding>,
     opened: u64,
+    parties_crowded_out: u64,
 }
 
 #[derive(Default)]
@@ -59,13 +61,27 @@ struct Holding {
 }
 
 impl<T> Books<T> {
-    pub fn new(room_bytes: usize) -> Self {
+    pub fn new(room_bytes: usize, strangers_room_bytes: usize) -> Self {
         let (tabs, holdings) = Default::default();
-        Self { room_bytes, held_bytes: 0, tabs, holdings, opened: 0 }
+        Self {
+            room_bytes,
+            strangers_room_bytes,
+            held_bytes: 0,
+            tabs,
+            holdings,
+            opened: 0,
+            parties_crowded_out: 0,
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
+    }
+
+    /// Counts the evictions of parties that held less than one step. Whoever holds most goes first,
+    /// so nobody can bring one about without a key for every step of the parties' room.
+    pub fn parties_crowded_out(&self) -> u64 {
+        self.parties_crowded_out
     }
 
     pub fn open(&mut self, owner: Owner, handle: T) -> TabNo {
@@ -102,7 +118,16 @@ impl<T> Books<T> {
                 *bytes = *bytes + to - from;
             }
         }
-        std::iter::from_fn(|| Some(self.close(self.victim()?)?.0)).collect()
+        std::iter::from_fn(|| self.evict()).collect()
+    }
+
+    fn evict(&mut self) -> Option<T> {
+        let tab = self.victim()?;
+        let (owner, _) = self.tabs.get(&tab)?;
+        if matches!(owner, Owner::Party(_)) && self.holdings[owner].bytes < STEP_BYTES {
+            self.parties_crowded_out += 1;
+        }
+        Some(self.close(tab)?.0)
     }
 
     fn enter(&mut self, tab: TabNo, owner: Owner, handle: T, bytes: usize) {
@@ -122,7 +147,7 @@ impl<T> Books<T> {
             holdings.filter(move |(owner, _)| owner.is_stranger() == strangers).map(|(_, it)| it)
         };
         let strangers_bytes: usize = side(true).map(|holding| holding.bytes).sum();
-        let holding = side(strangers_bytes > self.room_bytes / 2).max_by_key(|holding| {
+        let holding = side(strangers_bytes > self.strangers_room_bytes).max_by_key(|holding| {
             (holding.bytes / STEP_BYTES, Reverse(holding.by_tab.keys().next()))
         })?;
         let tabs = holding.by_tab.iter();
@@ -157,7 +182,7 @@ mod tests {
 
     #[test]
     fn no_number_of_addresses_evicts_a_busy_party_or_a_newcomer() {
-        let mut books = Books::new(ROOM);
+        let mut books = Books::new(ROOM, ROOM / 2);
         admit(&mut books, party(0), 0, ROOM / 3);
         for name in 1..5000 {
             let bytes = if name % 100 == 0 { 8 * IDLE } else { IDLE };
@@ -168,14 +193,28 @@ mod tests {
 
     #[test]
     fn no_number_of_stakes_evicts_a_stranger() {
-        let mut books = Books::new(ROOM);
+        let mut books = Books::new(ROOM, ROOM / 2);
         admit(&mut books, stranger(0), 0, ROOM / 3);
         assert!((1..5000).all(|name| !admit(&mut books, party(name), name, IDLE).contains(&0)));
     }
 
     #[test]
+    fn only_a_crowd_of_parties_crowds_a_party_out() {
+        let mut books = Books::new(ROOM, ROOM / 8);
+        let modest = (ROOM / 4 * 3 / IDLE) as u32;
+        (0..modest).for_each(|name| _ = admit(&mut books, party(name), name, IDLE));
+        for name in modest..5000 {
+            let owner = if name % 2 == 0 { stranger(name) } else { party(modest) };
+            assert!(admit(&mut books, owner, name, IDLE).iter().all(|&gone| gone >= modest));
+        }
+        assert_eq!(books.parties_crowded_out(), 0);
+        (5000..5300).for_each(|name| _ = admit(&mut books, party(name), name, IDLE));
+        assert!(books.parties_crowded_out() > 0);
+    }
+
+    #[test]
     fn a_flood_from_one_network_evicts_only_itself() {
-        let mut books = Books::new(ROOM);
+        let mut books = Books::new(ROOM, ROOM / 2);
         admit(&mut books, stranger(0), 0, 20 * IDLE);
         for name in 1..5000 {
             let owner = Owner::at(Ipv6Addr::from_bits(1 << 100 | u128::from(name)).into());

@@ -21,6 +21,21 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// What it is charged on.
+    pub fn tab(&self) -> &Tab {
+        &self.tab
+    }
+
+    /// Waits until it has been evicted, so that it can be dropped even while nothing reads it.
+    /// Only one task may wait.
+    pub fn evicted(&self) -> impl Future<Output = ()> + use<> {
+        let eviction = self.eviction.clone();
+        std::future::poll_fn(move |context| {
+            eviction.watcher.register(context.waker());
+            if eviction.is_due.load(Ordering::Acquire) { Poll::Ready(()) } else { Poll::Pending }
+        })
+    }
+
     fn stream(&mut self, context: &Context) -> io::Result<Pin<&mut TcpStream>> {
         self.eviction.waker.register(context.waker());
         match self.eviction.is_due.load(Ordering::Acquire) {

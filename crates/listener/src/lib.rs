@@ -9,9 +9,11 @@ mod books;
 mod connection;
 pub mod grpc;
 mod listener;
+mod room;
 mod tab;
 
 pub use books::Owner;
 pub use connection::Connection;
-pub use listener::{CONNECTION_BYTES, Listener};
+pub use listener::Listener;
+pub use room::{CONNECTION_BYTES, Room};
 pub use tab::{Charge, Tab};

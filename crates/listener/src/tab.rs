@@ -55,6 +55,7 @@ impl Tab {
         for eviction in evicted {
             eviction.is_due.store(true, Ordering::Release);
             eviction.waker.wake();
+            eviction.watcher.wake();
         }
     }
 }
@@ -87,5 +88,8 @@ impl Drop for Charge {
 #[derive(Default)]
 pub(crate) struct Eviction {
     pub is_due: AtomicBool,
+    /// Of whoever reads and writes the connection.
     pub waker: AtomicWaker,
+    /// Of whoever waits for [`Connection::evicted`](crate::Connection::evicted).
+    pub watcher: AtomicWaker,
 }
