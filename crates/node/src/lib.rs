@@ -1,5 +1,6 @@
 //! What every long-running role has: logs, a clean end, and `/livez`, `/readyz` and `/metrics`.
 
+mod bulkhead;
 mod logs;
 mod probes;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::Router;
 use axum::serve::ListenerExt;
+pub use bulkhead::{abort_on_panic, in_bulkhead};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 pub use logs::start_logging;
@@ -20,6 +22,7 @@ use tokio::signal::unix::{SignalKind, signal};
 const DEFAULT_LOG: &str = "warn,openraft=off,tollgate=info";
 /// How long a role that is asked to stop may go on with the work under way.
 const DRAIN: Duration = Duration::from_secs(30);
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 /// Resolves once the process has been asked to stop.
 pub type Stop = Shared<BoxFuture<'static, ()>>;
@@ -34,7 +37,7 @@ pub fn run_probed<W: Future<Output = anyhow::Result<()>>>(
 ) -> anyhow::Result<()> {
     run(async {
         let (stop, probes) = (stop_signal()?.boxed().shared(), Probes::default());
-        tokio::spawn(serve(listen(http).await?, probes.router(), std::future::pending()));
+        tokio::spawn(serve_probes(listen(http).await?.into_std()?, probes.router()));
         let work = tokio::select! {
             work = start(&probes, stop.clone()) => work?,
             () = stop.clone() => return Ok(()),
@@ -52,6 +55,21 @@ pub fn run_probed<W: Future<Output = anyhow::Result<()>>>(
             result = work => result,
         }
     })
+}
+
+/// Anyone may call this port, so it gets a thread of its own.
+async fn serve_probes(socket: std::net::TcpListener, router: Router) {
+    loop {
+        let (socket, router) = (socket.try_clone(), router.clone());
+        let serving = async {
+            serve(socket?.try_into()?, router, std::future::pending()).await;
+            Ok(())
+        };
+        if let Err(error) = in_bulkhead("probes", 1, serving).await {
+            tracing::error!("cannot serve health and metrics for a moment: {error:#}");
+        }
+        tokio::time::sleep(RESTART_PAUSE).await;
+    }
 }
 
 /// Runs a role to its end, with logs on stderr. `$TOLLGATE_LOG` filters them.

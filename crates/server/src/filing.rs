@@ -62,8 +62,11 @@ pub async fn file(
 }
 
 /// Files a claim that was left in the outbox. Its buyer has gone, but can find it by its id.
+///
+/// A claim on another model is dropped. That loses its price, but this server could not defend it.
 pub async fn refile(shared: Arc<Shared>, id: AnswerId, record: Vec<u8>) {
     if let Ok(Record::First { claim, prompt, output }) = borsh::from_slice(&record)
+        && claim.order.body.model == shared.config.manifest.root()
         && let Some(provider) = shared.providers.get(&claim.order.body.server)
     {
         let result = provider.party.claim(&claim, &prompt, &output).await;

@@ -84,6 +84,8 @@ impl Account {
         credits("min_stake_credits", "The least with which to claim or challenge", |it| {
             it.min_stake
         });
+        let pending = |it: &Reading| it.view.obligations.iter().map(|on| on.answers as f64).sum();
+        probes.gauge("pending_answers", "Its answers that are not settled", self.level(pending));
         let losses = |it: &Reading| it.view.record.overturned + it.view.record.challenges_lost;
         let help = "Its answers that were overturned and its challenges that were dismissed, ever";
         probes.gauge("losses", help, self.level(move |reading| losses(reading) as f64));

@@ -12,6 +12,7 @@ mod gateway;
 mod judge;
 mod key;
 mod load;
+mod obligations;
 mod operator;
 mod output;
 mod party;
@@ -157,8 +158,13 @@ impl Command {
 
 fn main() -> ExitCode {
     tollgate_cluster::follow_supervisor();
-    let execute =
-        |cli: Cli| cli.command.execute(if cli.json { Output::Json } else { Output::Text });
+    let execute = |cli: Cli| {
+        // The simulator reports a panic as a broken promise, with the seed that led to it.
+        if !matches!(cli.command, Command::Sim(_)) {
+            tollgate_node::abort_on_panic();
+        }
+        cli.command.execute(if cli.json { Output::Json } else { Output::Text })
+    };
     match Cli::read().and_then(execute) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -16,12 +16,13 @@ use tollgate_client::{Client, Party};
 use tollgate_model::Model;
 use tollgate_node::Probes;
 use tollgate_player::{Honest, Unfit};
-use tollgate_protocol::{Credits, Manifest, Refusal, Status, Transcript};
+use tollgate_protocol::{Credits, Manifest, Refusal, Side, Status, Transcript};
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{Cluster, read_key};
 
 use self::bookmark::Bookmark;
 use crate::account::Account;
+use crate::obligations::Obligations;
 use crate::party::{RETRY, load};
 
 #[derive(clap::Args)]
@@ -69,10 +70,10 @@ fn share(text: &str) -> Result<f64, &'static str> {
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
     tollgate_node::run_probed(args.http, async |probes, stop| {
-        let watching = start(args, probes).await?;
-        Ok(async {
+        let (obligations, watching) = start(args, probes).await?;
+        Ok(async move {
             tokio::select! {
-                () = stop => Ok(()),
+                () = obligations.warn_at(stop) => Ok(()),
                 result = watching => result,
             }
         })
@@ -82,12 +83,15 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
 async fn start(
     args: Args,
     probes: &Probes,
-) -> anyhow::Result<impl Future<Output = anyhow::Result<()>> + use<>> {
+) -> anyhow::Result<(Obligations, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let client = Client::connect(&Cluster::read(&args.cluster)?);
     let party = client.party(read_key(&args.key)?);
     let account = Account::publish(probes, &client, party.key());
     let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), client.cluster())?);
     let (model, manifest) = load(&client, args.model).await?;
+    let obligations =
+        Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
+    obligations.check(&manifest, args.share == 0.0).await?;
 
     // Games left over from before a restart must be played, whatever else is wrong.
     let strategy = Arc::new(Honest(model.clone()));
@@ -113,7 +117,7 @@ async fn start(
     let watcher = Watcher::start(&client, advocate.clone(), config);
     publish(probes, account, &watcher, &advocate);
     tracing::info!(key = %party.key(), "watching, at {headroom:.1} times the floor speed");
-    Ok(async move { bookmark.follow(watcher.progress()).await })
+    Ok((obligations, async move { bookmark.follow(watcher.progress()).await }))
 }
 
 /// Waits until this machine is fit to challenge, and says how many times the floor speed it has.

@@ -8,6 +8,7 @@ mod games;
 mod local;
 mod monitoring;
 mod newcomers;
+mod obligations;
 mod people;
 mod protocol;
 mod sdks;

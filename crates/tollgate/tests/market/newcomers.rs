@@ -17,20 +17,20 @@ fn tollgate(dir: &Path, arguments: &str) -> Command {
     command
 }
 
-fn run(dir: &Path, arguments: &str) -> Result<Value, String> {
+pub fn run(dir: &Path, arguments: &str) -> Result<Value, String> {
     let output = tollgate(dir, arguments).arg("--json").output().unwrap();
     serde_json::from_slice(&output.stdout).map_err(|_| String::from_utf8(output.stderr).unwrap())
 }
 
 /// A role that is set up as a service is: by a file, and by the environment.
-struct Service {
-    process: Child,
-    http: String,
+pub struct Service {
+    pub process: Child,
+    pub http: String,
     log: PathBuf,
 }
 
 impl Service {
-    fn start(dir: &Path, ports: &mut Ports, role: &str, settings: &str) -> Self {
+    pub fn start(dir: &Path, ports: &mut Ports, role: &str, settings: &str) -> Self {
         let (http, log) = (ports.take().unwrap().to_string(), dir.join(format!("{role}.log")));
         let shared = "cluster = 'cluster.toml'\nmodel = 'tiny'\nhttp = 'overridden'";
         fs::write(dir.join(format!("{role}.toml")), format!("{shared}\n{settings}")).unwrap();
@@ -40,7 +40,7 @@ impl Service {
         Self { process: command.spawn().unwrap(), http, log }
     }
 
-    fn wait_until(&mut self, readiness: &str) {
+    pub fn wait_until(&mut self, readiness: &str) {
         eventually(readiness, || {
             let ended = self.process.try_wait().unwrap();
             assert_eq!(ended, None, "{}", fs::read_to_string(&self.log).unwrap());
@@ -48,13 +48,26 @@ impl Service {
         });
     }
 
-    /// It must end well, having logged nothing but JSON.
-    fn stop(mut self) {
+    /// It must end well, having logged nothing but JSON. Gives the log.
+    pub fn stop(mut self) -> String {
         signal(self.process.id(), Signal::TERM);
         assert!(self.process.wait().unwrap().success());
-        for line in fs::read_to_string(&self.log).unwrap().lines() {
+        let log = fs::read_to_string(&self.log).unwrap();
+        for line in log.lines() {
             assert!(serde_json::from_str::<Value>(line).unwrap()["message"].is_string(), "{line}");
         }
+        log
+    }
+
+    /// It must end badly by itself. Gives its last words.
+    pub fn refusal(mut self) -> String {
+        let status = eventually("it has ended", || {
+            let readiness = get(&format!("http://{}/readyz", self.http));
+            assert!(readiness.is_none_or(|(status, _)| status != 200), "it has started");
+            self.process.try_wait().unwrap()
+        });
+        assert_eq!(status.code(), Some(1));
+        fs::read_to_string(&self.log).unwrap().lines().last().unwrap().to_owned()
     }
 }
 

@@ -1,5 +1,8 @@
 //! `tollgate server`: sell answers, and defend them.
 
+mod sales;
+
+use std::future::pending;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -7,24 +10,21 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use futures::FutureExt;
-use futures::future::Either;
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use tollgate_advocate::{Advocate, Defence, Notice, Setup, Threads, check_fitness};
+use futures::future::try_join;
+use tollgate_advocate::{Advocate, Defence, Notice, Setup, Threads};
 use tollgate_catalog::ModelName;
 use tollgate_client::{Client, Party};
 use tollgate_model::Model;
-use tollgate_node::{Probes, Stop};
+use tollgate_node::Probes;
 use tollgate_player::Honest;
-use tollgate_protocol::{Credits, Manifest, Status, Tariff};
-use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
+use tollgate_protocol::{Credits, Manifest, Side, Status, Tariff};
+use tollgate_server::{Batcher, Provider, Runner};
 use tollgate_wire::{Cluster, read_key};
-use tonic::transport::server::TcpIncoming;
 
+use self::sales::{Meters, Sales};
 use crate::account::{self, Account};
+use crate::obligations::Obligations;
 use crate::party::{RETRY, load};
-
-const CANNOT_OPEN: &str = "cannot sell; until it can, defend any pending answers with --retire";
 
 #[derive(clap::Args)]
 #[group(id = "server")]
@@ -87,62 +87,62 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
 pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> anyhow::Result<()> {
     let (cluster, provider, endpoint) =
         (Cluster::read(&args.cluster)?, args.provider()?, args.endpoint()?);
-    let outbox = FileOutbox::open(args.data.join("outbox"))
-        .with_context(|| format!("cannot write in {}", args.data.display()))?;
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::connect(&cluster);
         let party = client.party(provider.identity.clone());
         let account = Account::publish(probes, &client, party.key());
-        let orders =
-            TcpIncoming::from(tollgate_node::listen(args.listen).await?).with_nodelay(Some(true));
-
         let (model, manifest) = load(&client, args.model.clone()).await?;
-        let Conduct { runner, setup } = adapt(&model, args.honest(&model, &manifest)?);
+        let obligations =
+            Obligations { client: client.clone(), key: party.key(), side: Side::Server };
+        obligations.check(&manifest, args.retire).await?;
+
         // Deadlines on earlier answers are running, so defence starts before anything can fail.
+        let Conduct { runner, setup } = adapt(&model, args.honest(&model, &manifest)?);
         let advocate = Advocate::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &advocate);
-        if args.retire {
-            retire(&party, probes).await?;
-            return Ok(Either::Left(stop.map(move |()| drop(advocate)).map(Ok)));
-        }
-        wait_until_fit(&model, &manifest).await;
-        let config = Config {
-            client,
-            limits: Limits::for_model(&manifest),
-            outbox: Arc::new(outbox),
-            on_filing: publish_filings(probes),
+        let sales = (!args.retire).then(|| Sales {
+            meters: Meters::publish(probes, account.clone()),
+            advocate: advocate.clone(),
+            listen: args.listen,
+            data: args.data.clone(),
+            cluster,
+            provider,
+            model,
             manifest,
-            endpoint,
             runner,
-            advocate,
-        };
-        let server = Server::open(config, vec![provider]).await.context(CANNOT_OPEN)?;
-        publish_sales(probes, &server, account);
-        tracing::info!(key = %party.key(), model = %args.model, address = %args.listen, "selling");
-        Ok(Either::Right(sell(server, orders, stop)))
+            account,
+            endpoint,
+        });
+        let probes = probes.clone();
+        Ok(async move {
+            let _defending = advocate;
+            let work = async {
+                match sales {
+                    Some(sales) => sales.run(&obligations, stop.clone()).await,
+                    None => tokio::select! {
+                        () = stop.clone() => Ok(()),
+                        () = retire(&party, &obligations, &probes) => Ok(()),
+                    },
+                }
+            };
+            try_join(work, obligations.warn_at(stop.clone()).map(Ok)).await.map(drop)
+        })
     })
 }
 
-async fn retire(party: &Party, probes: &Probes) -> anyhow::Result<()> {
-    party.offer(None).await?;
+/// Withdraws the offer, and says when the server may be stopped for good. It never returns.
+async fn retire(party: &Party, obligations: &Obligations, probes: &Probes) {
+    if let Err(refusal) = party.offer(None).await {
+        tracing::warn!("cannot withdraw the offer: {refusal}");
+    }
     tracing::info!(key = %party.key(), "retired: defending, and not selling");
     let client = party.client().clone();
     probes.ready_when(move || account::readiness(&client));
-    Ok(())
-}
-
-async fn wait_until_fit(model: &Arc<Model>, manifest: &Manifest) {
-    while let Err(unfit) = check_fitness(model, manifest) {
-        tracing::warn!("defending, but not selling: {unfit}");
+    while obligations.open().await.is_some() {
         tokio::time::sleep(RETRY).await;
     }
-}
-
-async fn sell(server: Server, orders: TcpIncoming, stop: Stop) -> anyhow::Result<()> {
-    let service = tollgate_wire::market::service(Arc::new(server.clone()));
-    tollgate_wire::server().serve_with_incoming_shutdown(service, orders, stop).await?;
-    server.drained().await;
-    Ok(())
+    tracing::info!("every answer is settled; this server can be stopped, or given another model");
+    pending().await
 }
 
 impl Args {
@@ -197,31 +197,4 @@ fn publish_defence(probes: &Probes, advocate: &Advocate<Defence>) {
     probes.gauge("disputed_answers", "Answers with open games", move || open().open_answers as f64);
     probes
         .gauge("cached_bytes", "Memory held by cached runs", move || cached().cached_bytes as f64);
-}
-
-fn publish_sales(probes: &Probes, server: &Server, account: Account) {
-    let server = server.clone();
-    probes.gauge("sales", "Orders between arrival and receipt", move || {
-        server.sales_under_way() as f64
-    });
-    account.refresh();
-    probes.ready_when(move || account.readiness());
-}
-
-fn publish_filings(probes: &Probes) -> Box<dyn Fn(Filing<'_>) + Send + Sync> {
-    let (seconds, refused) =
-        (Histogram::new(exponential_buckets(0.001, 2.0, 16)), <Counter>::default());
-    probes.register("receipt_seconds", "From a claim being ready to its receipt", seconds.clone());
-    probes.register(
-        "refused_claims",
-        "Runs that the judge would not have paid for",
-        refused.clone(),
-    );
-    Box::new(move |Filing { id, ready_at, result }| match result {
-        Ok(_) => seconds.observe(ready_at.elapsed().as_secs_f64()),
-        Err(refusal) => {
-            tracing::warn!(%id, %refusal, "a claim was refused");
-            refused.inc();
-        }
-    })
 }

@@ -1,0 +1,122 @@
+//! Not walking away from what a server or a watcher can still lose.
+//!
+//! A process plays on one model. The judge, and not the party's disk, which may be empty, says on
+//! which models its key has answers pending or games open.
+
+use std::time::Duration;
+
+use tollgate_client::Client;
+use tollgate_node::Stop;
+use tollgate_protocol::{LogTime, Manifest, Obligation, PartyKey, Root, Side};
+
+use crate::output::rough_span;
+
+/// How long a process that is stopping waits to hear what it leaves behind.
+const PARTING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What one key must stay online for, on one side of the game.
+#[derive(Clone)]
+pub struct Obligations {
+    pub client: Client,
+    pub key: PartyKey,
+    pub side: Side,
+}
+
+/// A start that would leave obligations on another model with nobody to meet them.
+#[derive(Debug, thiserror::Error)]
+#[error("refusing to start with {model}: this key has {left}, which it could lose. {advice}")]
+pub struct WouldAbandon {
+    model: String,
+    left: String,
+    advice: &'static str,
+}
+
+impl Obligations {
+    /// Refuses a start with `model` if anything is open on another.
+    ///
+    /// A key that has something open on two models could then run neither. So a process that
+    /// `is_winding_down` what is open on its own model is only warned.
+    pub async fn check(&self, model: &Manifest, is_winding_down: bool) -> Result<(), WouldAbandon> {
+        let is_own = |obligation: &Obligation| obligation.model == model.root();
+        let (own, others): (Vec<_>, Vec<_>) = self.read().await.into_iter().partition(is_own);
+        if others.is_empty() {
+            return Ok(());
+        }
+        let left = self.describe(&others).await;
+        if is_winding_down && !own.is_empty() {
+            tracing::warn!("this key also has {left}; run another process for that model");
+            return Ok(());
+        }
+        let advice = match self.side {
+            Side::Server => {
+                "Run that model with --retire until they are settled, and meanwhile sell this one \
+                 under another key"
+            }
+            Side::Challenger => {
+                "Run that model with --share 0 until they are over, and meanwhile watch this one \
+                 under another key"
+            }
+        };
+        Err(WouldAbandon { model: model.name.clone(), left, advice })
+    }
+
+    /// All that is open, in words, unless nothing is.
+    pub async fn open(&self) -> Option<String> {
+        match &self.read().await[..] {
+            [] => None,
+            open => Some(self.describe(open).await),
+        }
+    }
+
+    /// Waits for `stop`, and then warns of whatever is open.
+    pub async fn warn_at(&self, stop: Stop) {
+        stop.await;
+        let allowance = rough_span(self.client.genesis().settings.allowance_ms);
+        let left = match tokio::time::timeout(PARTING_TIMEOUT, self.open()).await {
+            Ok(None) => return,
+            Ok(Some(open)) => open,
+            Err(_) => "no word from the judge of what is at risk".to_owned(),
+        };
+        tracing::warn!(
+            "stopping with {left}; start again soon: the allowance is at most {allowance}"
+        );
+    }
+
+    async fn read(&self) -> Vec<Obligation> {
+        let account = self.client.account(self.key).await;
+        let all = account.into_iter().flat_map(|account| account.obligations);
+        all.filter(|obligation| count(obligation, self.side) > 0).collect()
+    }
+
+    async fn describe(&self, obligations: &[Obligation]) -> String {
+        let models = self.client.models().await;
+        let now = self.client.overview().await.now;
+        let name = |root: Root| {
+            let manifest = models.iter().find(|manifest| manifest.root() == root);
+            manifest.map_or("", |manifest| &manifest.name)
+        };
+        let each = obligations.iter().map(|it| describe(it, self.side, name(it.model), now));
+        Vec::from_iter(each).join(" and ")
+    }
+}
+
+fn count(obligation: &Obligation, side: Side) -> u64 {
+    match side {
+        Side::Server => obligation.answers,
+        Side::Challenger => obligation.games,
+    }
+}
+
+fn describe(obligation: &Obligation, side: Side, name: &str, now: LogTime) -> String {
+    let count = count(obligation, side);
+    let plural = if count == 1 { "" } else { "s" };
+    let model = format!("{name} (model {:.16})", obligation.model);
+    match (side, obligation.last_window_closes_at.since(now)) {
+        (Side::Challenger, _) => format!("{count} open game{plural} on {model}"),
+        (Side::Server, 0) => format!("{count} disputed answer{plural} on {model}"),
+        (Side::Server, ms) => format!(
+            "{count} pending answer{plural} on {model}, open to challenge for another {}",
+            rough_span(ms)
+        ),
+    }
+}

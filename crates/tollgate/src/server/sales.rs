@@ -1,0 +1,160 @@
+//! The half of a server that strangers can reach.
+//!
+//! It has threads of its own and its own connections to the judge, so no flood of orders can get in
+//! the way of a move. If it fails, it is made anew while the defence goes on.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use tokio::sync::watch;
+use tollgate_advocate::{Advocate, Defence, check_fitness};
+use tollgate_client::Client;
+use tollgate_model::Model;
+use tollgate_node::{Probes, Stop, in_bulkhead};
+use tollgate_protocol::Manifest;
+use tollgate_server::{Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
+use tollgate_wire::Cluster;
+use tonic::transport::server::TcpIncoming;
+
+use crate::account::Account;
+use crate::obligations::Obligations;
+use crate::party::RETRY;
+
+/// Taking orders may keep one core in so many busy, and no more.
+const CORES_A_THREAD: usize = 4;
+
+/// All that it takes to sell.
+pub struct Sales {
+    pub cluster: Cluster,
+    pub provider: Provider,
+    pub model: Arc<Model>,
+    pub manifest: Manifest,
+    pub runner: Arc<dyn Runner>,
+    pub advocate: Advocate<Defence>,
+    pub account: Account,
+    pub listen: SocketAddr,
+    pub endpoint: String,
+    pub data: PathBuf,
+    pub meters: Meters,
+}
+
+/// What monitors are told. It outlasts any failure of the sales.
+pub struct Meters {
+    /// The server that is selling, or why none is.
+    server: watch::Sender<Result<Server, String>>,
+    receipt_seconds: Histogram,
+    refused_claims: Counter,
+}
+
+impl Sales {
+    /// Sells until `stop`. A failure ends this only if the server has nothing to defend.
+    pub async fn run(self, obligations: &Obligations, stop: Stop) -> anyhow::Result<()> {
+        let sales = Arc::new(self);
+        let threads = std::thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD);
+        let attempts = async {
+            sales.wait_until_fit().await?;
+            loop {
+                let selling = sales.clone().sell(stop.clone());
+                let Err(error) = in_bulkhead("sales", threads, selling).await else {
+                    return Ok(());
+                };
+                sales.stand_by(format!("{error:#}"));
+                if obligations.open().await.is_none() {
+                    return Err(error.context("cannot sell"));
+                }
+                tokio::time::sleep(RETRY).await;
+            }
+        };
+        let stopped_with_no_sales = async {
+            stop.clone().await;
+            let _ = sales.meters.server.subscribe().wait_for(Result::is_err).await;
+        };
+        tokio::select! {
+            result = attempts => result,
+            () = stopped_with_no_sales => Ok(()),
+        }
+    }
+
+    async fn wait_until_fit(self: &Arc<Self>) -> anyhow::Result<()> {
+        loop {
+            let sales = self.clone();
+            let check = move || check_fitness(&sales.model, &sales.manifest);
+            let Err(unfit) = tokio::task::spawn_blocking(check).await? else { return Ok(()) };
+            self.stand_by(unfit.to_string());
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    fn stand_by(&self, why: String) {
+        let why = format!("defending, but not selling: {why}");
+        tracing::warn!("{why}");
+        self.meters.server.send_modify(|server| *server = Err(why));
+    }
+
+    async fn sell(self: Arc<Self>, stop: Stop) -> anyhow::Result<()> {
+        let orders = tollgate_node::listen(self.listen).await?;
+        let outbox = FileOutbox::open(self.data.join("outbox"))
+            .with_context(|| format!("cannot write in {}", self.data.display()))?;
+        let config = Config {
+            client: Client::connect(&self.cluster),
+            manifest: self.manifest.clone(),
+            endpoint: self.endpoint.clone(),
+            runner: self.runner.clone(),
+            advocate: self.advocate.clone(),
+            outbox: Arc::new(outbox),
+            limits: Limits::for_model(&self.manifest),
+            on_filing: self.meters.on_filing(),
+        };
+        let server = Server::open(config, vec![self.provider.clone()]).await?;
+        self.account.refresh();
+        self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
+        let key = self.provider.identity.key();
+        tracing::info!(%key, model = self.manifest.name, address = %self.listen, "selling");
+        let service = tollgate_wire::market::service(Arc::new(server.clone()));
+        let orders = TcpIncoming::from(orders).with_nodelay(Some(true));
+        tollgate_wire::server().serve_with_incoming_shutdown(service, orders, stop).await?;
+        server.drained().await;
+        Ok(())
+    }
+}
+
+impl Meters {
+    /// Publishes them, and makes readiness depend on the sales and on `account`.
+    pub fn publish(probes: &Probes, account: Account) -> Self {
+        let meters = Self {
+            server: watch::Sender::new(Err("starting".to_owned())),
+            receipt_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
+            refused_claims: Counter::default(),
+        };
+        let help = "From a claim being ready to its receipt";
+        probes.register("receipt_seconds", help, meters.receipt_seconds.clone());
+        let help = "Runs that the judge would not have paid for";
+        probes.register("refused_claims", help, meters.refused_claims.clone());
+        let server = meters.server.subscribe();
+        probes.gauge("sales", "Orders between arrival and receipt", move || {
+            server.borrow().as_ref().map_or(0, Server::sales_under_way) as f64
+        });
+        let server = meters.server.subscribe();
+        probes.ready_when(move || {
+            server.borrow().as_ref().map_err(String::clone)?;
+            account.readiness()
+        });
+        meters
+    }
+
+    fn on_filing(&self) -> Box<dyn Fn(Filing<'_>) + Send + Sync> {
+        let seconds = self.receipt_seconds.clone();
+        let refused = self.refused_claims.clone();
+        Box::new(move |Filing { id, ready_at, result }| match result {
+            Ok(_) => seconds.observe(ready_at.elapsed().as_secs_f64()),
+            Err(refusal) => {
+                tracing::warn!(%id, %refusal, "a claim was refused");
+                refused.inc();
+            }
+        })
+    }
+}

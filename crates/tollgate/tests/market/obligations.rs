@@ -1,0 +1,125 @@
+//! Servers and watchers do not walk away from what they can still lose.
+
+use std::net::TcpListener;
+use std::path::Path;
+
+use tokio::runtime::Runtime;
+use tollgate_client::Client;
+use tollgate_cluster::{Layout, Ports};
+use tollgate_protocol::{Act, Claim, Credits, Manifest, Order, Sampling, Tariff, Task};
+use tollgate_vm::{Image, tokens_root};
+use tollgate_wire::{Cluster, Founding, random, read_key};
+
+use crate::by_hand::Hand;
+use crate::local::{Local, eventually};
+use crate::newcomers::{Service, join, run};
+
+const CLOCKS: &str = "--watchers 0 --challenge-window 1h --response-window 10m";
+
+/// Registers a model called "former", on which `me.key` sells an answer and `rival.key` challenges it.
+async fn dispute_on_another_model(dir: &Path) {
+    let client = Client::connect(&Cluster::read(&Founding::cluster_path(dir)).unwrap());
+    let party = |path: &Path| client.party(read_key(path).unwrap());
+    let [server, watcher] = ["me.key", "rival.key"].map(|file| party(&dir.join(file)));
+    let tiny = client.models().await.remove(0);
+    let image = Image { root: tokens_root(&[1]), ..tiny.image };
+    let former = Manifest { name: "former".to_owned(), image, ..tiny };
+    party(&Founding::operator_path(dir)).register(former).await.unwrap();
+
+    let tokens = [1, 2];
+    let (prompt_root, sampling) = (tokens_root(&tokens), Sampling::GREEDY);
+    let order = Order {
+        nonce: random(),
+        server: server.key(),
+        model: image.root,
+        task: Task { prompt_len: 2, prompt_root, sampling, stop: vec![], max_tokens: 2 },
+        tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
+        expires_at: client.now().after(600_000),
+    };
+    let order = read_key(&Layout::key_path(dir, "user")).unwrap().sign(client.cluster(), order);
+    watcher.stake(Credits(5_000_000)).await.unwrap();
+    let claim = Claim::new(order, &image, &tokens, prompt_root);
+    let answer = server.claim(&claim, &tokens, &tokens).await.unwrap().body.answer;
+    watcher.act(Act::Challenge { answer }).await.unwrap();
+}
+
+fn seller(listen: impl std::fmt::Display) -> String {
+    format!("key = 'me.key'\ndata = 'me'\nname = 'me'\nlisten = '{listen}'\nstake = 5_000_000")
+}
+
+fn buy(dir: &Path) -> String {
+    eventually("the gateway has heard of it", || {
+        Some(run(dir, "ask Hello --server me --max-tokens 4").ok()?["id"].as_str()?.to_owned())
+    })
+}
+
+#[test]
+fn a_party_with_an_empty_disk_refuses_to_leave_another_models_answers_or_games() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    join(dir, "rival.key");
+    let settings = seller(ports.take().unwrap());
+    let mut server = Service::start(dir, &mut ports, "server", &settings);
+    server.wait_until("ready");
+    assert!(!server.stop().contains("stopping with"));
+    Runtime::new().unwrap().block_on(dispute_on_another_model(dir));
+    std::fs::remove_dir_all(dir.join("me")).unwrap();
+
+    let retiring = format!("{settings}\nretire = true");
+    for settings in [&settings, &retiring] {
+        let refusal = Service::start(dir, &mut ports, "server", settings).refusal();
+        assert!(refusal.contains("1 pending answer on former"), "{refusal}");
+        assert!(refusal.contains("open to challenge for another"), "{refusal}");
+    }
+    let refusal = Service::start(dir, &mut ports, "watcher", "key = 'rival.key'").refusal();
+    assert!(refusal.contains("1 open game on former"), "{refusal}");
+    // A watcher does not answer for what its key has sold.
+    Service::start(dir, &mut ports, "watcher", "key = 'me.key'").wait_until("ready");
+}
+
+#[test]
+fn a_key_with_answers_on_two_models_can_retire_from_each() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    join(dir, "rival.key");
+    let settings = seller(ports.take().unwrap());
+    let mut server = Service::start(dir, &mut ports, "server", &settings);
+    buy(dir);
+    server.wait_until("ready");
+    Runtime::new().unwrap().block_on(dispute_on_another_model(dir));
+    server.stop();
+
+    Service::start(dir, &mut ports, "server", &settings).refusal();
+    let mut server =
+        Service::start(dir, &mut ports, "server", &format!("{settings}\nretire = true"));
+    server.wait_until("ready");
+    assert!(server.stop().contains("also has 1 pending answer on former"));
+}
+
+#[test]
+fn a_server_that_cannot_sell_defends_its_answers_until_it_can() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    let listen = ports.take().unwrap();
+    let settings = seller(listen);
+    let squatter = TcpListener::bind(listen).unwrap();
+    let refusal = Service::start(dir, &mut ports, "server", &settings).refusal();
+    assert!(refusal.contains("cannot listen"), "with nothing to defend: {refusal}");
+    drop(squatter);
+
+    let server = Service::start(dir, &mut ports, "server", &settings);
+    let id = buy(dir);
+    assert!(server.stop().contains("stopping with 1 pending answer on tiny"));
+
+    let squatter = TcpListener::bind(listen).unwrap();
+    let mut server = Service::start(dir, &mut ports, "server", &settings);
+    server.wait_until("defending, but not selling: cannot listen");
+    Hand::join(&local).challenge(&id).play_out();
+    assert_eq!(local.json(&format!("answer {id}"))["games"][0]["winner"], "server");
+    drop(squatter);
+    server.wait_until("ready");
+    buy(dir);
+}
