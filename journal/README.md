@@ -11,6 +11,7 @@ and [rejoining](rejoining.md).
 | [peers](peers.md) | What opML and Truebit do, and where this differs |
 | [number-formats](number-formats.md) | Which integers stand for what, and what each choice costs in perplexity |
 | [import](import.md) | From a GGUF file to the same root everywhere |
+| [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
 | [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |
 | [instruction-set](instruction-set.md) | RV64IM and four block instructions |
 | [memory-layout](memory-layout.md) | The address space, and the leaf that keeps a proof under 4 KiB |

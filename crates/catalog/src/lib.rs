@@ -2,6 +2,10 @@
 //!
 //! The two are opened apart, because a gateway needs only the tokenizer, and a server or a watcher
 //! only the weights. Importing uses integers alone, so one file gives one root on every machine.
+//!
+//! A verdict cannot tell that everyone runs the wrong model, so a file is refused unless all of it
+//! is known to be handled rightly: its keys (`metadata`), its tensors (`llama`), its tokenizer
+//! (`tokenizer::scheme`), and the size of its numbers (`sample`).
 
 #![deny(clippy::float_arithmetic, clippy::disallowed_types)]
 
@@ -10,8 +14,10 @@ mod error;
 mod gguf;
 mod import;
 mod llama;
+mod metadata;
 mod name;
 mod progress;
+mod sample;
 mod smollm2;
 mod tokenizer;
 
@@ -76,7 +82,21 @@ impl Catalog {
 }
 
 fn read_tokenizer(path: &Path) -> Result<Tokenizer, Error> {
-    Gguf::open(path)
-        .and_then(|gguf| Tokenizer::from_gguf(&gguf, &Llama::read(&gguf)?.shape))
-        .map_err(|cause| Error::in_file(path, cause))
+    let read = || {
+        let gguf = Gguf::open(path)?;
+        Tokenizer::from_gguf(&gguf, read_llama(&gguf, path)?.shape.context)
+    };
+    read().map_err(|cause| Error::in_file(path, cause))
+}
+
+fn read_llama<'a>(gguf: &'a Gguf, path: &Path) -> Result<Llama<'a>, GgufError> {
+    let llama = Llama::read(gguf)?;
+    if let Some(uncut) = llama.uncut_context {
+        let (path, context) = (path.display(), llama.shape.context);
+        progress::warn_once(format!(
+            "{path} has a context of {uncut} tokens, which is cut to the {context} that the engine \
+             can hold"
+        ));
+    }
+    Ok(llama)
 }

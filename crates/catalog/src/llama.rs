@@ -7,16 +7,20 @@ use tollgate_model::{
 };
 
 use crate::gguf::float::{FRACTION_BITS, from_f32};
-use crate::gguf::{self, Gguf, GgufError};
+use crate::gguf::{self, Element, Gguf, GgufError};
+use crate::metadata;
 
 const ONE: u64 = 1 << FRACTION_BITS;
 const EMBEDDING: &str = "token_embd.weight";
 const OUTPUT: &str = "output.weight";
+const CONTEXT: &str = "llama.context_length";
 const ROPE_FACTORS: &str = "rope_freqs.weight";
 
 /// A model that has every tensor that its dimensions call for, and no other.
 pub(crate) struct Llama<'a> {
     pub shape: Shape,
+    /// The context that the file states, if the shape's is shorter.
+    pub uncut_context: Option<u32>,
     pub rope: Rope,
     tensors: HashMap<Tensor, gguf::Tensor<'a>>,
 }
@@ -44,8 +48,13 @@ impl<'a> Llama<'a> {
         if gguf.count("llama.expert_count")?.is_some_and(|experts| experts > 0) {
             return Err(unsupported("a mixture of experts".into()));
         }
+        if let Some(other) = gguf.text("general.type")?.filter(|&kind| kind != "model") {
+            return Err(unsupported(format!("a file of the type {other:.64}")));
+        }
+        metadata::check(gguf)?;
         let mut named = gguf.tensors()?;
         let shape = shape(gguf, &named)?;
+        let uncut_context = gguf.count(CONTEXT)?.filter(|&stated| stated as usize > shape.context);
         let rope = rope(gguf, &shape, named.remove(ROPE_FACTORS))?;
         let mut tensors = HashMap::new();
         for (role, name, size) in expected_tensors(&shape) {
@@ -54,7 +63,7 @@ impl<'a> Llama<'a> {
         // To ignore a bias, say, would import another model under this one's name.
         match named.keys().min() {
             Some(name) => Err(unsupported(format!("the tensor {name}"))),
-            None => Ok(Self { shape, rope, tensors }),
+            None => Ok(Self { shape, uncut_context, rope, tensors }),
         }
     }
 }
@@ -76,7 +85,8 @@ fn shape(gguf: &Gguf, named: &Named) -> Result<Shape, GgufError> {
     let width = count_or("llama.embedding_length", None)?;
     let heads = count_or("llama.attention.head_count", None)?;
     let vocabulary = named.get(EMBEDDING).ok_or_else(|| missing(EMBEDDING))?.rows;
-    if gguf.array_len("tokenizer.ggml.tokens")?.is_some_and(|tokens| tokens != vocabulary) {
+    let tokens = gguf.array_len("tokenizer.ggml.tokens", Element::Text)?;
+    if tokens.into_iter().chain(gguf.count("llama.vocab_size")?).any(|size| size != vocabulary) {
         return Err(GgufError::Damaged("the tokenizer and the embedding differ in size".into()));
     }
     let epsilon = fixed(gguf, EPSILON)?.ok_or_else(|| missing(EPSILON))?;
@@ -88,10 +98,13 @@ fn shape(gguf: &Gguf, named: &Named) -> Result<Shape, GgufError> {
         kv_heads: count_or("llama.attention.head_count_kv", Some(heads))?,
         head_size: count_or("llama.attention.key_length", Some(width / heads.max(1)))?,
         vocabulary: vocabulary as usize,
-        context: count_or("llama.context_length", None)?.min(MAX_CONTEXT),
+        context: count_or(CONTEXT, None)?.min(MAX_CONTEXT),
         epsilon_q32: epsilon.try_into().map_err(|_| out_of_range(EPSILON))?,
         tied_output: !named.contains_key(OUTPUT),
     };
+    if count_or("llama.attention.value_length", Some(shape.head_size))? != shape.head_size {
+        return Err(unsupported("a llama.attention.value_length other than the keys'".into()));
+    }
     // A shorter context is the same model, and may let its cache fit the address space.
     while shape.check() == Err(ShapeError::TooLarge) && shape.context > 1 {
         shape.context /= 2;

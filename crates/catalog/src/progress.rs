@@ -1,8 +1,23 @@
-//! Signs of life on stderr during slow work. They show only on a terminal, and erase themselves.
+//! What the catalog says on stderr. Signs of life during slow work show only on a terminal, and
+//! erase themselves.
 
+use std::collections::BTreeSet;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+/// Goes to the log in a process that keeps one. Once, though weights and tokenizer both say it.
+pub(crate) fn warn_once(message: String) {
+    static SAID: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    if !SAID.lock().unwrap_or_else(PoisonError::into_inner).insert(message.clone()) {
+        return;
+    }
+    match tracing::enabled!(tracing::Level::WARN) {
+        true => tracing::warn!("{message}"),
+        false => eprintln!("warning: {message}"),
+    }
+}
 
 /// A bar, as a function to call with how much is done, out of how much.
 pub(crate) fn bar(message: String) -> impl Fn(u64, u64) + Sync {

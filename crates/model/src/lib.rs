@@ -14,7 +14,7 @@ mod routines;
 pub mod spec;
 mod weights;
 
-pub use engine::{Commitment, Engine, Run, TaskError};
+pub use engine::{Commitment, Engine, Format, Run, Saturation, Tally, TaskError};
 pub use kernels::Kernels;
 pub use model::Model;
 pub use replay::{Edit, Replay, ReplayError, Word};

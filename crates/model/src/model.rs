@@ -4,7 +4,7 @@ use tollgate_merkle::{Root, depth_for};
 use tollgate_vm::{Depths, Graph, Image, Program};
 
 use crate::routines;
-use crate::spec::layout::{CacheLayout, ScratchLayout};
+use crate::spec::layout::{CacheLayout, ScratchLayout, WeightLayout};
 use crate::spec::shape::{Shape, ShapeError};
 use crate::weights::Weights;
 
@@ -24,17 +24,14 @@ impl Model {
         let cache_layout = CacheLayout::new(weights.shape());
         let scratch_layout = ScratchLayout::new(weights.shape());
         let (program, graph) = routines::assemble(weights.shape());
-        let depths = Depths {
-            program: program.depth(),
-            weights: weights.tree().depth(),
-            cache: depth_for(cache_layout.bytes),
-            scratch: depth_for(scratch_layout.bytes),
-        };
-        let image = Image::new(depths, program.root(), weights.root());
-        if !image.is_valid() {
-            return Err(ShapeError::TooLarge);
-        }
+        let image = image(weights.shape(), &program, weights.root())?;
         Ok(Self { weights, program, graph, image, cache_layout, scratch_layout })
+    }
+
+    /// Fails as [`Self::new`] would for weights of this `shape`, without needing them.
+    pub fn check_shape(shape: &Shape) -> Result<(), ShapeError> {
+        shape.check()?;
+        image(shape, &routines::assemble(shape).0, Root::from([0; 32])).map(drop)
     }
 
     /// The built-in `tiny`.
@@ -81,4 +78,15 @@ impl Model {
     pub fn scratch_layout(&self) -> &ScratchLayout {
         &self.scratch_layout
     }
+}
+
+fn image(shape: &Shape, program: &Program, weights_root: Root) -> Result<Image, ShapeError> {
+    let depths = Depths {
+        program: program.depth(),
+        weights: depth_for(WeightLayout::new(shape).bytes),
+        cache: depth_for(CacheLayout::new(shape).bytes),
+        scratch: depth_for(ScratchLayout::new(shape).bytes),
+    };
+    let image = Image::new(depths, program.root(), weights_root);
+    if image.is_valid() { Ok(image) } else { Err(ShapeError::TooLarge) }
 }

@@ -1,11 +1,17 @@
 //! `tollgate run` and `tollgate perplexity`, as a script would use them.
 
+#[expect(dead_code, reason = "the catalog's tests use the rest")]
+#[path = "../../catalog/tests/catalog/specimen.rs"]
+mod specimen;
+
 use std::io::Write;
 use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
 use tollgate_catalog::{Catalog, Error, ModelName};
+
+use crate::specimen::{Q8_0, Specimen, count};
 
 /// A change here means that old and new builds would dispute each other's answers.
 const SMOLLM2_ROOT: &str = "c0dfa0d55764a1a21baa213a352cf1074985090e88135eb55e43e813997f16c8";
@@ -68,9 +74,27 @@ fn smollm2_is_within_one_percent_of_the_perplexity_of_float32() {
         return;
     }
     let mut measure = tollgate("perplexity --model smollm2 --window 512 --windows 8 --threads 2");
-    let perplexity = report(measure.args(["--file", QUALITY_TEXT]))["perplexity"].as_f64().unwrap();
+    let report = report(measure.args(["--file", QUALITY_TEXT]));
+    let perplexity = report["perplexity"].as_f64().unwrap();
     // Float32 scores 24.973. To beat it by much, a position would have to see its own future.
     assert!((24.7..=25.22).contains(&perplexity), "{perplexity}");
+    assert_eq!(report["saturated"], 0.0);
+    for format in report["formats"].as_array().unwrap() {
+        assert!(format["peak"].as_f64().unwrap() < 0.33, "too little margin: {format}");
+    }
+}
+
+#[test]
+fn a_context_that_is_cut_is_said_once() {
+    let warnings = |context| {
+        let long = Specimen::new(Q8_0).with("llama.context_length", count(context)).on_disk();
+        let mut run = tollgate("run --prompt hi --max-tokens 1 --model");
+        run.arg(long.path()).env("TOLLGATE_CACHE", long.path().with_file_name("cache"));
+        let output = run.output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap().matches("is cut to the 32768").count()
+    };
+    assert_eq!([32_768, 32_769].map(warnings), [0, 1]);
 }
 
 #[test]

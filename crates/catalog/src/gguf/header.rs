@@ -1,6 +1,6 @@
 //! The part of a GGUF file before the tensors' data: metadata, then a table of tensors.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Read};
 
@@ -14,12 +14,14 @@ const MAX_TENSORS: u64 = 1 << 14;
 const MAX_NAME_BYTES: u64 = 256;
 const MAX_TEXT_BYTES: u64 = 1 << 20;
 
+const TYPE_I32: u32 = 5;
 const TYPE_F32: u32 = 6;
+const TYPE_FLAG: u32 = 7;
 const TYPE_TEXT: u32 = 8;
 const TYPE_ARRAY: u32 = 9;
 
 pub(super) struct Header {
-    pub metadata: HashMap<String, Value>,
+    pub metadata: BTreeMap<String, Value>,
     pub metadata_end: u64,
     pub tensors: Vec<TensorEntry>,
     pub end: u64,
@@ -28,12 +30,23 @@ pub(super) struct Header {
 pub(super) enum Value {
     Integer(i128),
     FloatBits(u32),
+    Flag(bool),
     Text(String),
     /// Only the tokenizer's library needs the elements, and it reads them itself.
     Array {
+        element_type: u32,
         len: u32,
     },
     Unused,
+}
+
+/// What a list in the metadata holds.
+#[derive(Clone, Copy)]
+#[repr(u32)]
+pub(crate) enum Element {
+    I32 = TYPE_I32,
+    F32 = TYPE_F32,
+    Text = TYPE_TEXT,
 }
 
 pub(super) struct TensorEntry {
@@ -55,9 +68,12 @@ impl Header {
         reader.preamble()?;
         let tensor_count = reader.len(MAX_TENSORS, "the table of tensors")?;
         let key_count = reader.len(MAX_KEYS, "the metadata")?;
-        let mut metadata = HashMap::new();
+        let mut metadata = BTreeMap::new();
         for _ in 0..key_count {
-            metadata.insert(reader.text(MAX_NAME_BYTES)?, reader.value()?);
+            let key = reader.text(MAX_NAME_BYTES)?;
+            if metadata.insert(key.clone(), reader.value()?).is_some() {
+                return Err(GgufError::Damaged(format!("the key {key:?} appears twice")));
+            }
         }
         let metadata_end = reader.position;
         let tensors = (0..tensor_count).map(|_| reader.tensor()).collect::<Result<_, _>>()?;
@@ -93,10 +109,11 @@ impl Reader<'_> {
             2 => Value::Integer(u16::from_le_bytes(self.bytes()?).into()),
             3 => Value::Integer(i16::from_le_bytes(self.bytes()?).into()),
             4 => Value::Integer(self.u32()?.into()),
-            5 => Value::Integer(i32::from_le_bytes(self.bytes()?).into()),
+            TYPE_I32 => Value::Integer(i32::from_le_bytes(self.bytes()?).into()),
             10 => Value::Integer(self.u64()?.into()),
             11 => Value::Integer(i64::from_le_bytes(self.bytes()?).into()),
             TYPE_F32 => Value::FloatBits(self.u32()?),
+            TYPE_FLAG => Value::Flag(self.bytes()? != [0]),
             TYPE_TEXT => Value::Text(self.text(MAX_TEXT_BYTES)?),
             TYPE_ARRAY => self.array()?,
             other => {
@@ -118,7 +135,7 @@ impl Reader<'_> {
         } else {
             self.skip(len * scalar_bytes(element_type)?)?;
         }
-        Ok(Value::Array { len: len as u32 })
+        Ok(Value::Array { element_type, len: len as u32 })
     }
 
     fn tensor(&mut self) -> Result<TensorEntry, GgufError> {

@@ -13,9 +13,10 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use tollgate_model::ShapeError;
+use tollgate_model::{Format, ShapeError, Tally};
 
 use self::encoding::Encoding;
+pub(crate) use self::header::Element;
 use self::header::{Header, TensorEntry, Value};
 
 /// What is wrong with a GGUF file.
@@ -43,6 +44,20 @@ pub enum GgufError {
         what: String,
         /// What to use in its place.
         advice: &'static str,
+    },
+    /// Its numbers are too large for the engine, whose answers would not be the model's.
+    #[error(
+        "on a sample text, {} of the model's {} {format} saturate at the engine's limit of {}; \
+         use another model",
+        tally.saturated,
+        tally.numbers,
+        format.limit()
+    )]
+    Saturated {
+        /// The first kind of number that does not fit.
+        format: Format,
+        /// How many there were.
+        tally: Tally,
     },
 }
 
@@ -82,6 +97,18 @@ impl Gguf {
         Ok(bytes)
     }
 
+    /// In alphabetical order.
+    pub fn keys(&self) -> impl Iterator<Item = &str> {
+        self.header.metadata.keys().map(String::as_str)
+    }
+
+    pub fn flag(&self, key: &str) -> Result<Option<bool>, GgufError> {
+        self.get(key, |value| match value {
+            Value::Flag(flag) => Some(*flag),
+            _ => None,
+        })
+    }
+
     pub fn text(&self, key: &str) -> Result<Option<&str>, GgufError> {
         self.get(key, |value| match value {
             Value::Text(text) => Some(text.as_str()),
@@ -104,9 +131,9 @@ impl Gguf {
         })
     }
 
-    pub fn array_len(&self, key: &str) -> Result<Option<u32>, GgufError> {
+    pub fn array_len(&self, key: &str, element: Element) -> Result<Option<u32>, GgufError> {
         self.get(key, |value| match value {
-            Value::Array { len } => Some(*len),
+            Value::Array { element_type, len } if *element_type == element as u32 => Some(*len),
             _ => None,
         })
     }

@@ -2,8 +2,11 @@
 
 mod chat;
 mod decoder;
+mod scheme;
 mod seeded;
 mod trained;
+#[cfg(test)]
+mod vectors;
 
 use tollgate_vm::Token;
 

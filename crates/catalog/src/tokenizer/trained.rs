@@ -2,16 +2,17 @@
 //! done here, because it finds the first in quadratic time and gives only whole characters back.
 
 use aho_corasick::{AhoCorasick, MatchKind};
+use shimmytok::TokenType;
 use shimmytok::byte_encoder::unicode_to_bytes;
-use shimmytok::{GGUFValue, TokenType};
-use tollgate_model::Shape;
 use tollgate_vm::{MAX_STOP_TOKENS, Token};
 
 use super::chat::ChatTemplate;
+use super::scheme::{Scheme, Spelling};
 use super::{Encoder, TextError, Tokenizer};
-use crate::gguf::{Gguf, GgufError};
+use crate::gguf::{Element, Gguf, GgufError};
 
-/// Control tokens that end a turn. Files often name only the one that ends a document.
+/// Control tokens that end a turn. Files often name only the one that ends a document, and often
+/// fail to mark the others as control tokens.
 const TURN_ENDS: [&str; 5] =
     ["<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>", "<|endoftext|>"];
 const STOP_KEYS: [&str; 3] =
@@ -22,51 +23,47 @@ const _: () = assert!(TURN_ENDS.len() + STOP_KEYS.len() <= MAX_STOP_TOKENS);
 /// overflow their stack, and the library retries for ever.
 const MAX_PART_BYTES: usize = 16 << 10;
 
-/// How a vocabulary writes the bytes of its tokens.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Spelling {
-    /// As text, with `▁` for a space and `<0x0A>` for a lone byte: Llama 2, Mistral.
-    SentencePiece,
-    /// Each byte as one printable character: Llama 3, SmolLM.
-    Gpt2,
-}
+/// In SentencePiece too, the library takes this letter for a space, as GPT-2 spells one.
+const FALSE_SPACE: &str = "Ġ";
+/// A non-character, which merges with nothing. See [`TrainedEncoder::merge_verbatim`].
+const GUARD: &str = "\u{10ffff}";
 
 pub(super) struct TrainedEncoder {
     merger: shimmytok::Tokenizer,
-    spelling: Spelling,
-    /// Whether SentencePiece starts each stretch of text with a space that nobody wrote.
-    adds_space: bool,
+    scheme: Scheme,
     /// Finds the tokens that are never split or merged, as indexes into `literal_tokens`.
     literals: AhoCorasick,
     literal_tokens: Vec<Token>,
 }
 
 impl Tokenizer {
-    pub(crate) fn from_gguf(gguf: &Gguf, shape: &Shape) -> Result<Self, GgufError> {
-        let spelling = Spelling::of(gguf)?;
+    pub(crate) fn from_gguf(gguf: &Gguf, context: usize) -> Result<Self, GgufError> {
+        let scheme = Scheme::read(gguf)?;
         check_token_ids(gguf)?;
+        let (start, end) = (token_id(gguf, "bos")?, token_id(gguf, "eos")?);
         let merger = shimmytok::Tokenizer::from_bytes(&gguf.metadata_bytes()?).map_err(damaged)?;
         let texts = (0..merger.vocab_size() as Token).map(|token| merger.token_to_piece(token));
         let texts = texts.collect::<Result<Vec<_>, _>>().map_err(damaged)?;
+        let kind = |(token, text): (Token, &String)| match TURN_ENDS.contains(&text.as_str()) {
+            true => TokenType::Control,
+            false => merger.token_type(token),
+        };
+        let kinds: Vec<_> = (0..).zip(&texts).map(kind).collect();
         let pieces =
-            (0..).zip(&texts).map(|(id, text)| spelling.piece(text, merger.token_type(id)));
-
-        let is_sentence_piece = spelling == Spelling::SentencePiece;
-        let is_llama_3 = matches!(merger.pre_type(), Some("llama3" | "llama-v3" | "llama-bpe"));
-        let has_start = flag(&merger, "add_bos_token").unwrap_or(is_sentence_piece || is_llama_3);
-        let [start_text, end_text] =
-            [merger.bos_token(), merger.eos_token()].map(|token| &texts[token as usize]);
+            texts.iter().zip(&kinds).map(|(text, &kind)| scheme.spelling.piece(text, kind));
         let template = match merger.chat_template() {
-            Some(source) => ChatTemplate::new(source, start_text, end_text),
+            Some(source) => ChatTemplate::new(source, &texts[start as usize], &texts[end as usize]),
             None => Err("its file has none".to_owned()),
         };
         Ok(Self {
             pieces: pieces.collect(),
-            context: shape.context as u32,
-            start: has_start.then(|| merger.bos_token()),
+            context: context as u32,
+            start: scheme.adds_start.then_some(start),
             stop: stop_tokens(gguf, &merger)?,
             template,
-            encoder: Encoder::Trained(Box::new(TrainedEncoder::new(merger, &texts, spelling)?)),
+            encoder: Encoder::Trained(Box::new(TrainedEncoder::new(
+                merger, &texts, &kinds, scheme,
+            )?)),
         })
     }
 }
@@ -75,20 +72,29 @@ impl TrainedEncoder {
     fn new(
         merger: shimmytok::Tokenizer,
         texts: &[String],
-        spelling: Spelling,
+        kinds: &[TokenType],
+        scheme: Scheme,
     ) -> Result<Self, GgufError> {
         use TokenType::{Control, Unknown, UserDefined};
-        let (literal_tokens, literal_texts): (Vec<Token>, Vec<&String>) = ((0..).zip(texts))
-            .filter(|(token, _)| {
-                matches!(merger.token_type(*token), Control | Unknown | UserDefined)
-            })
-            .filter(|(_, text)| !text.is_empty())
-            .unzip();
+        let is_literal =
+            |token: Token| matches!(kinds[token as usize], Control | Unknown | UserDefined);
+        let (literal_tokens, literal_texts): (Vec<Token>, Vec<&String>) =
+            (0..).zip(texts).filter(|(token, text)| is_literal(*token) && !text.is_empty()).unzip();
         let literals = (AhoCorasick::builder().match_kind(MatchKind::LeftmostLongest))
             .build(literal_texts)
             .map_err(damaged)?;
-        let adds_space = flag(&merger, "add_space_prefix").unwrap_or(true);
-        Ok(Self { merger, spelling, adds_space, literals, literal_tokens })
+        let misleads = |text: &&String| {
+            text.contains(GUARD) || text.contains(FALSE_SPACE) && *text != FALSE_SPACE
+        };
+        if scheme.spelling == Spelling::SentencePiece
+            && let Some(text) = texts.iter().find(misleads)
+        {
+            return Err(GgufError::Unsupported {
+                what: format!("the SentencePiece token {:.64}", format!("{text:?}")),
+                advice: "use another model",
+            });
+        }
+        Ok(Self { merger, scheme, literals, literal_tokens })
     }
 
     pub fn encode(&self, text: &str) -> Result<Vec<Token>, TextError> {
@@ -104,26 +110,46 @@ impl TrainedEncoder {
     }
 
     fn encode_plain(&self, mut text: &str, tokens: &mut Vec<Token>) -> Result<(), TextError> {
-        let mut merge = |part: &str| {
-            let merged = self.merger.encode(part, false);
-            tokens.extend(merged.map_err(|error| TextError::Unencodable(error.to_string()))?);
-            Ok(())
-        };
-        match self.spelling {
-            // SentencePiece adds its space even before another; the library would not.
-            Spelling::SentencePiece if self.adds_space && text.starts_with(' ') => {
-                merge(&format!(" {text}"))
+        match self.scheme.spelling {
+            _ if text.is_empty() => {}
+            Spelling::SentencePiece => {
+                let text = [if self.scheme.adds_space { " " } else { "" }, text].concat();
+                for (index, part) in text.split(FALSE_SPACE).enumerate() {
+                    if index > 0 {
+                        tokens.extend(self.false_space()?);
+                    }
+                    tokens.extend(self.merge_verbatim(part)?);
+                }
             }
-            Spelling::SentencePiece => merge(text),
             Spelling::Gpt2 => {
                 while text.len() > MAX_PART_BYTES {
                     let (part, rest) = text.split_at(part_end(text));
-                    merge(part)?;
+                    tokens.extend(self.merge(part)?);
                     text = rest;
                 }
-                merge(text)
+                tokens.extend(self.merge(text)?);
             }
         }
+        Ok(())
+    }
+
+    fn merge(&self, text: &str) -> Result<Vec<Token>, TextError> {
+        self.merger.encode(text, false).map_err(|error| TextError::Unencodable(error.to_string()))
+    }
+
+    /// The library adds a space to the start of a text by rules of its own. So the text follows a
+    /// guard, whose tokens are then dropped together with that space.
+    fn merge_verbatim(&self, text: &str) -> Result<Vec<Token>, TextError> {
+        let guard = self.merge(GUARD)?;
+        Ok(self.merge(&[GUARD, text].concat())?.into_iter().skip(guard.len()).collect())
+    }
+
+    /// Its own token, or else those of its bytes.
+    fn false_space(&self) -> Result<Vec<Token>, TextError> {
+        let token = |text: &str| self.merger.get_token(text);
+        let bytes = || FALSE_SPACE.bytes().map(|byte| token(&format!("<0x{byte:02X}>"))).collect();
+        let tokens = token(FALSE_SPACE).map(|token| vec![token]).or_else(bytes);
+        tokens.ok_or_else(|| TextError::Unencodable(format!("no token spells {FALSE_SPACE}")))
     }
 }
 
@@ -135,17 +161,6 @@ fn part_end(text: &str) -> usize {
 }
 
 impl Spelling {
-    fn of(gguf: &Gguf) -> Result<Self, GgufError> {
-        match gguf.text("tokenizer.ggml.model")?.unwrap_or("none") {
-            "llama" => Ok(Self::SentencePiece),
-            "gpt2" => Ok(Self::Gpt2),
-            other => Err(GgufError::Unsupported {
-                what: format!("the tokenizer {other:.64}"),
-                advice: "use a model with a SentencePiece or GPT-2 tokenizer",
-            }),
-        }
-    }
-
     fn piece(self, text: &str, kind: TokenType) -> Box<[u8]> {
         let bytes = match (kind, self) {
             (TokenType::Control, _) => Some(Vec::new()),
@@ -161,7 +176,7 @@ impl Spelling {
 
 /// The library assumes that the ids in a file exist, as do 0, 1 and 2, which it falls back on.
 fn check_token_ids(gguf: &Gguf) -> Result<(), GgufError> {
-    let vocabulary = gguf.array_len("tokenizer.ggml.tokens")?.unwrap_or(0);
+    let vocabulary = gguf.array_len("tokenizer.ggml.tokens", Element::Text)?.unwrap_or(0);
     for name in ["bos", "eos", "eot", "eom", "unknown"] {
         let id = gguf.count(&format!("tokenizer.ggml.{name}_token_id"))?.unwrap_or(0);
         if id.max(2) >= vocabulary {
@@ -172,9 +187,7 @@ fn check_token_ids(gguf: &Gguf) -> Result<(), GgufError> {
 }
 
 fn stop_tokens(gguf: &Gguf, merger: &shimmytok::Tokenizer) -> Result<Vec<Token>, GgufError> {
-    let mut stop: Vec<Token> = (TURN_ENDS.iter().filter_map(|text| merger.get_token(text)))
-        .filter(|token| merger.token_type(*token) == TokenType::Control)
-        .collect();
+    let mut stop: Vec<Token> = TURN_ENDS.iter().filter_map(|text| merger.get_token(text)).collect();
     for key in STOP_KEYS {
         stop.extend(gguf.count(key)?);
     }
@@ -183,11 +196,10 @@ fn stop_tokens(gguf: &Gguf, merger: &shimmytok::Tokenizer) -> Result<Vec<Token>,
     Ok(stop)
 }
 
-fn flag(merger: &shimmytok::Tokenizer, name: &str) -> Option<bool> {
-    match merger.metadata().get(&format!("tokenizer.ggml.{name}")) {
-        Some(GGUFValue::Bool(flag)) => Some(*flag),
-        _ => None,
-    }
+/// The library and llama.cpp each have their own guess at one that is missing.
+fn token_id(gguf: &Gguf, name: &str) -> Result<Token, GgufError> {
+    let key = format!("tokenizer.ggml.{name}_token_id");
+    gguf.count(&key)?.ok_or_else(|| damaged(format!("{key} is missing")))
 }
 
 fn damaged(why: impl ToString) -> GgufError {

@@ -5,14 +5,14 @@ use tollgate_catalog::{Catalog, Message, ModelName};
 use crate::specimen::{F32, OnDisk, Q8_0, Specimen, Tensor, array, count, float, text};
 
 #[track_caller]
-fn assert_refused(file: OnDisk, expected: &str) {
+pub fn assert_refused(file: OnDisk, expected: &str) {
     let error = file.model().err().expect("the file was imported").to_string();
     assert!(error.contains(expected), "{error:?} does not say {expected:?}");
     assert!(error.contains("; ") && !error.contains('\n'), "{error:?} is not one line of advice");
     assert!(file.cached().is_empty(), "a failed import left {:?}", file.cached());
 }
 
-fn with(key: &str, value: crate::specimen::Value) -> OnDisk {
+pub fn with(key: &str, value: crate::specimen::Value) -> OnDisk {
     Specimen::new(Q8_0).with(key, value).on_disk()
 }
 
@@ -39,6 +39,14 @@ fn a_file_cut_short_anywhere_is_refused() {
     for len in (4..whole.len()).step_by(37).chain([whole.len() - 1]) {
         assert_refused(OnDisk::new(&whole[..len]), "cut short");
     }
+}
+
+#[test]
+fn a_key_that_appears_twice_is_refused() {
+    let mut bytes = Specimen::new(Q8_0).with("llama.block_counT", count(2)).bytes();
+    let last_letter = bytes.windows(5).position(|window| window == b"counT").unwrap() + 4;
+    bytes[last_letter] = b't';
+    assert_refused(OnDisk::new(&bytes), "appears twice");
 }
 
 #[test]

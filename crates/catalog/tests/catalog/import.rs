@@ -38,14 +38,10 @@ fn a_context_beyond_the_engines_is_shortened_for_model_and_tokenizer_alike() {
 }
 
 #[test]
-fn the_tokenizer_opens_without_an_import_and_the_weights_without_a_tokenizer() {
+fn the_tokenizer_opens_without_an_import() {
     let file = Specimen::new(Q8_0).on_disk();
     file.tokenizer().unwrap();
     assert!(file.cached().is_empty());
-
-    let mut mute = Specimen::new(Q8_0);
-    mute.metadata.retain(|key, _| !key.starts_with("tokenizer"));
-    mute.on_disk().model().unwrap();
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The catalog from outside: GGUF files, sound and hostile, and the tokenizers.
 
+mod fidelity;
 mod hostile;
 mod import;
 mod specimen;

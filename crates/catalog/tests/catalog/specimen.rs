@@ -22,6 +22,10 @@ pub fn count(count: u32) -> Value {
     (4, count.to_le_bytes().into())
 }
 
+pub fn flag(flag: bool) -> Value {
+    (7, vec![flag.into()])
+}
+
 pub fn float(float: f32) -> Value {
     (6, float.to_le_bytes().into())
 }
@@ -63,6 +67,13 @@ impl Tensor {
         Self { columns, rows, encoding, data }
     }
 
+    /// Multiplies every number of a tensor in [`F32`].
+    pub fn scale(&mut self, factor: f32) {
+        for bytes in self.data.as_chunks_mut().0 {
+            *bytes = (f32::from_le_bytes(*bytes) * factor).to_le_bytes();
+        }
+    }
+
     pub fn filled(columns: u64, value: f32) -> Self {
         Self { columns, rows: 1, encoding: F32, data: value.to_le_bytes().repeat(columns as usize) }
     }
@@ -92,6 +103,7 @@ impl Specimen {
             ("tokenizer.ggml.model", text("llama")),
             ("tokenizer.ggml.tokens", array(WORDS.into_iter().map(text).chain(bytes))),
             ("tokenizer.ggml.token_type", array(kinds.map(|kind| (5, count(kind).1)))),
+            ("tokenizer.ggml.scores", array((0..VOCABULARY).map(|_| float(0.0)))),
             ("tokenizer.ggml.bos_token_id", count(1)),
             ("tokenizer.ggml.eos_token_id", count(2)),
         ];

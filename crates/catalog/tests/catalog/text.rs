@@ -3,7 +3,7 @@ use std::collections::HashSet;
 use proptest::prelude::*;
 use tollgate_catalog::{Catalog, Decoder, Message, ModelName, Tokenizer};
 
-use crate::specimen::{Q8_0, Specimen};
+use crate::specimen::{Q8_0, Specimen, text};
 
 fn built_in(name: ModelName) -> Tokenizer {
     Catalog::from_env().tokenizer(&name).unwrap()
@@ -68,6 +68,24 @@ fn sentence_piece_adds_one_start_token_and_one_space_and_falls_back_on_bytes() {
     assert_eq!(tokens, [1, 7, 8 + 0xc3, 8 + 0xa9, 2]);
     assert_eq!(tokenizer.decode(&tokens).unwrap(), " hié");
     assert_eq!(tokenizer.stop_tokens(), [2]);
+}
+
+#[test]
+fn sentence_piece_does_not_take_a_maltese_letter_for_a_space() {
+    let tokenizer = Specimen::new(Q8_0).on_disk().tokenizer().unwrap();
+    assert_eq!(tokenizer.encode("hiĠhi").unwrap(), [1, 7, 8 + 0xc4, 8 + 0xa0, 4, 5]);
+}
+
+#[test]
+fn the_end_of_a_turn_is_one_token_and_stops_an_answer_though_the_file_calls_it_a_word() {
+    let mut specimen = Specimen::new(Q8_0);
+    let (_, tokens) = specimen.metadata.get_mut("tokenizer.ggml.tokens").unwrap();
+    let word = text("▁hi").1;
+    let start = tokens.windows(word.len()).position(|window| window == word).unwrap();
+    tokens.splice(start..start + word.len(), text("<|im_end|>").1);
+    let tokenizer = specimen.on_disk().tokenizer().unwrap();
+    assert_eq!(tokenizer.encode("h<|im_end|>").unwrap(), [1, 6, 7]);
+    assert_eq!(tokenizer.stop_tokens(), [2, 7]);
 }
 
 #[test]

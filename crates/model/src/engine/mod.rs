@@ -14,6 +14,7 @@ mod elementwise;
 mod grid;
 mod lone;
 mod run;
+mod saturation;
 mod shares;
 mod threads;
 
@@ -24,6 +25,7 @@ use tollgate_vm::{NodeIndex, Sampling, Task, Token, tokens_root};
 use self::batch::{BAND, Batch};
 pub use self::commitment::Commitment;
 pub use self::run::{Run, TaskError};
+pub use self::saturation::{Format, Saturation, Tally};
 use self::threads::{Pass, Threads};
 use crate::kernels::{Isa, Kernels, product_cycles};
 use crate::model::Model;
@@ -167,10 +169,19 @@ impl Engine {
         Batch::new(self, &mut [run], &slots, 0).forward();
     }
 
+    /// What the import had to clamp of the weights.
+    pub fn weights_saturation(&self) -> Saturation {
+        let mut saturation = Saturation::default();
+        saturation.count_weights(self.model.weights());
+        saturation
+    }
+
     /// Shows `observe` each position of `tokens` in turn, with its logits for the next token.
+    /// Every number on the way is counted in `saturation`.
     pub fn score(
         &self,
         tokens: &[Token],
+        saturation: &mut Saturation,
         mut observe: impl FnMut(usize, &[i32]),
     ) -> Result<(), TaskError> {
         self.model.shape().check_prompt(tokens, 0)?;
@@ -183,7 +194,7 @@ impl Engine {
         let slots: Vec<_> = tokens.iter().enumerate().map(slot).collect();
         for slots in slots.chunks(self.batch_positions()) {
             let mut batch = Batch::new(self, runs, slots, slots.len());
-            batch.forward();
+            batch.survey(saturation);
             for (index, slot) in slots.iter().enumerate() {
                 observe(slot.position, batch.logits(index));
             }

@@ -125,7 +125,7 @@ impl Llama {
                 exact.iter().zip(logits).map(|(x, &y)| x - f64::from(y) / unit).collect();
             worst = worst.max((dot(&errors, &errors) / dot(&exact, &exact)).sqrt());
         };
-        engine(&Arc::new(model)).score(&tokens, compare).unwrap();
+        engine(&Arc::new(model)).score(&tokens, &mut Default::default(), compare).unwrap();
         worst
     }
 }

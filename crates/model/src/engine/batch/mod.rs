@@ -5,6 +5,7 @@
 mod heads;
 mod projection;
 mod scratch;
+mod survey;
 mod vectors;
 
 use tollgate_vm::Token;
@@ -78,8 +79,13 @@ impl<'a, 'b> Batch<'a, 'b> {
 
     /// Applies one `node` to a batch of one slot, whose scratch is `scratch`.
     pub fn apply(&mut self, node: Node, scratch: &mut Scratch) {
-        let (weights, layer) = (self.weights, self.weights.layer(node.layer));
         self.grids.load(scratch);
+        self.compute(node);
+        self.grids.store(scratch);
+    }
+
+    fn compute(&mut self, node: Node) {
+        let (weights, layer) = (self.weights, self.weights.layer(node.layer));
         match node.kind {
             NodeKind::Embed => self.embed(),
             NodeKind::AttentionNorm => self.normalise(layer.attention_norm),
@@ -95,7 +101,6 @@ impl<'a, 'b> Batch<'a, 'b> {
             NodeKind::Logits => self.project_into_logits(weights.output()),
             NodeKind::Sample | NodeKind::Finish => unreachable!("{node} needs no batch"),
         }
-        self.grids.store(scratch);
     }
 
     /// The logits of a slot that samples.

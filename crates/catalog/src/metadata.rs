@@ -1,0 +1,109 @@
+//! Every metadata key that a file may have.
+//!
+//! A key that nobody here has heard of may change what the model computes or how text is split.
+//! To ignore it would sell another model's answers under this one's name, so it is refused.
+
+use crate::gguf::float::{FRACTION_BITS, from_f32};
+use crate::gguf::{Gguf, GgufError};
+
+/// What is known of a key.
+#[derive(Clone, Copy)]
+enum Known {
+    /// `llama` or `tokenizer` reads it, and refuses the values that it cannot honour.
+    Read,
+    /// No value of it changes the tokens of a prompt, or the logits.
+    Harmless,
+    /// Handled rightly only with this value, with which it asks for nothing.
+    OnlyFlag(bool),
+    /// Likewise, for a count.
+    OnlyZero,
+    /// Likewise, for a float.
+    OnlyOne,
+}
+
+/// Families of keys that only describe the file. The few in `general` that matter are read.
+const HARMLESS_PREFIXES: [&str; 3] = ["general.", "quantize.imatrix.", "tokenizer.chat_template."];
+
+fn known(key: &str) -> Option<Known> {
+    if let Some(name) = key.strip_prefix("llama.") {
+        return known_of_llama(name);
+    }
+    if let Some(name) = key.strip_prefix("tokenizer.ggml.") {
+        return known_of_tokenizer(name);
+    }
+    match key {
+        "split.count" | "tokenizer.chat_template" => Some(Known::Read),
+        "split.no" | "split.tensors.count" | "tokenizer.chat_templates" => Some(Known::Harmless),
+        _ => HARMLESS_PREFIXES.iter().any(|p| key.starts_with(p)).then_some(Known::Harmless),
+    }
+}
+
+fn known_of_llama(name: &str) -> Option<Known> {
+    Some(match name {
+        "attention.head_count"
+        | "attention.head_count_kv"
+        | "attention.key_length"
+        | "attention.layer_norm_rms_epsilon"
+        | "attention.value_length"
+        | "block_count"
+        | "context_length"
+        | "embedding_length"
+        | "expert_count"
+        | "feed_forward_length"
+        | "rope.dimension_count"
+        | "rope.freq_base"
+        | "rope.scale_linear"
+        | "rope.scaling.factor"
+        | "rope.scaling.type"
+        | "vocab_size" => Known::Read,
+        // Only YaRN uses these, and it is refused.
+        "rope.scaling.finetuned" | "rope.scaling.original_context_length" => Known::Harmless,
+        "attention.causal" => Known::OnlyFlag(true),
+        "expert_used_count" => Known::OnlyZero,
+        "rope.scaling.attn_factor" => Known::OnlyOne,
+        _ => return None,
+    })
+}
+
+fn known_of_tokenizer(name: &str) -> Option<Known> {
+    Some(match name {
+        "add_bos_token" | "add_space_prefix" | "bos_token_id" | "eom_token_id" | "eos_token_id"
+        | "eot_token_id" | "merges" | "model" | "pre" | "scores" | "token_type" | "tokens"
+        | "unknown_token_id" => Known::Read,
+        // Tokens for padding and for filling in the middle, which only a prompt's author uses.
+        // The format spells "seperator" so.
+        "fim_mid_token_id" | "fim_pad_token_id" | "fim_pre_token_id" | "fim_rep_token_id"
+        | "fim_sep_token_id" | "fim_suf_token_id" | "middle_token_id" | "padding_token_id"
+        | "prefix_token_id" | "seperator_token_id" | "suffix_token_id" => Known::Harmless,
+        "add_eos_token" | "add_sep_token" | "remove_extra_whitespaces" => Known::OnlyFlag(false),
+        _ => return None,
+    })
+}
+
+/// Refuses the first key, in alphabetical order, that is not known to be handled rightly.
+pub(crate) fn check(gguf: &Gguf) -> Result<(), GgufError> {
+    for key in gguf.keys() {
+        let Some(known) = known(key) else {
+            return Err(GgufError::Unsupported {
+                what: format!("the metadata key {}", key.escape_debug()),
+                advice: "if it changes nothing in the model, remove it with gguf-new-metadata",
+            });
+        };
+        let (is_handled, only) = match known {
+            Known::Read | Known::Harmless => continue,
+            Known::OnlyFlag(only) => (gguf.flag(key)? == Some(only), only.to_string()),
+            Known::OnlyZero => (gguf.count(key)? == Some(0), "0".into()),
+            Known::OnlyOne => {
+                (gguf.float_bits(key)?.and_then(from_f32) == Some(1 << FRACTION_BITS), "1".into())
+            }
+        };
+        if !is_handled {
+            let what = format!("any value of {key} but {only}");
+            return Err(GgufError::Unsupported {
+                what,
+                advice: "use a model that does not set it",
+            });
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,154 @@
+//! How much of a model's numbers the formats fail to hold.
+//!
+//! A number that is too large for its format is clamped, identically for everyone. No dispute can
+//! come of that, but the answers are those of another model. A clamped number sits at its format's
+//! limit, so it can be counted afterwards, and the kernels need no counter.
+
+use std::fmt;
+
+use crate::spec::fixed::{
+    ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
+};
+use crate::weights::Weights;
+
+/// A kind of number that has a limit of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    /// The scale of a matrix's row.
+    RowScale,
+    /// One of RMSNorm's gains.
+    Gain,
+    /// A number in the residual stream.
+    Residual,
+    /// The residual stream's Euclidean length. RMSNorm's sum of squares wraps beyond its limit.
+    ResidualLength,
+    /// Any other activation, logits included.
+    Activation,
+    /// A number in a rotated query.
+    Query,
+    /// A number in a cached key.
+    Key,
+    /// A number in a cached value.
+    Value,
+}
+
+impl Format {
+    /// Every format, in the order in which a run first meets it.
+    pub const ALL: [Self; 8] = [
+        Self::RowScale,
+        Self::Gain,
+        Self::Residual,
+        Self::ResidualLength,
+        Self::Activation,
+        Self::Query,
+        Self::Key,
+        Self::Value,
+    ];
+
+    /// The bits of a magnitude, and how many of them are fractional.
+    fn bits(self) -> (u32, u32) {
+        match self {
+            Self::RowScale => (31, SCALE_BITS),
+            Self::Gain => (31, GAIN_BITS),
+            Self::Residual | Self::Activation => (31, ACTIVATION_BITS),
+            Self::ResidualLength => (32, ACTIVATION_BITS),
+            Self::Query => (15, QUERY_BITS),
+            Self::Key => (15, KEY_BITS),
+            Self::Value => (15, VALUE_BITS),
+        }
+    }
+
+    /// The real number at which it saturates.
+    pub fn limit(self) -> u64 {
+        let (magnitude, fractional) = self.bits();
+        1 << (magnitude - fractional)
+    }
+
+    fn largest_magnitude(self) -> u32 {
+        u32::MAX >> (32 - self.bits().0)
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::RowScale => "scales of weights",
+            Self::Gain => "norm gains",
+            Self::Residual => "residual values",
+            Self::ResidualLength => "residual lengths",
+            Self::Activation => "activations",
+            Self::Query => "queries",
+            Self::Key => "keys",
+            Self::Value => "values",
+        })
+    }
+}
+
+/// What was seen of one [`Format`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// How many numbers there were.
+    pub numbers: u64,
+    /// How many of them were at the limit.
+    pub saturated: u64,
+    /// The largest magnitude, in thousandths of the limit.
+    pub peak_permille: u32,
+}
+
+/// A [`Tally`] for each format. Batching, threads and kernels change none of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Saturation([Tally; Format::ALL.len()]);
+
+impl Saturation {
+    /// The tally of `format`.
+    pub fn of(&self, format: Format) -> Tally {
+        self.0[format as usize]
+    }
+
+    /// The first format in which any number was at the limit.
+    pub fn first_saturated(&self) -> Option<Format> {
+        Format::ALL.into_iter().find(|&format| self.of(format).saturated > 0)
+    }
+
+    /// Counts the numbers that the import may have clamped.
+    pub(super) fn count_weights(&mut self, weights: &Weights) {
+        for layer in (0..weights.shape().layers).map(|index| weights.layer(index)) {
+            self.count(Format::Gain, layer.attention_norm);
+            self.count(Format::Gain, layer.feed_norm);
+            for matrix in [layer.qkv, layer.attention_output, layer.gate_up, layer.down] {
+                self.count(Format::RowScale, matrix.scales);
+            }
+        }
+        self.count(Format::Gain, weights.output_norm());
+        self.count(Format::RowScale, weights.embedding().scales);
+        if !weights.shape().tied_output {
+            self.count(Format::RowScale, weights.output().scales);
+        }
+    }
+
+    pub(super) fn count_residual(&mut self, residual: &[i32]) {
+        self.count(Format::Residual, residual);
+        let square = |value: &i32| u64::from(value.unsigned_abs()).pow(2);
+        let length = residual.iter().map(square).fold(0, u64::saturating_add).isqrt();
+        self.count_magnitudes(Format::ResidualLength, [length as u32].into_iter());
+    }
+
+    pub(super) fn count<T: Copy + Into<i32>>(&mut self, format: Format, numbers: &[T]) {
+        self.count_magnitudes(format, numbers.iter().map(|&number| number.into().unsigned_abs()));
+    }
+
+    fn count_magnitudes(
+        &mut self,
+        format: Format,
+        all: impl ExactSizeIterator<Item = u32> + Clone,
+    ) {
+        let (tally, limit) = (&mut self.0[format as usize], format.largest_magnitude());
+        let peak = all.clone().fold(0, u32::max).min(limit);
+        tally.numbers += all.len() as u64;
+        tally.peak_permille =
+            tally.peak_permille.max((1000 * u64::from(peak) / u64::from(limit)) as u32);
+        if peak == limit {
+            tally.saturated += all.filter(|&magnitude| magnitude >= limit).count() as u64;
+        }
+    }
+}
