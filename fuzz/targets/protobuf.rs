@@ -44,7 +44,7 @@ fn seeds() -> Vec<Vec<u8>> {
         Query::Duties { party, scope: Scope::Only(vec![answer.next()]) },
     ];
     let (now, events) = (room.rules.now(), room.rules.events());
-    let outcomes = vec![Ok(Done::Arrived { ahead: 3 }), Err(Refusal::Busy { retry_after_ms: 5 })];
+    let outcomes = vec![Ok(Done::Arrived { ahead: 3, sequence: None }), Err(Refusal::Busy { retry_after_ms: 5 })];
     let mut messages = vec![
         Message::Bulletin(Bulletin { cursor: Cursor(1), now, gap: false, events }),
         Message::Ack(Ack { id: 1, response: Response::Outcomes(outcomes) }),

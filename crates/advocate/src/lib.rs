@@ -15,6 +15,7 @@ mod scheduler;
 mod setup;
 mod shard;
 mod solver;
+mod spare;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -31,6 +32,7 @@ use crate::inboxes::{Inboxes, Message};
 pub use crate::setup::{Courier, Notice, Setup, Threads, Workers};
 use crate::shard::{Shard, Shared};
 use crate::solver::Solver;
+pub use crate::spare::SpareWork;
 
 /// After a gap, thousands of parties may all want to ask the judge at once.
 const MAX_QUERIES: usize = 32;
@@ -119,12 +121,18 @@ impl<D: Docket + 'static> Advocate<D> {
         self.0.shared.solver.keep(transcript, trace);
     }
 
-    /// Whether moves are being worked out. Other work on the same processors should yield.
-    pub fn is_busy(&self) -> bool {
-        self.0.shared.solver.is_busy()
+    /// Has its workers call `step`, in the time that moves leave them, until that says that no more
+    /// is left. A move may have to wait for one call, so each should be short.
+    pub fn spare(&self, step: impl FnMut() -> bool + Send + 'static) -> SpareWork {
+        self.0.shared.solver.spare(step)
     }
 
-    /// Waits until it is not [busy](Self::is_busy).
+    /// What it was given to work with.
+    pub fn setup(&self) -> &Setup {
+        &self.0.shared.setup
+    }
+
+    /// Waits until its workers have nothing to do. Other work on the same processors should.
     pub async fn idle(&self) {
         self.0.shared.solver.idle().await;
     }

@@ -158,6 +158,10 @@ impl<D: Docket + 'static> Shard<D> {
                     to_fetch.extend(scheduler.add(line, duty).then_some(answer));
                     None
                 }
+                Request::Promote(line, answer, interval, sequence) => {
+                    scheduler.promote(line, answer, interval, sequence);
+                    None
+                }
                 Request::Close(answer, _) => {
                     discarded.extend(scheduler.abandon(answer));
                     Some(request)
@@ -179,7 +183,7 @@ impl<D: Docket + 'static> Shard<D> {
     fn serve_unlocked(&mut self, request: Request) {
         let (shared, number) = (self.shared.clone(), self.number);
         match request {
-            Request::Respond(..) => {}
+            Request::Respond(..) | Request::Promote(..) => {}
             // All shards want these at the same moments, so the first asks for them all.
             Request::Reread(_, Scope::From(_)) if number > 0 => {}
             Request::Reread(party, scope) => self.ask(async move {

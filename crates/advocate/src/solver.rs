@@ -12,6 +12,7 @@ use tollgate_player::{Line, Strategy, Trace};
 use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript};
 
 use crate::scheduler::{Hands, Job, Scheduler};
+use crate::spare::{SpareQueue, SpareWork, Stretch};
 use crate::{Setup, Stats, Workers};
 
 type Deliver = Box<dyn Fn(AnswerNo, Line, Interval, Act) + Send + Sync>;
@@ -28,12 +29,23 @@ pub(crate) struct Solver {
 
 struct State {
     scheduler: Scheduler,
+    spare: SpareQueue,
     /// Workers that have been spawned and have not yet run out of jobs.
     at_work: usize,
     /// Whether one of them has yet to start.
     is_one_coming: bool,
     /// What `busy` was last told.
     is_busy: bool,
+}
+
+impl State {
+    /// Games must not stop a watcher's checks, so those keep half of the `workers`, rounded down. But
+    /// they never keep the one that the most urgent move needs.
+    fn take_spare(&mut self, workers: usize) -> Option<Stretch> {
+        let Self { scheduler, spare, .. } = self;
+        let has_share = || spare.in_hand() < workers / 2 && !scheduler.is_falling_behind();
+        if !spare.is_empty() && (!scheduler.has_job() || has_share()) { spare.take() } else { None }
+    }
 }
 
 impl Solver {
@@ -49,6 +61,7 @@ impl Solver {
             deliver,
             state: Mutex::new(State {
                 scheduler,
+                spare: SpareQueue::default(),
                 at_work: 0,
                 is_one_coming: false,
                 is_busy: false,
@@ -87,12 +100,15 @@ impl Solver {
         self.lock().scheduler.keep(transcript, trace);
     }
 
-    pub fn close(self: &Arc<Self>) {
-        self.plan(Scheduler::abandon_all);
+    pub fn spare(self: &Arc<Self>, step: impl FnMut() -> bool + Send + 'static) -> SpareWork {
+        let mut state = self.lock();
+        let work = state.spare.push(step);
+        self.release(state);
+        work
     }
 
-    pub fn is_busy(&self) -> bool {
-        *self.busy.borrow()
+    pub fn close(self: &Arc<Self>) {
+        self.plan(Scheduler::abandon_all);
     }
 
     pub async fn idle(&self) {
@@ -106,13 +122,18 @@ impl Solver {
     fn work(self: Arc<Self>) {
         let mut state = self.lock();
         state.is_one_coming = false;
-        while let Some(mut job) = state.scheduler.take() {
-            self.release(state);
-            if let Some(act) = self.respond(&mut job) {
-                (self.deliver)(job.duty.answer, job.line, job.duty.interval, act);
+        loop {
+            if let Some(stretch) = state.take_spare(self.workers.count().get()) {
+                self.release(state);
+                let is_unfinished = stretch.run();
+                state = self.lock();
+                state.spare.give_back(stretch, is_unfinished);
+            } else if let Some(job) = state.scheduler.take() {
+                self.release(state);
+                state = self.respond(job);
+            } else {
+                break;
             }
-            state = self.lock();
-            state.scheduler.finish(job);
         }
         state.at_work -= 1;
         self.release(state);
@@ -121,7 +142,7 @@ impl Solver {
     /// Unlocks, and calls in a worker if one is free and there is a job for it.
     fn release(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let is_one_free = !state.is_one_coming && state.at_work < self.workers.count().get();
-        let is_one_called = is_one_free && state.scheduler.has_job();
+        let is_one_called = is_one_free && (state.scheduler.has_job() || !state.spare.is_empty());
         state.is_one_coming |= is_one_called;
         state.at_work += usize::from(is_one_called);
         let is_busy = state.at_work > 0;
@@ -135,16 +156,27 @@ impl Solver {
         }
     }
 
-    fn respond(&self, job: &mut Job) -> Option<Act> {
+    /// Works the move out, or puts it off. The lock is kept, so that whatever the job has yielded to
+    /// is still there for this worker.
+    fn respond(&self, mut job: Job) -> MutexGuard<'_, State> {
         let mut trace = job.trace.take().unwrap_or_else(|| self.strategy.trace(&job.transcript));
         while trace.advance(job.duty.interval) {
-            if job.is_abandoned() {
-                return None;
+            let mut state = self.lock();
+            if state.scheduler.must_yield(&job) {
+                job.trace = Some(trace);
+                state.scheduler.put_off(job);
+                return state;
             }
         }
         let course = Course::new(&self.manifest.graph, self.arity);
-        let trace = job.trace.insert(trace).as_mut();
-        self.strategy.respond(job.line, &job.transcript, course, trace, &job.duty)
+        let Job { line, ref transcript, ref duty, .. } = job;
+        if let Some(act) = self.strategy.respond(line, transcript, course, trace.as_mut(), duty) {
+            (self.deliver)(duty.answer, line, duty.interval, act);
+        }
+        job.trace = Some(trace);
+        let mut state = self.lock();
+        state.scheduler.finish(job);
+        state
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {

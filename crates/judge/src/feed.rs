@@ -181,14 +181,19 @@ fn size(event: &Event) -> usize {
 #[cfg(test)]
 mod tests {
     use futures::StreamExt;
-    use tollgate_protocol::{AnswerNo, Interval, NodeIndex, StepIndex};
+    use tollgate_protocol::{AnswerNo, Interval, NodeIndex, SequenceNo, StepIndex};
 
     use super::*;
 
     /// A little over a megabyte.
     fn dissected(answer: u64) -> Event {
         let (answer, interval) = (AnswerNo(answer), Interval::of_step(NodeIndex(0), StepIndex(0)));
-        Event::Dissected { answer, interval, roots: vec![Root::from([0; 32]); 1 << 15].into() }
+        Event::Dissected {
+            answer,
+            interval,
+            roots: vec![Root::from([0; 32]); 1 << 15].into(),
+            sequence: SequenceNo(1),
+        }
     }
 
     fn games() -> Topics {

@@ -3,6 +3,9 @@
 use tollgate_model::Replay;
 use tollgate_protocol::{Interval, NodeIndex, Root, StepIndex};
 
+/// Every node that a run can have. Past its end, a run stays in its last state.
+const ANY_RUN: Interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(u32::MAX) };
+
 /// The states that one run passes through. It need not store them: it may re-execute.
 pub trait Trace: Send {
     /// Re-executes a further stretch of what a move at `interval` needs, and says whether more may
@@ -10,8 +13,18 @@ pub trait Trace: Send {
     /// halfway.
     fn advance(&mut self, interval: Interval) -> bool;
 
+    /// [`advance`](Self::advance), for what [`root`](Self::root) needs.
+    fn advance_to_end(&mut self) -> bool {
+        self.advance(ANY_RUN)
+    }
+
     /// The roots at `cuts`, which are ascending node indexes or step indexes inside `interval`.
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root>;
+
+    /// The root at the end of the run. A claim is right exactly if it states this one.
+    fn root(&mut self) -> Root {
+        self.roots(ANY_RUN, &[u32::MAX])[0]
+    }
 
     /// The proof of what `step` of `node` does.
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8>;

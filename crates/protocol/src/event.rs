@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::{
-    AnswerId, AnswerNo, By, Interval, Lengths, LogTime, PartyKey, Root, Status, Task, Token,
+    AnswerId, AnswerNo, By, Interval, Lengths, LogTime, PartyKey, Root, SequenceNo, Status, Task,
+    Token,
 };
 
 /// Something that an entry in the log brought about.
@@ -25,6 +26,8 @@ pub enum Event {
         interval: Interval,
         /// The last moment at which the dissection is accepted.
         deadline: LogTime,
+        /// Where the dissection stands among the moves that are owed.
+        sequence: SequenceNo,
     },
     /// The server has dissected an interval. Every game that is there, or gets there, owes a pick.
     Dissected {
@@ -34,6 +37,9 @@ pub enum Event {
         interval: Interval,
         /// The server's roots at the cuts.
         roots: Arc<[Root]>,
+        /// Where the pick stands among the moves that are owed, for the games that are there. One
+        /// that comes later is told its own in [`Done::Arrived`](crate::Done::Arrived).
+        sequence: SequenceNo,
     },
     /// A challenger has lost its game.
     Dismissed {

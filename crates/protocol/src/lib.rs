@@ -43,7 +43,7 @@ pub use signed::{Identity, Signable, Signed};
 pub use tokens::{CHUNK_TOKENS, Chunk, Stream};
 pub use tollgate_merkle::Root;
 pub use tollgate_vm::{NodeIndex, Sampling, StepIndex, Task, Token};
-pub use units::{AnswerNo, Credits, LogTime, Work};
+pub use units::{AnswerNo, Credits, LogTime, SequenceNo, Work};
 
 /// The one encoding of `value`.
 pub fn encode(value: &impl borsh::BorshSerialize) -> Vec<u8> {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AnswerId, ClusterId, Credits, Identity, Receipt, Side, Signed};
+use crate::{AnswerId, ClusterId, Credits, Identity, Receipt, SequenceNo, Side, Signed};
 
 /// What became of one act, as a party gets it.
 pub type Outcome = Result<Done<Signed<Receipt>>, Refusal>;
@@ -23,6 +23,9 @@ pub enum Done<R: Clone = Receipt> {
         /// How many games got there first. One step proof serves them all, so all but the first
         /// may wait a moment before they send theirs.
         ahead: u32,
+        /// Where the game's next move stands among those that are owed. None if it has no move to
+        /// make yet; the dissection's event will then say.
+        sequence: Option<SequenceNo>,
     },
 }
 
@@ -33,7 +36,7 @@ impl Done {
             Self::Accepted => Done::Accepted,
             Self::Partial => Done::Partial,
             Self::Claimed(receipt) => Done::Claimed(Box::new(judge.sign(cluster, *receipt))),
-            Self::Arrived { ahead } => Done::Arrived { ahead },
+            Self::Arrived { ahead, sequence } => Done::Arrived { ahead, sequence },
         }
     }
 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AnswerId, AnswerNo, Credits, Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Receipt,
-    Root, Settings, Status, Terms, Transcript, Verdict, Work,
+    Root, SequenceNo, Settings, Status, Terms, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -283,6 +283,8 @@ pub struct Duty {
     pub turn: Turn,
     /// The last moment for it; none while this party's clock is not running.
     pub deadline: Option<LogTime>,
+    /// Where it stands among the moves that are owed; none while the party owes no move here.
+    pub sequence: Option<SequenceNo>,
 }
 
 /// The next move.

@@ -45,6 +45,15 @@ unit!(
     AnswerNo,
     "#{}"
 );
+unit!(
+    /// An owed move's place in the order in which the judge counted them, over all games. The first
+    /// is 1.
+    ///
+    /// A deadline allows for the party's moves with lower numbers, and not for those with higher
+    /// ones. So a party that works in this order keeps its deadlines without knowing them.
+    SequenceNo,
+    "{}"
+);
 
 impl LogTime {
     /// This time, `ms` later.

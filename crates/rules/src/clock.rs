@@ -9,6 +9,9 @@
 //! owes, and has its whole allowance in hand for being cut off. What a move takes from the allowance
 //! is gone for the next, so stalling buys one allowance and not one a move.
 //!
+//! That holds only if it takes them in the order in which they were counted, since a deadline allows
+//! for no move that came later. So each is given a sequence number, which the party is told.
+//!
 //! The clocks of a crowd are started by chores, after the feed has told it what to do. Until then,
 //! every challenger's new deadlines count that work too: see `Court::unclocked`.
 //!

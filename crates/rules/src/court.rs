@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerNo, Counts, Course, Genesis, LogTime, Manifest, Refusal, Root, Terms, Work, encode,
+    AnswerNo, Counts, Course, Genesis, LogTime, Manifest, Refusal, Root, SequenceNo, Terms, Work,
+    encode,
 };
 
 use crate::dispute::Dispute;
@@ -15,7 +16,7 @@ use crate::store::{FIRST_TOKENS, Rows, Store, Table};
 use crate::{ForeignStore, quote};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 12;
+pub const FORMAT: u32 = 13;
 
 pub(crate) struct Court<S> {
     pub store: S,
@@ -38,6 +39,8 @@ pub(crate) struct Head {
     pub terms_version: u64,
     pub models: Vec<Manifest>,
     pub counts: Counts,
+    /// That of the latest move to be counted.
+    pub sequence: SequenceNo,
     /// The first answer that has not been looked at since its window closed.
     pub payment_cursor: AnswerNo,
     /// The first answer that has not been looked at since its tokens' retention ran out.
@@ -89,6 +92,12 @@ impl<S: Store> Court<S> {
 
     pub fn course(&self, model: ModelNo) -> Course<'_> {
         Course::new(&self.manifest(model).graph, self.genesis.settings.arity)
+    }
+
+    /// The number for a move that has just come to be owed.
+    pub fn next_sequence(&mut self) -> SequenceNo {
+        self.head.sequence.0 += 1;
+        self.head.sequence
     }
 
     /// The most work that a challenger can have in `dispute` before a chore starts its clock. The

@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{By, Credits, Interval, LogTime, Refusal, Status, encode};
+use tollgate_protocol::{By, Credits, Interval, LogTime, Refusal, SequenceNo, Status, encode};
 
 use crate::answer::Answer;
 use crate::clock::{Allowance, Debt};
@@ -53,6 +53,8 @@ pub(crate) struct Game {
     pub spot: SpotNo,
     /// In log time, while the challenger's clock is running for a move.
     deadline: Option<NonZeroU64>,
+    /// The sequence number of its move, if that was owed as soon as it arrived at its spot.
+    own_sequence: Option<NonZeroU64>,
     pub standing: Standing,
     /// The game before it in its queue, if there is one.
     behind: AccountNo,
@@ -83,6 +85,10 @@ impl Game {
             Standing::Lost(by) => Some(by),
             Standing::Playing | Standing::Queued => None,
         }
+    }
+
+    pub fn set_own_sequence(&mut self, sequence: Option<SequenceNo>) {
+        self.own_sequence = sequence.and_then(|sequence| NonZeroU64::new(sequence.0));
     }
 
     pub fn start_clock(&mut self, deadline: LogTime) {
@@ -202,6 +208,7 @@ impl Dispute {
             challenger,
             spot: SpotNo::TOP,
             deadline: None,
+            own_sequence: None,
             standing: Standing::Playing,
             behind: AccountNo::default(),
             wager: (self.wagers.len() - 1) as u16,
@@ -218,6 +225,13 @@ impl Dispute {
     /// The move that a challenger's clock is running for.
     pub fn debt(&self, game: Game) -> Option<Debt> {
         game.deadline().map(|deadline| Debt { deadline, work: self[game.spot].work })
+    }
+
+    /// The sequence number of the move that a game owes, whether or not its clock has been started.
+    pub fn sequence(&self, game: Game) -> Option<SequenceNo> {
+        let spot = &self[game.spot];
+        let own = game.own_sequence.map(|own| SequenceNo(own.get()));
+        spot.state.is_challengers_turn().then(|| own.unwrap_or(spot.sequence))
     }
 
     /// Takes a game off its spot, and gives back the move that it owed there.

@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, By, Done, Event, Fund, Interval, NodeIndex, Refusal, Root, Side, Status, StepIndex,
+    AnswerNo, By, Done, Event, Fund, Interval, NodeIndex, Refusal, Root, SequenceNo, Side, Status,
+    StepIndex,
 };
 use tollgate_vm::{entry_root, halted_root};
 
@@ -112,13 +113,15 @@ impl<S: Store> Court<S> {
 
         self.ledger[server].clock.discharge(&self.genesis.settings, now, debt);
         dispute.allowance.spend(&self.genesis.settings, now, debt.deadline);
+        let sequence = self.next_sequence();
         dispute[spot].state = SpotState::Dissected;
+        dispute[spot].sequence = sequence;
         // Or a server's duties would be looked for on every page where it has ever had one.
         dispute.spots.tighten(spot.0);
         dispute.stir(spot);
         let (answer, roots) = (dispute.answer.no, roots.clone());
         dispute.dissections.post(&mut self.store, answer, spot, roots.clone());
-        self.events.push(Event::Dissected { answer, interval, roots });
+        self.events.push(Event::Dissected { answer, interval, roots, sequence });
         Ok(())
     }
 
@@ -219,6 +222,7 @@ impl<S: Store> Court<S> {
         (agreed, disputed): (Root, Root),
         first: AccountNo,
     ) -> SpotNo {
+        let sequence = interval.lone_step().map_or_else(|| self.next_sequence(), |_| SequenceNo(0));
         let (no, answer) = (SpotNo(dispute.spots.len()), &dispute.answer);
         let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
         let [server_work, work] = [Side::Server, Side::Challenger]
@@ -229,7 +233,7 @@ impl<S: Store> Court<S> {
             let server = &mut self.ledger[answer.server];
             let debt = server.clock.owe(settings, self.head.now, server_work, dispute.allowance);
             let (answer, server, deadline) = (answer.no, server.key, debt.deadline);
-            self.events.push(Event::Demanded { answer, server, interval, deadline });
+            self.events.push(Event::Demanded { answer, server, interval, deadline, sequence });
             SpotState::Demanded(debt)
         };
         let (round, picks) = pick.map_or_else(Default::default, |(from, segment)| {
@@ -241,6 +245,7 @@ impl<S: Store> Court<S> {
             agreed,
             disputed,
             state,
+            sequence,
             parent: pick.map(|(from, _)| from),
             branches: Few::default(),
             round,
@@ -255,16 +260,18 @@ impl<S: Store> Court<S> {
         no
     }
 
-    fn arrive(&mut self, dispute: &mut Dispute, game: Game) -> Done {
+    fn arrive(&mut self, dispute: &mut Dispute, mut game: Game) -> Done {
         let spot = &mut dispute[game.spot];
         let ahead = spot.arrivals;
         spot.arrivals += 1;
         spot.present += 1;
+        let sequence = spot.state.is_challengers_turn().then(|| self.next_sequence());
+        game.set_own_sequence(sequence);
         match game.standing {
             Standing::Queued => dispute.games.put(game),
             Standing::Playing | Standing::Lost(_) => self.prompt(dispute, game),
         }
-        Done::Arrived { ahead }
+        Done::Arrived { ahead, sequence }
     }
 
     /// Brings a game that is in no queue up to date with the spot that it is at.

@@ -163,17 +163,20 @@ impl<S: Store> Rules<S> {
 
     /// Also says among how many spots they were looked for.
     fn duties_in(&self, dispute: &Dispute, party: AccountNo) -> (usize, Vec<Duty>) {
-        let duty = |&Spot { interval, round, .. }, turn, deadline| Duty {
+        let duty = |&Spot { interval, round, .. }, turn, deadline, sequence| Duty {
             answer: dispute.answer.no,
             interval,
             round,
             turn,
             deadline,
+            sequence,
         };
         let (store, mut passed_over, mut duties) = (&self.court.store, 0, Vec::new());
         if party == dispute.answer.server && dispute.open_games > 0 {
             let owed = dispute.spots.iter_owing(store).filter(|spot| spot.deadline().is_some());
-            duties.extend(owed.map(|spot| duty(spot, Turn::Dissect, spot.deadline())));
+            duties.extend(
+                owed.map(|spot| duty(spot, Turn::Dissect, spot.deadline(), Some(spot.sequence))),
+            );
             passed_over = dispute.spots.len() as usize;
         }
         if dispute.open_games > 0
@@ -187,7 +190,7 @@ impl<S: Store> Rules<S> {
                 }
                 SpotState::Unproven => Turn::Prove,
             };
-            duties.push(duty(&dispute[game.spot], turn, game.deadline()));
+            duties.push(duty(&dispute[game.spot], turn, game.deadline(), dispute.sequence(game)));
         }
         (passed_over, duties)
     }

@@ -2,7 +2,7 @@
 //! belongs to a spot, so the server makes it once for all who come there.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AnswerNo, Interval, LogTime, Root, Work};
+use tollgate_protocol::{AnswerNo, Interval, LogTime, Root, SequenceNo, Work};
 
 use crate::clock::Debt;
 use crate::few::Few;
@@ -22,6 +22,9 @@ pub(crate) struct Spot {
     /// The server's state at its end. Every challenger here has rejected it.
     pub disputed: Root,
     pub state: SpotState,
+    /// That of the dissection while it is demanded, and then that of the picks of the games that
+    /// waited for it. A single step has none, since no game waits there.
+    pub sequence: SequenceNo,
     pub parent: Option<SpotNo>,
     pub branches: Few<Branch>,
     /// How many picks lead here.
@@ -68,6 +71,12 @@ pub(crate) struct Picks(u128);
 pub(crate) struct Queue {
     pub last: AccountNo,
     pub len: u32,
+}
+
+impl SpotState {
+    pub fn is_challengers_turn(self) -> bool {
+        matches!(self, Self::Dissected | Self::Unproven)
+    }
 }
 
 impl SpotNo {

@@ -2,15 +2,16 @@
 //! replay and no query, so it is always reading the feed.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tollgate_advocate::{Advocate, Prosecution};
+use tollgate_advocate::{Advocate, Prosecution, SpareWork};
 use tollgate_client::Client;
-use tollgate_player::Honest;
 use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Scope, Topics, Transcript};
 
+use crate::handful::Handful;
 use crate::worklist::{Read, Worklist};
 use crate::{Config, Progress};
 
@@ -27,10 +28,11 @@ struct Finding {
     liars: Vec<PartyKey>,
 }
 
-/// The size of a handful.
-struct Handful {
+/// A handful that the workers have been given.
+struct InHand {
     answers: u64,
     positions: u64,
+    _work: SpareWork,
 }
 
 /// Tells the worklist what a read has brought.
@@ -42,14 +44,14 @@ pub(crate) struct Checker {
     config: Config,
     worklist: Worklist,
     /// Each handful that a worker has, by its oldest answer.
-    in_hand: BTreeMap<AnswerNo, Handful>,
+    in_hand: BTreeMap<AnswerNo, InHand>,
     progress: Progress,
     was_behind: bool,
 }
 
 impl Checker {
     pub fn new(client: Client, advocate: Advocate<Prosecution>, config: Config) -> Self {
-        let (model, select) = (config.model.root(), config.select.clone());
+        let (model, select) = (advocate.setup().manifest.root(), config.select.clone());
         let select = Box::new(move |it: &Transcript| it.model == model && select(it));
         let settings = client.genesis().settings;
         let worklist = Worklist::new(settings, &config.identity, config.from, select, ROOM_TOKENS);
@@ -94,20 +96,18 @@ impl Checker {
     /// Whoever makes claims chooses their lengths, and a long run on every worker might not fit.
     fn has_room(&self) -> bool {
         let positions = || self.in_hand.values().map(|handful| handful.positions).sum::<u64>();
-        self.in_hand.len() < self.most_handfuls() && positions() < self.advocate.hand_positions()
+        self.in_hand.len() < self.workers() && positions() < self.advocate.hand_positions()
     }
 
-    /// Games have deadlines of seconds and so come first, but no number of them may stop the checks.
-    fn most_handfuls(&self) -> usize {
-        let all = self.config.workers.count().get();
-        if self.advocate.is_busy() { all.div_ceil(2) } else { all }
+    fn workers(&self) -> usize {
+        self.advocate.setup().workers.count().get()
     }
 
     /// Waking a worker can take longer than a short replay. So it is given several, as long as that
     /// leaves some for the others.
     fn take_handful(&mut self, now: LogTime) -> Option<Vec<Arc<Transcript>>> {
         let (mut handful, mut positions) = (vec![], 0);
-        let workers = self.config.workers.count().get() as u64;
+        let workers = self.workers() as u64;
         while let Some(transcript) = self.worklist.take(now) {
             positions += transcript.lengths().positions();
             handful.push(transcript);
@@ -121,26 +121,16 @@ impl Checker {
     fn check(&mut self, handful: Vec<Arc<Transcript>>, sender: mpsc::UnboundedSender<Finding>) {
         let first = handful.iter().map(|it| it.answer).min().expect("a handful is not empty");
         let positions = handful.iter().map(|it| u64::from(it.lengths().positions())).sum();
-        self.in_hand.insert(first, Handful { answers: handful.len() as u64, positions });
-        let (honest, accuse) = (Honest(self.config.model.clone()), self.config.accuse.clone());
-        let advocate = self.advocate.clone();
-        self.config.workers.spawn(Box::new(move || {
-            let mut liars = vec![];
-            for transcript in handful {
-                let mut replay = honest.replay(&transcript);
-                while replay.advance() {
-                    if sender.is_closed() {
-                        return;
-                    }
-                }
-                if replay.root() != transcript.root {
-                    liars.push(transcript.server);
-                    advocate.keep(transcript.clone(), Box::new(replay));
-                    accuse(transcript);
-                }
+        let answers = handful.len() as u64;
+        let mut handful = Handful::new(handful, self.advocate.clone(), self.config.accuse.clone());
+        let work = self.advocate.spare(move || {
+            let is_unfinished = handful.advance();
+            if !is_unfinished {
+                _ = sender.send(Finding { first, liars: mem::take(&mut handful.liars) });
             }
-            _ = sender.send(Finding { first, liars });
-        }));
+            is_unfinished
+        });
+        self.in_hand.insert(first, InHand { answers, positions, _work: work });
     }
 
     fn handle_finding(&mut self, Finding { first, liars }: Finding) {

@@ -8,6 +8,7 @@
 //! log order in a `sweep`, and leaves the choice to the `triage` when there is not time for all.
 
 mod checker;
+mod handful;
 mod shortlist;
 mod sweep;
 mod triage;
@@ -17,9 +18,8 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
-use tollgate_advocate::{Advocate, Prosecution, Workers};
+use tollgate_advocate::{Advocate, Prosecution};
 use tollgate_client::Client;
-use tollgate_model::Model;
 use tollgate_protocol::{AnswerId, AnswerNo, Identity, Transcript};
 
 use crate::checker::Checker;
@@ -27,12 +27,8 @@ use crate::checker::Checker;
 /// What a watcher checks, and what it does with what it finds.
 #[derive(Clone)]
 pub struct Config {
-    /// Answers of other models are passed over.
-    pub model: Arc<Model>,
     /// Its secret decides which answers come first when there is not time for all.
     pub identity: Identity,
-    /// Where it computes. It takes only half of them while the advocate has moves to work out.
-    pub workers: Arc<dyn Workers>,
     /// Answers before this one are passed over, as are all whose windows have closed.
     pub from: AnswerNo,
     /// Whether to check an answer. It may be asked again about one that it has said yes to.
@@ -68,7 +64,8 @@ pub struct Watcher {
 }
 
 impl Watcher {
-    /// Starts on the current runtime. The traces of wrong answers are left with `advocate`.
+    /// Starts on the current runtime. It checks the answers of the model that `advocate` plays on,
+    /// in that one's [spare](Advocate::spare) time, and leaves the traces of wrong ones with it.
     pub fn start(client: &Client, advocate: Advocate<Prosecution>, config: Config) -> Self {
         let (reporter, progress) = watch::channel(Progress::default());
         let checker = Checker::new(client.clone(), advocate, config);

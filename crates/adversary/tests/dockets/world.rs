@@ -203,7 +203,7 @@ impl<D: Docket + 'static> Side<D> {
                     side.docket.handle_duties(party, &scope, page.items)
                 });
             }
-            Request::Close(..) => {}
+            Request::Promote(..) | Request::Close(..) => {}
             Request::Report(_, answer, refusal) => panic!("{answer}: {refusal}"),
         }
     }

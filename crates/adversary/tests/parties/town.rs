@@ -87,13 +87,12 @@ impl Town {
 
     /// A watcher that checks every answer, and has all of `parties` challenge the wrong ones.
     pub fn watch(&self, parties: &[Party], setup: Setup) -> (Watcher, Advocate<Prosecution>) {
-        let workers = setup.workers.clone();
         let advocate = Advocate::prosecute(&self.client, parties.to_vec(), setup);
         let (accuser, everyone) = (advocate.clone(), everyone(parties));
         let accuse = Arc::new(move |transcript| accuser.challenge(transcript, everyone.clone()));
-        let (model, from, select) = (TINY.clone(), AnswerNo(0), Arc::new(|_: &Transcript| true));
+        let (from, select) = (AnswerNo(0), Arc::new(|_: &Transcript| true));
         let identity = parties[0].identity().clone();
-        let config = Config { model, identity, workers, from, select, accuse };
+        let config = Config { identity, from, select, accuse };
         (Watcher::start(&self.client, advocate.clone(), config), advocate)
     }
 

@@ -6,8 +6,11 @@
 
 use tollgate_protocol::Lengths;
 
+use super::urgency::Urgency;
+
 pub(crate) struct Hands {
     workers: usize,
+    hands: Vec<Option<Hand>>,
     /// How many are on a move that was the most urgent, and how many on another.
     in_order: usize,
     out_of_order: usize,
@@ -16,20 +19,50 @@ pub(crate) struct Hands {
     most_positions: u64,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct HandNo(usize);
+
+#[derive(Clone, Copy)]
+pub(super) struct Hand {
+    pub urgency: Urgency,
+    pub lengths: Lengths,
+    pub is_out_of_order: bool,
+}
+
 impl Hands {
     pub fn new(workers: usize, most_positions: u64) -> Self {
-        Self { workers, in_order: 0, out_of_order: 0, positions: 0, most_positions }
+        Self { workers, hands: vec![], in_order: 0, out_of_order: 0, positions: 0, most_positions }
     }
 
     /// A trace counts as whole from the start, since its replay will make it so.
-    pub fn take(&mut self, lengths: Lengths, is_out_of_order: bool) {
-        *self.jobs(is_out_of_order) += 1;
-        self.positions += u64::from(lengths.positions());
+    pub(super) fn take(&mut self, hand: Hand) -> HandNo {
+        let free = self.hands.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.hands.push(None);
+            self.hands.len() - 1
+        });
+        self.hands[free] = Some(hand);
+        *self.jobs(hand.is_out_of_order) += 1;
+        self.positions += u64::from(hand.lengths.positions());
+        HandNo(free)
     }
 
-    pub fn release(&mut self, lengths: Lengths, is_out_of_order: bool) {
-        *self.jobs(is_out_of_order) -= 1;
-        self.positions -= u64::from(lengths.positions());
+    pub(super) fn release(&mut self, no: HandNo) {
+        let hand = self.hands[no.0].take().expect("a job is given back once");
+        *self.jobs(hand.is_out_of_order) -= 1;
+        self.positions -= u64::from(hand.lengths.positions());
+    }
+
+    pub(super) fn set_urgency(&mut self, no: HandNo, urgency: Urgency) {
+        self.hands[no.0].as_mut().expect("the job is in hand").urgency = urgency;
+    }
+
+    /// Whether a worker is on a move that the deadline of a `waiting` one allows for.
+    pub(super) fn excuse(&self, waiting: Urgency) -> bool {
+        self.hands.iter().flatten().any(|hand| waiting.can_wait_for(hand.urgency))
+    }
+
+    pub fn are_all_taken(&self) -> bool {
+        self.in_order + self.out_of_order >= self.workers
     }
 
     pub fn are_full(&self) -> bool {

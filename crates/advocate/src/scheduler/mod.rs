@@ -1,14 +1,18 @@
 //! The moves that are still to be worked out, and which comes next.
 //!
-//! Earliest deadline first is what keeps an honest party safe. But a storm's deadlines are in order
-//! of arrival, so by itself that rule would take every answer through its first round before any
-//! through its second. All their traces would be needed at once, and every game would last as long as
-//! the storm. Deadlines are set for one slow processor. So moves are taken by deadline only as fast as
-//! that one would take them; beyond that, games that have been begun go first, and only so many are
-//! begun at a time.
+//! An honest party is safe as long as one worker is always on a move that the most urgent deadline
+//! allows for (`urgency`). News comes by several ways, and may overtake other news. So a worker that
+//! turns out to be on a later move gives it up, and loses no more time than the news was late by.
+//!
+//! But a storm's moves are counted in order of arrival, so by itself that rule would take every answer
+//! through its first round before any through its second. All their traces would be needed at once,
+//! and every game would last as long as the storm. Deadlines are set for one slow processor. So moves
+//! are taken by urgency only as fast as that one would take them; beyond that, games that have been
+//! begun go first, and only so many are begun at a time.
 
 mod hands;
 mod pace;
+mod urgency;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,15 +20,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustc_hash::FxHashMap;
 use tollgate_player::{Line, Trace};
-use tollgate_protocol::{AnswerNo, Duty, FloorSpeed, Interval, LogTime, Transcript};
+use tollgate_protocol::{AnswerNo, Duty, FloorSpeed, Interval, LogTime, SequenceNo, Transcript};
 
 pub(crate) use self::hands::Hands;
+use self::hands::{Hand, HandNo};
 use self::pace::Pace;
+use self::urgency::Urgency;
 use crate::Stats;
 use crate::cache::{Cache, Form, Need};
 
-/// An answer that a worker could take up, after its earliest deadline.
-type Candidate = (LogTime, AnswerNo);
+/// An answer that a worker could take up, after its most urgent move.
+type Candidate = (Urgency, AnswerNo);
 
 pub(crate) struct Scheduler {
     entries: FxHashMap<AnswerNo, Entry>,
@@ -42,10 +48,11 @@ struct Entry {
     transcript: Option<Arc<Transcript>>,
     /// In order of [`rank`]. Nearly always there is one at most, for which a map would be large.
     duties: VecDeque<(Line, Duty)>,
-    /// Its deadline in `fresh` or `begun`, if it is there.
-    listed_at: Option<LogTime>,
+    /// Its urgency in `fresh` or `begun`, if it is there.
+    listed_at: Option<Urgency>,
     begun_at: Option<LogTime>,
-    is_in_hand: bool,
+    /// The duty that a worker has.
+    in_hand: Option<(HandNo, (Line, Duty))>,
     is_abandoned: Arc<AtomicBool>,
 }
 
@@ -55,13 +62,22 @@ pub(crate) struct Job {
     pub duty: Duty,
     pub transcript: Arc<Transcript>,
     pub trace: Option<Box<dyn Trace>>,
+    hand: HandNo,
     is_out_of_order: bool,
     is_abandoned: Arc<AtomicBool>,
 }
 
+impl Entry {
+    /// Says whether the duty is new.
+    fn insert(&mut self, new: (Line, Duty)) -> bool {
+        let place = self.duties.binary_search_by_key(&rank(&new), rank);
+        place.inspect_err(|&index| self.duties.insert(index, new)).is_err()
+    }
+}
+
 impl Job {
     /// Whether nobody needs the move any more.
-    pub fn is_abandoned(&self) -> bool {
+    fn is_abandoned(&self) -> bool {
         self.is_abandoned.load(Ordering::Relaxed)
     }
 }
@@ -93,12 +109,25 @@ impl Scheduler {
             entry.transcript = self.cache.transcript(answer).cloned();
         }
         let must_fetch = entry.transcript.is_none() && entry.duties.is_empty();
-        if let Err(index) = entry.duties.binary_search_by_key(&rank(&new), rank) {
-            entry.duties.insert(index, new);
-            self.stats.backlog += 1;
-        }
+        self.stats.backlog += usize::from(entry.insert(new));
         self.relist(answer);
         must_fetch
+    }
+
+    /// Gives a duty an earlier sequence number, unless its move has been worked out already.
+    pub fn promote(&mut self, line: Line, answer: AnswerNo, interval: Interval, to: SequenceNo) {
+        let Some(entry) = self.entries.get_mut(&answer) else { return };
+        let is_it = |it: &(Line, Duty)| (it.0, it.1.interval) == (line, interval);
+        if let Some((hand, (_, duty))) = entry.in_hand.as_mut().filter(|(_, it)| is_it(it)) {
+            duty.sequence = Some(to);
+            self.hands.set_urgency(*hand, Urgency::of(duty));
+        } else if let Some(index) = entry.duties.iter().position(is_it)
+            && let Some((_, duty)) = entry.duties.remove(index)
+        {
+            let is_new = entry.insert((line, Duty { sequence: Some(to), ..duty }));
+            self.stats.backlog -= usize::from(!is_new);
+            self.relist(answer);
+        }
     }
 
     /// Takes the transcript of an answer that is about to have duties, which saves fetching it.
@@ -142,34 +171,62 @@ impl Scheduler {
         }
     }
 
-    /// The next job. It must be given back to [`finish`](Self::finish).
+    /// The next job. It must be given back, to [`finish`](Self::finish) or [`put_off`](Self::put_off).
     pub fn take(&mut self) -> Option<Job> {
-        let next @ (_, answer) = self.next()?;
+        let next @ (urgency, answer) = self.next()?;
         let is_out_of_order = Some(next) != self.most_urgent();
         self.unlist(answer);
         let entry = self.entries.get_mut(&answer)?;
         let (line, duty) = entry.duties.pop_front()?;
         let (transcript, is_abandoned) = (entry.transcript.clone()?, entry.is_abandoned.clone());
-        entry.is_in_hand = true;
+        let hand =
+            self.hands.take(Hand { urgency, lengths: transcript.lengths(), is_out_of_order });
+        entry.in_hand = Some((hand, (line, duty.clone())));
         entry.begun_at.get_or_insert_with(|| self.pace.begin(answer));
-        if self.pace.is_due() {
+        if self.pace.is_due() && urgency.is_owed() {
             self.pace.count(transcript.lengths());
         }
 
         let (trace, form) = self.cache.take(answer).unzip();
-        self.hands.take(transcript.lengths(), is_out_of_order);
         self.stats.replays += u64::from(form != Some(Form::Whole));
-        Some(Job { line, duty, transcript, trace, is_out_of_order, is_abandoned })
+        Some(Job { line, duty, transcript, trace, hand, is_out_of_order, is_abandoned })
+    }
+
+    /// Whether the most urgent move waits, with no worker on anything that its deadline allows for.
+    pub fn is_falling_behind(&self) -> bool {
+        self.most_urgent().is_some_and(|(urgency, _)| !self.hands.excuse(urgency))
+    }
+
+    /// Whether a worker should [put its job off](Self::put_off), since nobody needs the move or a
+    /// more urgent one needs the worker or its memory.
+    pub fn must_yield(&self, job: &Job) -> bool {
+        let is_due = self.pace.is_due() || self.hands.is_lone();
+        let is_in_the_way = self.hands.are_full() || (self.hands.are_all_taken() && is_due);
+        job.is_abandoned() || (!job.is_out_of_order && is_in_the_way && self.is_falling_behind())
     }
 
     pub fn finish(&mut self, job: Job) {
-        self.hands.release(job.transcript.lengths(), job.is_out_of_order);
+        self.stats.moves += u64::from(!job.is_abandoned());
+        self.give_back(job, false);
+    }
+
+    /// Takes back a job that is not done. What has been replayed is kept if the cache has room.
+    pub fn put_off(&mut self, job: Job) {
+        if !job.is_abandoned() {
+            self.pace.make_due();
+        }
+        self.give_back(job, true);
+    }
+
+    fn give_back(&mut self, job: Job, is_unfinished: bool) {
+        self.hands.release(job.hand);
         self.stats.backlog -= 1;
         let answer = job.duty.answer;
         // An abandoned answer may have a new entry by now, which is not this job's.
         if let Some(entry) = self.entries.get_mut(&answer).filter(|_| !job.is_abandoned()) {
-            entry.is_in_hand = false;
-            self.stats.moves += 1;
+            if let Some((_, duty)) = entry.in_hand.take().filter(|_| is_unfinished) {
+                self.stats.backlog += usize::from(entry.insert(duty));
+            }
             if let Some(trace) = job.trace {
                 self.cache.put(job.transcript, trace, Need::Likely);
             }
@@ -195,29 +252,29 @@ impl Scheduler {
 
     fn unlist(&mut self, answer: AnswerNo) {
         if let Some(entry) = self.entries.get_mut(&answer)
-            && let Some(deadline) = entry.listed_at.take()
+            && let Some(urgency) = entry.listed_at.take()
         {
             let list = if entry.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
-            list.remove(&(deadline, answer));
+            list.remove(&(urgency, answer));
         }
     }
 
     fn relist(&mut self, answer: AnswerNo) {
         self.unlist(answer);
         if let Some(entry) = self.entries.get_mut(&answer)
-            && let Some((deadline, ..)) = entry.duties.front().map(rank)
+            && let Some((urgency, ..)) = entry.duties.front().map(rank)
             && entry.transcript.is_some()
-            && !entry.is_in_hand
+            && entry.in_hand.is_none()
         {
-            entry.listed_at = Some(deadline);
+            entry.listed_at = Some(urgency);
             let list = if entry.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
-            list.insert((deadline, answer));
+            list.insert((urgency, answer));
         }
     }
 }
 
-fn rank((line, duty): &(Line, Duty)) -> (LogTime, Line, Interval) {
-    (duty.deadline.unwrap_or_default(), *line, duty.interval)
+fn rank((line, duty): &(Line, Duty)) -> (Urgency, Line, Interval) {
+    (Urgency::of(duty), *line, duty.interval)
 }
 
 #[cfg(test)]

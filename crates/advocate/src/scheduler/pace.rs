@@ -47,6 +47,11 @@ impl Pace {
         self.due_at_us += work.0.min(self.window_ms.saturating_mul(1000) / 20);
     }
 
+    /// A move has been put off, and its worker is to take the most urgent one.
+    pub fn make_due(&mut self) {
+        self.due_at_us = self.due_at_us.min(self.now_us());
+    }
+
     pub fn has_room(&self) -> bool {
         self.in_play.len() < MOST_IN_PLAY
     }

@@ -7,6 +7,7 @@ const TRACE_BYTES: usize = 1 << 20;
 
 const WINDOW_MS: u64 = 10_000;
 const MOVE_MS: u64 = 10;
+const PICKED_AT: Interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(9) };
 
 /// The scheduler never looks inside a trace.
 struct Ballast(usize);
@@ -64,11 +65,31 @@ fn transcript(answer: u64) -> Arc<Transcript> {
 
 fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
     let interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(deadline) };
+    let sequence = Some(SequenceNo(deadline.into()));
     let (turn, deadline) = (Turn::Dissect, Some(LogTime(deadline.into())));
-    let duty = Duty { answer: AnswerNo(answer), interval, round: 0, turn, deadline };
+    let duty = Duty { answer: AnswerNo(answer), interval, round: 0, turn, deadline, sequence };
     if scheduler.add(Line::default(), duty) {
         scheduler.supply(transcript(answer));
     }
+}
+
+/// A pick, which has no deadline. With no `sequence` it is not owed.
+fn expect_pick(scheduler: &mut Scheduler, answer: u64, sequence: Option<u64>) {
+    let duty = Duty {
+        answer: AnswerNo(answer),
+        interval: PICKED_AT,
+        round: 0,
+        turn: Turn::Pick([].into()),
+        deadline: None,
+        sequence: sequence.map(SequenceNo),
+    };
+    if scheduler.add(Line::default(), duty) {
+        scheduler.supply(transcript(answer));
+    }
+}
+
+fn promote(scheduler: &mut Scheduler, answer: u64, sequence: u64) {
+    scheduler.promote(Line::default(), AnswerNo(answer), PICKED_AT, SequenceNo(sequence));
 }
 
 fn work(scheduler: &mut Scheduler) -> u64 {
@@ -95,6 +116,80 @@ fn a_lone_worker_goes_strictly_by_deadline() {
         owe(&mut scheduler, answer, deadline);
     }
     assert_eq!([(); 4].map(|()| work(&mut scheduler)), [1, 3, 2, 1]);
+}
+
+#[test]
+fn picks_go_in_the_order_in_which_the_judge_counted_them_and_those_that_are_not_owed_go_last() {
+    let mut scheduler = scheduler(1, usize::MAX);
+    for (answer, sequence) in [(1, None), (2, Some(9)), (3, None), (4, Some(7)), (5, Some(5))] {
+        expect_pick(&mut scheduler, answer, sequence);
+    }
+    promote(&mut scheduler, 3, 8);
+    assert_eq!(work_while_allowed(&mut scheduler), [5, 4, 3, 2, 1]);
+    promote(&mut scheduler, 1, 10);
+    assert!(!scheduler.has_job(), "a move that has been worked out is not worked out again");
+}
+
+#[test]
+fn a_worker_yields_to_a_move_that_was_counted_before_its_own_and_heard_of_after() {
+    for later in [Some(9), None] {
+        let mut scheduler = scheduler(1, usize::MAX);
+        expect_pick(&mut scheduler, 1, later);
+        let job = scheduler.take().unwrap();
+        assert!(!scheduler.must_yield(&job));
+        expect_pick(&mut scheduler, 2, Some(5));
+        assert!(scheduler.must_yield(&job));
+        scheduler.put_off(job);
+        assert_eq!(work_while_allowed(&mut scheduler), [2, 1]);
+        assert_eq!((scheduler.stats().moves, scheduler.stats().backlog), (2, 0));
+    }
+}
+
+/// Or an opponent could have the same replay thrown away again and again.
+#[test]
+fn a_worker_never_yields_to_a_move_whose_deadline_allows_for_its_own() {
+    let mut scheduler = scheduler(1, 0);
+    expect_pick(&mut scheduler, 1, None);
+    let job = scheduler.take().unwrap();
+    promote(&mut scheduler, 1, 5);
+    expect_pick(&mut scheduler, 2, Some(6));
+    assert!(!scheduler.must_yield(&job));
+    scheduler.finish(job);
+    work(&mut scheduler);
+
+    // A server has an allowance for each answer, so a later demand can be due sooner.
+    owe(&mut scheduler, 3, 900);
+    let job = scheduler.take().unwrap();
+    let (answer, sequence) = (AnswerNo(4), Some(SequenceNo(901)));
+    let duty = Duty { answer, deadline: Some(LogTime(20)), sequence, ..job.duty.clone() };
+    scheduler.add(Line::default(), duty);
+    scheduler.supply(transcript(4));
+    assert!(!scheduler.must_yield(&job));
+}
+
+#[test]
+fn a_later_dissection_gives_up_its_memory_to_one_whose_transcript_was_slow_to_come() {
+    let mut scheduler = scheduler_with(Hands::new(32, 1), 0);
+    owe(&mut scheduler, 1, 900);
+    let job = scheduler.take().unwrap();
+    owe(&mut scheduler, 2, 20);
+    assert!(!scheduler.has_job() && scheduler.must_yield(&job));
+    scheduler.put_off(job);
+    assert_eq!(work_while_allowed(&mut scheduler), [2, 1]);
+}
+
+#[test]
+fn of_many_workers_on_later_moves_only_one_yields() {
+    let mut scheduler = scheduler(4, 0);
+    (1..=4).for_each(|answer| expect_pick(&mut scheduler, answer, Some(10 + answer)));
+    let mut jobs: Vec<_> = std::iter::from_fn(|| scheduler.take()).collect();
+    expect_pick(&mut scheduler, 5, Some(5));
+    scheduler.handle_time(LogTime(MOVE_MS));
+    let job = jobs.pop().unwrap();
+    assert!(scheduler.must_yield(&job));
+    scheduler.put_off(job);
+    assert_eq!(scheduler.take().unwrap().duty.answer, AnswerNo(5));
+    assert!(!jobs.iter().any(|job| scheduler.must_yield(job)));
 }
 
 #[test]

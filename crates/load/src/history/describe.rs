@@ -85,7 +85,7 @@ fn outcome(outcome: &Outcome) -> Value {
         Ok(Done::Accepted) => json!({ "outcome": "accepted" }),
         Ok(Done::Partial) => json!({ "outcome": "partial" }),
         Ok(Done::Claimed(it)) => json!({ "outcome": "claimed", "receipt": receipt(&it.body) }),
-        Ok(Done::Arrived { ahead }) => json!({ "outcome": "arrived", "ahead": ahead }),
+        Ok(Done::Arrived { ahead, .. }) => json!({ "outcome": "arrived", "ahead": ahead }),
         Err(why) => merge(json!({ "outcome": "refused" }), refusal(why)),
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tollgate_adversary::Mob;
-use tollgate_advocate::{Advocate, PartyNo, Prosecution, Setup};
+use tollgate_advocate::{Advocate, PartyNo, Prosecution};
 use tollgate_protocol::Transcript;
 use tollgate_watcher::{Config, Watcher};
 
@@ -51,7 +51,7 @@ pub async fn start_watchers(stage: &Arc<Stage>) -> Troupe {
         targets.meet(transcript);
         true
     };
-    watch(stage, advocate, &setup, select, accuse).await
+    watch(stage, advocate, select, accuse).await
 }
 
 pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> Troupe {
@@ -74,20 +74,17 @@ pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> Troupe {
             false
         }
     };
-    watch(stage, advocate, &setup, select, drop).await
+    watch(stage, advocate, select, drop).await
 }
 
 async fn watch(
     stage: &Stage,
     advocate: Advocate<Prosecution>,
-    setup: &Setup,
     select: impl Fn(&Transcript) -> bool + Send + Sync + 'static,
     accuse: impl Fn(Arc<Transcript>) + Send + Sync + 'static,
 ) -> Troupe {
     let config = Config {
-        model: stage.model.clone(),
         identity: stage.briefing.cast.identity(stage.members[0]),
-        workers: setup.workers.clone(),
         from: stage.briefing.first_answer,
         select: Arc::new(select),
         accuse: Arc::new(accuse),

@@ -11,12 +11,14 @@ use tollgate_protocol::{
 };
 
 use super::outbox::Outbox;
+use super::settled::Settled;
 use crate::{Docket, Line, PartyNo, Request};
 
 /// The dissections that a set of servers owes.
 pub struct Defence {
     parties: BTreeMap<PartyKey, PartyNo>,
     disputes: FxHashMap<AnswerNo, Dispute>,
+    settled: Settled,
     outbox: Outbox<(LogTime, AnswerNo, Interval)>,
     requests: VecDeque<Request>,
     now: LogTime,
@@ -25,6 +27,8 @@ pub struct Defence {
 struct Dispute {
     server: PartyNo,
     owed: BTreeMap<Interval, Owed>,
+    /// Nothing has been heard of it since a gap in the feed, in which it may have ended.
+    is_in_doubt: bool,
 }
 
 struct Owed {
@@ -39,20 +43,20 @@ impl Defence {
         Self {
             parties: iter::zip(servers.iter().copied(), (0..).map(PartyNo)).collect(),
             disputes: FxHashMap::default(),
+            settled: Settled::default(),
             outbox: Outbox::new(servers.len()),
             requests: VecDeque::new(),
             now: LogTime(0),
         }
     }
 
-    fn owe(&mut self, server: PartyNo, answer: AnswerNo, interval: Interval, deadline: LogTime) {
-        let dispute =
-            self.disputes.entry(answer).or_insert(Dispute { server, owed: BTreeMap::new() });
-        if let Entry::Vacant(entry) = dispute.owed.entry(interval) {
+    fn owe(&mut self, server: PartyNo, duty: Duty) {
+        let (Turn::Dissect, Some(deadline)) = (&duty.turn, duty.deadline) else { return };
+        let new = Dispute { server, owed: BTreeMap::new(), is_in_doubt: false };
+        let dispute = self.disputes.entry(duty.answer).or_insert(new);
+        dispute.is_in_doubt = false;
+        if let Entry::Vacant(entry) = dispute.owed.entry(duty.interval) {
             entry.insert(Owed { deadline, unsent: None });
-            // A dissection names its interval, so the round makes no difference to it.
-            let (round, turn, deadline) = (0, Turn::Dissect, Some(deadline));
-            let duty = Duty { answer, interval, round, turn, deadline };
             self.requests.push_back(Request::Respond(Line::default(), duty));
         }
     }
@@ -68,6 +72,9 @@ impl Defence {
 
     fn close(&mut self, answer: AnswerNo, status: Option<Status>) {
         self.disputes.remove(&answer);
+        if status.is_some() {
+            self.settled.insert(answer);
+        }
         self.requests.push_back(Request::Close(answer, status));
     }
 }
@@ -79,9 +86,7 @@ impl Docket for Defence {
 
     fn handle_gap(&mut self, now: LogTime) {
         self.handle_time(now);
-        // The end of these may have been in the gap, and then nothing else would ever close them.
-        let idle = self.disputes.extract_if(|_, dispute| dispute.owed.is_empty());
-        self.requests.extend(idle.map(|(answer, _)| Request::Close(answer, None)));
+        self.disputes.values_mut().for_each(|dispute| dispute.is_in_doubt = true);
         let reread = |&party| Request::Reread(party, Scope::From(AnswerNo(0)));
         self.requests.extend(self.parties.values().map(reread));
     }
@@ -93,9 +98,18 @@ impl Docket for Defence {
 
     fn handle_event(&mut self, event: &Event) {
         match *event {
-            Event::Demanded { answer, server, interval, deadline } => {
+            Event::Demanded { answer, server, interval, deadline, sequence } => {
                 if let Some(&server) = self.parties.get(&server) {
-                    self.owe(server, answer, interval, deadline);
+                    // A dissection names its interval, so the round makes no difference to it.
+                    let duty = Duty {
+                        answer,
+                        interval,
+                        round: 0,
+                        turn: Turn::Dissect,
+                        deadline: Some(deadline),
+                        sequence: Some(sequence),
+                    };
+                    self.owe(server, duty);
                 }
             }
             // A game that waits for a dissection cannot be lost, so none is owed on a cleared answer.
@@ -107,10 +121,13 @@ impl Docket for Defence {
 
     fn handle_duties(&mut self, party: PartyNo, _: &Scope, duties: Vec<Duty>) {
         for duty in duties {
-            if let (Turn::Dissect, Some(deadline)) = (duty.turn, duty.deadline) {
-                self.owe(party, duty.answer, duty.interval, deadline);
+            if !self.settled.contains(duty.answer) {
+                self.owe(party, duty);
             }
         }
+        // Nothing is owed on the rest. Work on them would take time that no deadline allows for.
+        let ended = self.disputes.extract_if(|_, it| it.server == party && it.is_in_doubt);
+        self.requests.extend(ended.map(|(answer, _)| Request::Close(answer, None)));
     }
 
     fn handle_move(&mut self, _: Line, interval: Interval, act: Act) {

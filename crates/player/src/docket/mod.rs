@@ -7,11 +7,13 @@
 mod defence;
 mod outbox;
 mod prosecution;
+mod settled;
 
 pub use defence::Defence;
 pub use prosecution::Prosecution;
 use tollgate_protocol::{
-    Act, AnswerNo, Duty, Event, Interval, LogTime, Outcome, Refusal, Scope, Status, Topics,
+    Act, AnswerNo, Duty, Event, Interval, LogTime, Outcome, Refusal, Scope, SequenceNo, Status,
+    Topics,
 };
 
 use crate::Line;
@@ -30,8 +32,11 @@ impl PartyNo {
 /// Something that a docket needs done, other than sending moves.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
-    /// Work out the move, for [`Docket::handle_move`]. The duty always has a deadline.
+    /// Work out the move, for [`Docket::handle_move`]. Moves that are owed have a sequence number,
+    /// and come before those that are only expected. A server's also have their deadlines.
     Respond(Line, Duty),
+    /// A move that has been asked for is owed under this number, where it had a later one or none.
+    Promote(Line, AnswerNo, Interval, SequenceNo),
     /// Ask the judge for a party's duties, for [`Docket::handle_duties`].
     Reread(PartyNo, Scope),
     /// Drop all work on an answer. Its status comes along if the judge has given it.

@@ -8,8 +8,8 @@ use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use tollgate_protocol::{
-    Act, AnswerNo, Contradiction, Course, Credits, Excerpt, Interval, NodeIndex, Refusal, Settings,
-    Status, StepIndex, Terms, Turn,
+    Act, AnswerNo, Contradiction, Course, Credits, Done, Event, Excerpt, Interval, NodeIndex,
+    Refusal, SequenceNo, Settings, Status, StepIndex, Terms, Turn,
 };
 
 use crate::counting::{Counting, MOST_ROWS, reads};
@@ -33,6 +33,8 @@ struct Riot {
     crowd: Vec<Party>,
     honest: Run,
     cases: Vec<Case>,
+    /// How many moves the judge has been heard to count.
+    counted: u64,
 }
 
 proptest! {
@@ -64,6 +66,7 @@ impl Riot {
             crowd: (SERVER.0..parties).map(Party).filter(|&party| party != WATCHER).collect(),
             honest: Run::honest(),
             cases: vec![],
+            counted: 0,
         };
         riot.sell();
         riot
@@ -100,7 +103,12 @@ impl Riot {
 
     fn day(&self) -> Day {
         let (now, quote) = (self.steady.rules.now(), self.steady.quote());
-        Day { now, quote, burn_percent: self.steady.overview().terms.burn_percent }
+        Day {
+            now,
+            quote,
+            burn_percent: self.steady.overview().terms.burn_percent,
+            next_sequence: SequenceNo(self.counted + 1),
+        }
     }
 
     fn course(&self) -> Course<'static> {
@@ -211,6 +219,11 @@ impl Riot {
         assert_eq!(outcome, expected);
         assert!(read.rows <= MOST_ROWS, "{read:?} for {act:?}");
         assert!(party != WATCHER || !matches!(outcome, Err(Refusal::GameOver)));
+        if let Ok(Done::Arrived { sequence, .. }) = outcome {
+            self.counted += u64::from(sequence.is_some());
+            let duty = self.steady.duties(party, no).pop().filter(|it| it.turn != Turn::Dissect);
+            assert!(duty.is_none_or(|duty| duty.sequence == sequence));
+        }
         self.hear();
     }
 
@@ -228,6 +241,10 @@ impl Riot {
         let (day, events) = (self.day(), self.steady.rules.events());
         assert_eq!(events, self.forgetful.rules.events());
         for event in &events {
+            if let Event::Demanded { sequence, .. } | Event::Dissected { sequence, .. } = event {
+                self.counted += 1;
+                assert_eq!(sequence.0, self.counted);
+            }
             self.cases[event.answer().0 as usize].reference.hear(day, event);
         }
     }

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use tollgate_protocol::{
-    Act, By, Course, Credits, Done, Event, Interval, LogTime, PartyKey, Refusal, Settings, Status,
+    Act, By, Course, Credits, Done, Event, Interval, LogTime, PartyKey, Refusal, SequenceNo,
+    Settings, Status,
 };
 use tollgate_rules::Quote;
 
@@ -20,6 +21,8 @@ pub struct Day {
     pub now: LogTime,
     pub quote: Quote,
     pub burn_percent: u8,
+    /// That of the next move to be counted.
+    pub next_sequence: SequenceNo,
 }
 
 pub struct Reference {
@@ -176,7 +179,8 @@ impl Reference {
             Spot { path, picks, first, arrivals: 0, demand: None, open_since, is_upheld: false };
         let spot = self.spots.entry(at).or_insert(new);
         spot.arrivals += 1;
-        Done::Arrived { ahead: spot.arrivals - 1 }
+        let is_owed = spot.open_since.is_some() && !spot.is_upheld;
+        Done::Arrived { ahead: spot.arrivals - 1, sequence: is_owed.then_some(day.next_sequence) }
     }
 
     /// Checks that the judge had cause for `event`, and moves the credits that it calls for.

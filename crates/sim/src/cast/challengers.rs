@@ -10,7 +10,7 @@ use tollgate_protocol::{AnswerNo, Batch, Event, Topics, Transcript, encode};
 use tollgate_watcher::{Config, Watcher};
 
 use super::{Actor, sleep_ms};
-use crate::scenario::{Junk, MODEL};
+use crate::scenario::Junk;
 
 /// How many batches a flood sends at once, five times a second.
 const FLOOD_BATCHES: usize = 40;
@@ -20,26 +20,19 @@ impl Actor {
     pub(super) async fn watch(self) {
         let (client, parties) = self.connect();
         let setup = self.setup(&client).await;
-        let (workers, all) = (setup.workers.clone(), (0..parties.len() as u32).map(PartyNo));
+        let all = (0..parties.len() as u32).map(PartyNo);
         let identity = parties[0].identity().clone();
         let keys = Vec::from_iter(parties.iter().map(Party::key));
-        let strategy = setup.strategy.clone();
         let advocate = Advocate::prosecute(&client, parties, setup);
         let (accuser, world) = (advocate.clone(), self.world.clone());
         let accuse = move |wrong: Arc<Transcript>| {
-            if world.scenario.party_machine.is_some() {
-                let mut trace = strategy.trace(&wrong);
-                while trace.advance(world.scenario.course().whole(wrong.lengths())) {}
-            }
             for &key in &keys {
                 world.history.lock().handle_finding(&world.scenario, key, &wrong);
             }
             accuser.challenge(wrong, all.clone().collect());
         };
         let config = Config {
-            model: MODEL.clone(),
             identity,
-            workers,
             from: AnswerNo(0),
             select: Arc::new(|_| true),
             accuse: Arc::new(accuse),

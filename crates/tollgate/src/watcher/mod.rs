@@ -98,7 +98,7 @@ async fn start(
     let mut setup = Setup::new(manifest.clone(), strategy).with_cache(args.cache_mib);
     setup.workers = args.threads.map_or(setup.workers, |count| Arc::new(Threads::new(count)));
     setup.notify = Arc::new(listener(bookmark.clone(), probes));
-    let advocate = Advocate::prosecute(&client, vec![party.clone()], setup.clone());
+    let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
 
     let headroom = fitness(&model, &manifest, probes).await?;
     stake(&party, args.stake.map(Credits), probes).await;
@@ -112,8 +112,8 @@ async fn start(
     };
     let is_in_share = secret_share(party.identity(), args.share);
     let select = Arc::new(move |transcript: &Transcript| is_in_share(transcript.id));
-    let (identity, workers, from) = (party.identity().clone(), setup.workers, bookmark.start());
-    let config = Config { model, identity, workers, from, select, accuse: Arc::new(accuse) };
+    let (identity, from) = (party.identity().clone(), bookmark.start());
+    let config = Config { identity, from, select, accuse: Arc::new(accuse) };
     let watcher = Watcher::start(&client, advocate.clone(), config);
     publish(probes, account, &watcher, &advocate);
     tracing::info!(key = %party.key(), "watching, at {headroom:.1} times the floor speed");

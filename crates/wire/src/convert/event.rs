@@ -43,8 +43,8 @@ macro_rules! events {
 }
 
 events! {
-    Demanded { answer, server, interval, deadline }
-    Dissected { answer, interval, roots }
+    Demanded { answer, server, interval, deadline, sequence }
+    Dissected { answer, interval, roots, sequence }
     Dismissed { answer, challenger, by }
     Cleared { answer, server }
     Settled { answer, id, server, status }

@@ -1,6 +1,6 @@
 //! Submissions and what becomes of them.
 
-use tollgate_protocol::{Done, Outcome, Refusal, encode};
+use tollgate_protocol::{Done, Outcome, Refusal, SequenceNo, encode};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::{Nothing, ack, detail, refusal::Kind};
@@ -9,6 +9,7 @@ use crate::{Ack, Response, Submission, proto};
 const DETAILED: u64 = 0;
 const ACCEPTED: u64 = 1;
 const ARRIVED: u64 = 2;
+const NO_SEQUENCE: u64 = 0;
 
 messages! {
     Submission => Submission { id, batch }
@@ -36,10 +37,14 @@ impl Convert<Option<ack::Response>> for Response {
 impl Convert<proto::Outcomes> for Vec<Outcome> {
     fn to_proto(&self) -> proto::Outcomes {
         let mut details = vec![];
+        let mut sequences = vec![];
         let code = |outcome: &Outcome| {
             let kind = match outcome {
                 Ok(Done::Accepted) => return ACCEPTED,
-                Ok(Done::Arrived { ahead }) => return ARRIVED + u64::from(*ahead),
+                Ok(Done::Arrived { ahead, sequence }) => {
+                    sequences.push(sequence.map_or(NO_SEQUENCE, |sequence| sequence.0));
+                    return ARRIVED + u64::from(*ahead);
+                }
                 Ok(Done::Partial) => detail::Kind::Partial(Nothing {}),
                 Ok(Done::Claimed(receipt)) => detail::Kind::Receipt(encode(receipt).into()),
                 Err(refusal) => detail::Kind::Refused(refusal.to_proto()),
@@ -47,21 +52,32 @@ impl Convert<proto::Outcomes> for Vec<Outcome> {
             details.push(proto::Detail { kind: Some(kind) });
             DETAILED
         };
-        proto::Outcomes { codes: self.iter().map(code).collect(), details }
+        proto::Outcomes { codes: self.iter().map(code).collect(), details, sequences }
     }
 
-    fn from_proto(proto::Outcomes { codes, details }: proto::Outcomes) -> Converted<Self> {
+    fn from_proto(
+        proto::Outcomes { codes, details, sequences }: proto::Outcomes,
+    ) -> Converted<Self> {
         let mut details = details.into_iter();
+        let mut sequences = sequences.into_iter();
         let mut outcomes = Self::with_capacity(codes.len());
         for code in codes {
             outcomes.push(match code {
                 DETAILED => detailed(details.next().and_then(|detail| detail.kind))?,
                 ACCEPTED => Ok(Done::Accepted),
-                _ => Ok(Done::Arrived { ahead: (code - ARRIVED).try_into().unwrap_or(u32::MAX) }),
+                _ => Ok(arrived(code, sequences.next())?),
             });
         }
         Ok(outcomes)
     }
+}
+
+fn arrived<R: Clone>(code: u64, sequence: Option<u64>) -> Converted<Done<R>> {
+    let sequence = sequence.ok_or(BadMessage("an arrival has no sequence number"))?;
+    Ok(Done::Arrived {
+        ahead: (code - ARRIVED).try_into().unwrap_or(u32::MAX),
+        sequence: (sequence != NO_SEQUENCE).then_some(SequenceNo(sequence)),
+    })
 }
 
 fn detailed(detail: Option<detail::Kind>) -> Converted<Outcome> {

@@ -48,7 +48,7 @@ messages! {
     Verdict => Verdict { winner, by }
     Story => Story { game, rounds, proof }
     StoryRound => StoryRound { interval, agreed, disputed }
-    Duty => Duty { answer, interval, round, turn, deadline }
+    Duty => Duty { answer, interval, round, turn, deadline, sequence }
 
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, By, Credits, Fund, Interval, LogTime, NodeIndex, PartyKey, Root, Side,
-    Status, StepIndex, Work,
+    AnswerId, AnswerNo, By, Credits, Fund, Interval, LogTime, NodeIndex, PartyKey, Root,
+    SequenceNo, Side, Status, StepIndex, Work,
 };
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
@@ -43,6 +43,7 @@ scalars! {
     Credits => u64: |n| n.0, |n| Ok(Self(n));
     Cursor => u64: |n| n.0, |n| Ok(Self(n));
     LogTime => u64: |n| n.0, |n| Ok(Self(n));
+    SequenceNo => u64: |n| n.0, |n| Ok(Self(n));
     Work => u64: |n| n.0, |n| Ok(Self(n));
     AnswerId => Bytes: |id| Bytes::copy_from_slice(&id.0), |bytes| name(&bytes).map(Self);
     PartyKey => Bytes: |key| Bytes::copy_from_slice(&key.0), |bytes| name(&bytes).map(Self);

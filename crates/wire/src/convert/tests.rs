@@ -37,28 +37,37 @@ fn outcomes_keep_their_order_whether_packed_or_detailed() {
     };
     let judge = Identity::from_secret([3; 32]);
     survives::<proto::Ack, _>(ack(vec![
-        Ok(Done::Arrived { ahead: u32::MAX }),
+        Ok(Done::Arrived { ahead: u32::MAX, sequence: None }),
         Err(Refusal::Unfunded { fund: Fund::Stake, needed: Credits(2), available: Credits(1) }),
         Ok(Done::Accepted),
         Ok(Done::Claimed(Box::new(receipt)).seal(ClusterId([0; 32]), &judge)),
         Err(Refusal::Busy { retry_after_ms: 0 }),
         Ok(Done::Partial),
         Err(Refusal::Settled(Status::Overturned(By::Timeout))),
-        Ok(Done::Arrived { ahead: 0 }),
+        Ok(Done::Arrived { ahead: 0, sequence: Some(SequenceNo(1)) }),
     ]));
 }
 
 #[test]
-fn a_picks_outcome_takes_one_byte() {
-    let picks = ack(vec![Ok(Done::Arrived { ahead: 49 }); 370]);
-    assert!(survives::<proto::Ack, _>(picks) <= 370 + 10);
+fn a_picks_outcome_takes_one_byte_and_its_sequence_number() {
+    for (sequence, bytes) in [(None, 2), (Some(SequenceNo(100_000_000)), 5)] {
+        let picks = ack(vec![Ok(Done::Arrived { ahead: 49, sequence }); 370]);
+        assert!(survives::<proto::Ack, _>(picks) <= bytes * 370 + 12);
+    }
 }
 
 #[test]
 fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
+    let sequence = SequenceNo(1);
     let events = vec![
-        Event::Dissected { answer: AnswerNo(0), interval: STEPS, roots: [].into() },
-        Event::Demanded { answer: AnswerNo(0), server: KEY, interval: STEPS, deadline: LogTime(0) },
+        Event::Dissected { answer: AnswerNo(0), interval: STEPS, roots: [].into(), sequence },
+        Event::Demanded {
+            answer: AnswerNo(0),
+            server: KEY,
+            interval: STEPS,
+            deadline: LogTime(0),
+            sequence,
+        },
     ];
     let bulletin = Bulletin { cursor: Cursor(0), now: LogTime(0), gap: false, events };
     survives::<proto::Bulletin, _>(bulletin);
@@ -68,7 +77,14 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     survives::<proto::Reply, _>(Reply::Answer(None));
     let turn = Turn::Pick([Root::from([0; 32]); 2].into());
     let deadline = Some(LogTime(0));
-    let duty = Duty { answer: AnswerNo(0), interval: STEPS, round: 0, turn, deadline };
+    let duty = Duty {
+        answer: AnswerNo(0),
+        interval: STEPS,
+        round: 0,
+        turn,
+        deadline,
+        sequence: Some(sequence),
+    };
     survives::<proto::Reply, _>(Reply::Duties(Page { items: vec![duty], next: Some(0) }));
 }
 

@@ -6,7 +6,7 @@
 use std::mem;
 use std::ops::{Index, IndexMut};
 
-use tollgate_protocol::{Act, AnswerNo, Interval, LogTime};
+use tollgate_protocol::{Act, AnswerNo, Interval, LogTime, SequenceNo};
 
 use crate::{Line, PartyNo};
 
@@ -16,6 +16,8 @@ pub(super) struct Dispute {
     places: Vec<Place>,
     /// In order of party.
     pub games: Vec<Game>,
+    /// Whether the judge has accepted one of our challenges.
+    pub has_begun: bool,
     /// When its latest move was worked out.
     pub decided_at: LogTime,
     /// The latest interval that the server was heard to owe a dissection of.
@@ -27,6 +29,8 @@ pub(super) struct Dispute {
     /// The last dissection had to be asked for, so the feed will not bring the next one either if
     /// another game has been there.
     pub is_catching_up: bool,
+    /// The judge has not been asked about it since a gap in the feed, in which it may have ended.
+    pub is_in_doubt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +41,18 @@ pub(super) struct Place {
     pub interval: Interval,
     pub round: u8,
     pub next_move: NextMove,
+    /// When the first of our games got here, if one has. Zero stands for any time before the
+    /// dissection.
+    pub reached: Option<SequenceNo>,
+    /// When the dissection was made, if that is known and there is one.
+    pub dissected: SequenceNo,
+}
+
+impl Place {
+    /// The sequence number of its move. That is owed once both a game and the dissection are here.
+    pub fn sequence(&self) -> Option<SequenceNo> {
+        self.reached.map(|reached| reached.max(self.dissected))
+    }
 }
 
 pub(super) enum NextMove {
@@ -48,6 +64,12 @@ pub(super) enum NextMove {
     Pick(Act, PlaceNo),
     /// This proof ends the game.
     Proof(Act),
+}
+
+impl NextMove {
+    pub fn is_decided(&self) -> bool {
+        matches!(self, Self::Pick(..) | Self::Proof(_))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +117,12 @@ impl Dispute {
             && self.games.iter().any(|game| game.state == GameState::Challenging)
     }
 
+    /// Whether the move at `place` is to be worked out as soon as the dissection is known. Working
+    /// ahead keeps a follower ready to lead, but a challenge that was refused may never be afforded.
+    pub fn wants_dissection(&self, place: PlaceNo) -> bool {
+        self.has_begun && matches!(self[place].next_move, NextMove::Undissected)
+    }
+
     /// The places at `interval`, the latest first. There is at most one for each line.
     pub fn places_at(&self, interval: Interval) -> impl Iterator<Item = PlaceNo> {
         let places = (0..self.places.len() as u32).rev().map(PlaceNo);
@@ -106,7 +134,14 @@ impl Dispute {
     }
 
     pub fn add_place(&mut self, line: Line, interval: Interval, round: u8) -> PlaceNo {
-        self.places.push(Place { line, interval, round, next_move: NextMove::Undissected });
+        self.places.push(Place {
+            line,
+            interval,
+            round,
+            next_move: NextMove::Undissected,
+            reached: None,
+            dissected: SequenceNo(0),
+        });
         PlaceNo(self.places.len() as u32 - 1)
     }
 
@@ -146,12 +181,14 @@ impl Dispute {
     }
 
     /// Whose duties would show whatever the dispute has missed: each game that is astray, and one of
-    /// those at each interval whose dissection has not come.
+    /// those at each interval whose dissection has not come, or whose move may be needless.
     pub fn parties_to_ask(&self) -> impl Iterator<Item = PartyNo> {
         let mut is_covered = vec![false; self.places.len()];
-        let doubts = move |game: &&Game| match (game.state, &self[game.place].next_move) {
-            (GameState::Astray, _) => true,
-            (GameState::Waiting, NextMove::Undissected) => {
+        let is_unsure =
+            |place: &Place| self.is_in_doubt || matches!(place.next_move, NextMove::Undissected);
+        let doubts = move |game: &&Game| match game.state {
+            GameState::Astray => true,
+            GameState::Waiting if is_unsure(&self[game.place]) => {
                 !mem::replace(&mut is_covered[game.place.0 as usize], true)
             }
             _ => false,

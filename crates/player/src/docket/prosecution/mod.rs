@@ -26,8 +26,10 @@ use tollgate_protocol::{
 use tollgate_vm::Graph;
 
 use self::dispute::{Dispute, Game, GameState};
+use self::overheard::Dissection;
 use self::planner::Planner;
 use super::outbox::Outbox;
+use super::settled::Settled;
 use crate::{Docket, Line, PartyNo, Request, Strategy};
 
 /// The games of a set of challengers on one model.
@@ -39,6 +41,7 @@ pub struct Prosecution {
     /// neither they nor moves can crowd the other out.
     challenges: Outbox<AnswerNo>,
     planner: Planner,
+    settled: Settled,
     reviewed_at: LogTime,
     /// When to look once more for games that we know nothing of.
     second_look_at: Option<LogTime>,
@@ -58,6 +61,7 @@ impl Prosecution {
             disputes: FxHashMap::default(),
             challenges: Outbox::new(challengers.len()),
             planner: Planner::new(challengers.len(), graph, settings, strategy),
+            settled: Settled::default(),
             reviewed_at: LogTime(0),
             second_look_at: None,
         }
@@ -107,6 +111,9 @@ impl Prosecution {
 
     fn close(&mut self, answer: AnswerNo, status: Option<Status>) {
         self.disputes.remove(&answer);
+        if status.is_some() {
+            self.settled.insert(answer);
+        }
         self.planner.overheard.forget(answer);
         self.planner.requests.push_back(Request::Close(answer, status));
     }
@@ -121,6 +128,7 @@ impl Docket for Prosecution {
         for dispute in self.disputes.values_mut() {
             // What the server owed, it may have paid in the gap.
             (dispute.review_at, dispute.demanded) = (now, None);
+            dispute.is_in_doubt = true;
             self.planner.followers.set_alarm(dispute, now);
         }
         self.handle_time(now);
@@ -145,14 +153,15 @@ impl Docket for Prosecution {
 
     fn handle_event(&mut self, event: &Event) {
         match *event {
-            Event::Dissected { answer, interval, ref roots } => {
+            Event::Dissected { answer, interval, ref roots, sequence } => {
+                let dissection = Dissection { roots: roots.clone(), sequence };
                 if let Some(dispute) = self.disputes.get_mut(&answer)
-                    && self.planner.dissected(dispute, interval, roots, None)
+                    && self.planner.dissected(dispute, interval, &dissection)
                 {
                     dispute.is_catching_up = false;
                     dispute.review_at = self.planner.now.after(self.planner.patience_ms());
                 } else {
-                    self.planner.overheard.insert(answer, interval, roots.clone());
+                    self.planner.overheard.insert(answer, interval, dissection);
                 }
             }
             Event::Dismissed { answer, challenger, .. } => {

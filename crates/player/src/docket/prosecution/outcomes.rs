@@ -16,7 +16,10 @@ impl Prosecution {
             return;
         };
         match outcome {
-            Ok(Done::Arrived { ahead }) => planner.arrived(dispute, index, place, ahead),
+            Ok(Done::Arrived { ahead, sequence }) => {
+                planner.counted(dispute, place, sequence);
+                planner.arrived(dispute, index, place, ahead);
+            }
             Ok(_) | Err(Refusal::Repeated) => {
                 (dispute.games[index].state, dispute.review_at) = (GameState::Astray, planner.now);
             }
@@ -53,9 +56,20 @@ impl Prosecution {
             (&Act::Pick { round, .. }, done @ (Ok(_) | Err(Refusal::Repeated))) => {
                 let place = dispute.after_pick(place, round);
                 dispute.games[index].place = place;
-                if place == goal {
-                    let ahead = if let Ok(Done::Arrived { ahead }) = done { ahead } else { ahead };
-                    planner.arrived(dispute, index, place, ahead);
+                match done {
+                    _ if place != goal => {}
+                    Ok(Done::Arrived { ahead, sequence }) => {
+                        planner.counted(dispute, place, sequence);
+                        planner.arrived(dispute, index, place, ahead);
+                    }
+                    _ if dispute[place].next_move.is_decided() => {
+                        planner.arrived(dispute, index, place, ahead);
+                    }
+                    // The acknowledgement that had the next move's sequence number was lost.
+                    _ => {
+                        dispute.games[index].state = GameState::Astray;
+                        dispute.review_at = planner.now;
+                    }
                 }
             }
             // The feed is about to say who has won.

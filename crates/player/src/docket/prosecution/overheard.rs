@@ -4,23 +4,30 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tollgate_protocol::{AnswerNo, Interval, NodeIndex, Root, StepIndex};
+use tollgate_protocol::{AnswerNo, Interval, NodeIndex, Root, SequenceNo, StepIndex};
 
 /// About 50 MB at the default arity. One that is forgotten costs a query if it turns out to be needed.
 const CAPACITY: usize = 1 << 16;
 
+#[derive(Clone)]
+pub(super) struct Dissection {
+    pub roots: Arc<[Root]>,
+    /// That of the picks of the games that were waiting for it.
+    pub sequence: SequenceNo,
+}
+
 #[derive(Default)]
-pub(super) struct Overheard(BTreeMap<(AnswerNo, Interval), Arc<[Root]>>);
+pub(super) struct Overheard(BTreeMap<(AnswerNo, Interval), Dissection>);
 
 impl Overheard {
-    pub fn insert(&mut self, answer: AnswerNo, interval: Interval, roots: Arc<[Root]>) {
-        self.0.insert((answer, interval), roots);
+    pub fn insert(&mut self, answer: AnswerNo, interval: Interval, dissection: Dissection) {
+        self.0.insert((answer, interval), dissection);
         if self.0.len() > CAPACITY {
             self.0.pop_first();
         }
     }
 
-    pub fn get(&self, answer: AnswerNo, interval: Interval) -> Option<Arc<[Root]>> {
+    pub fn get(&self, answer: AnswerNo, interval: Interval) -> Option<Dissection> {
         self.0.get(&(answer, interval)).cloned()
     }
 

@@ -1,18 +1,21 @@
 //! Moves a dispute along: from a dissection to a request for the pick, from the pick to the outbox,
 //! and from its acknowledgement to the next place.
+//!
+//! Each move is asked for under the sequence number that the judge gave it. One that is worked out
+//! ahead of our games has none until a game gets there.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tollgate_protocol::{
-    Act, AnswerNo, Course, Duty, Interval, LogTime, Refusal, Root, Settings, Turn,
+    Act, AnswerNo, Course, Duty, Interval, LogTime, Refusal, SequenceNo, Settings, Turn,
 };
 use tollgate_vm::Graph;
 
 use super::dispute::{Dispute, Game, GameState, NextMove, Place, PlaceNo};
 use super::followers::{Advice, Followers};
-use super::overheard::Overheard;
+use super::overheard::{Dissection, Overheard};
 use crate::docket::outbox::Outbox;
 use crate::{Line, PartyNo, Request, Strategy};
 
@@ -27,8 +30,6 @@ pub(super) struct Planner {
     pub moves: Outbox<(LogTime, AnswerNo)>,
     pub requests: VecDeque<Request>,
     pub now: LogTime,
-    /// The latest of the deadlines that the judge has told us.
-    pub last_deadline: LogTime,
 }
 
 impl Planner {
@@ -47,7 +48,6 @@ impl Planner {
             moves: Outbox::new(parties),
             requests: VecDeque::new(),
             now: LogTime(0),
-            last_deadline: LogTime(0),
         }
     }
 
@@ -74,11 +74,36 @@ impl Planner {
         }
         let place = dispute.add_place(line, interval, round);
         if interval.lone_step().is_some() {
-            self.ask(dispute, place, Turn::Prove, None);
-        } else if let Some(roots) = self.overheard.get(dispute.answer, interval) {
-            self.ask(dispute, place, Turn::Pick(roots), None);
+            self.ask(dispute, place, Turn::Prove);
+        } else {
+            self.recall_dissection(dispute, place);
         }
         place
+    }
+
+    /// The judge has said that a game is at `place`, and owes the move there under `sequence`. With
+    /// none, the game came before the dissection.
+    pub fn counted(&mut self, dispute: &mut Dispute, place: PlaceNo, sequence: Option<SequenceNo>) {
+        let sequence = sequence.unwrap_or(SequenceNo(0));
+        if dispute[place].reached.is_some_and(|first| first <= sequence) {
+            return;
+        }
+        dispute.has_begun = true;
+        dispute[place].reached = Some(sequence);
+        let at @ &Place { line, interval, .. } = &dispute[place];
+        if let (NextMove::Undecided, Some(sequence)) = (&at.next_move, at.sequence()) {
+            self.requests.push_back(Request::Promote(line, dispute.answer, interval, sequence));
+        }
+        self.recall_dissection(dispute, place);
+    }
+
+    fn recall_dissection(&mut self, dispute: &mut Dispute, place: PlaceNo) {
+        let interval = dispute[place].interval;
+        if dispute.wants_dissection(place)
+            && let Some(dissection) = self.overheard.get(dispute.answer, interval)
+        {
+            self.dissected(dispute, interval, &dissection);
+        }
     }
 
     /// Takes in a dissection. Says whether any place was waiting for it.
@@ -86,21 +111,21 @@ impl Planner {
         &mut self,
         dispute: &mut Dispute,
         interval: Interval,
-        roots: &Arc<[Root]>,
-        deadline: Option<LogTime>,
+        dissection: &Dissection,
     ) -> bool {
-        let is_waiting =
-            |&place: &PlaceNo| matches!(dispute[place].next_move, NextMove::Undissected);
+        let is_waiting = |&place: &PlaceNo| dispute.wants_dissection(place);
         let waiting: Vec<_> = dispute.places_at(interval).filter(is_waiting).collect();
         for &place in &waiting {
-            self.ask(dispute, place, Turn::Pick(roots.clone()), deadline);
+            dispute[place].dissected = dissection.sequence;
+            self.ask(dispute, place, Turn::Pick(dissection.roots.clone()));
         }
         !waiting.is_empty()
     }
 
     /// Takes in the move for a place, and sends on their way the games that were waiting for it.
     pub fn decided(&mut self, dispute: &mut Dispute, place: PlaceNo, act: Act) {
-        let Place { line, interval, round, next_move: NextMove::Undecided } = dispute[place] else {
+        let Place { line, interval, round, next_move: NextMove::Undecided, .. } = dispute[place]
+        else {
             return;
         };
         dispute[place].next_move = if let Act::Pick { segment, .. } = act {
@@ -185,19 +210,11 @@ impl Planner {
         self.requests.push_back(Request::Report(party, answer, refusal));
     }
 
-    fn ask(
-        &mut self,
-        dispute: &mut Dispute,
-        place: PlaceNo,
-        turn: Turn,
-        deadline: Option<LogTime>,
-    ) {
-        // The feed does not say when a pick is due. The guess serves only to order the work, and must
-        // not put a new move before the old ones whose true deadlines are known.
-        let guess = self.now.after(self.settings.response_window_ms).max(self.last_deadline);
+    fn ask(&mut self, dispute: &mut Dispute, place: PlaceNo, turn: Turn) {
         let Place { line, interval, round, .. } = dispute[place];
-        let (answer, deadline) = (dispute.answer, deadline.or(Some(guess)));
-        let duty = Duty { answer, interval, round, turn, deadline };
+        let sequence = dispute[place].sequence();
+        // Each of a crowd has its own deadline, so the feed gives none. The order is all that matters.
+        let duty = Duty { answer: dispute.answer, interval, round, turn, deadline: None, sequence };
         dispute[place].next_move = NextMove::Undecided;
         self.requests.push_back(Request::Respond(line, duty));
     }

@@ -6,6 +6,7 @@ use tollgate_protocol::{AnswerNo, Duty, Scope, Turn};
 
 use super::Prosecution;
 use super::dispute::GameState;
+use super::overheard::Dissection;
 use crate::{PartyNo, Request};
 
 impl Prosecution {
@@ -32,6 +33,7 @@ impl Prosecution {
             for party in dispute.parties_to_ask() {
                 doubts.entry(party).or_default().push(dispute.answer);
             }
+            dispute.is_in_doubt = false;
         }
         doubts.values_mut().for_each(|answers| answers.sort());
         let reread = |(party, answers)| Request::Reread(party, Scope::Only(answers));
@@ -41,7 +43,7 @@ impl Prosecution {
 
     /// Takes in the judge's reply.
     pub(super) fn reconcile(&mut self, party: PartyNo, scope: &Scope, mut duties: Vec<Duty>) {
-        duties.retain(|duty| duty.turn != Turn::Dissect);
+        duties.retain(|duty| duty.turn != Turn::Dissect && !self.settled.contains(duty.answer));
         // These were asked about because the games had begun, so those with no duty have ended.
         if let Scope::Only(asked) = scope {
             let open: BTreeSet<_> = duties.iter().map(|duty| duty.answer).collect();
@@ -50,6 +52,7 @@ impl Prosecution {
                 // Most likely the answer is settled, and the other games are over too.
                 if let Some(dispute) = self.disputes.get_mut(answer) {
                     dispute.review_at = self.planner.now;
+                    dispute.is_in_doubt = true;
                 }
             }
         }
@@ -57,26 +60,29 @@ impl Prosecution {
     }
 
     fn handle_duty(&mut self, party: PartyNo, duty: Duty) {
-        let Duty { answer, interval, round, turn, deadline } = duty;
+        let Duty { answer, interval, round, turn, sequence, .. } = duty;
         self.admit(party, answer, interval, round, GameState::Astray);
         let (planner, Some(dispute)) = (&mut self.planner, self.disputes.get_mut(&answer)) else {
             return;
         };
         let Ok(index) = dispute.game_of(party) else { return };
         let game = dispute.games[index];
-        planner.last_deadline = planner.last_deadline.max(deadline.unwrap_or_default());
+        let line = dispute[game.place].line;
 
         // The reply may be older than what acknowledgements have told us since.
         let has_moved = game.state == GameState::Waiting && dispute[game.place].round < round;
         if game.state == GameState::Astray || has_moved {
-            let line = dispute[game.place].line;
             let place = planner.reach(dispute, line, interval, round);
             // The judge does not say who was first, so our own games line up in order.
             dispute.is_catching_up = false;
             planner.arrived(dispute, index, place, index as u32);
         }
-        if let Turn::Pick(roots) = turn {
-            dispute.is_catching_up |= planner.dissected(dispute, interval, &roots, deadline);
+        if let Some(place) = dispute.find_place(line, interval) {
+            planner.counted(dispute, place, sequence);
+        }
+        if let (Turn::Pick(roots), Some(sequence)) = (turn, sequence) {
+            let dissection = Dissection { roots, sequence };
+            dispute.is_catching_up |= planner.dissected(dispute, interval, &dissection);
         }
     }
 }

@@ -1,0 +1,57 @@
+//! Work that no deadline allows for, such as checking new answers.
+//!
+//! It runs on the advocate's own workers, a short stretch at a time, so that a move never has to
+//! share a processor with it or wait for all of it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, Weak};
+
+type Step = Mutex<dyn FnMut() -> bool + Send>;
+
+/// Work that has been handed to [`Advocate::spare`](crate::Advocate::spare). Dropping this stops it.
+#[must_use]
+pub struct SpareWork(Arc<Step>);
+
+/// A worker's turn at some spare work.
+pub(crate) struct Stretch(Weak<Step>);
+
+#[derive(Default)]
+pub(crate) struct SpareQueue {
+    waiting: VecDeque<Stretch>,
+    in_hand: usize,
+}
+
+impl Stretch {
+    /// Says whether more is left.
+    pub fn run(&self) -> bool {
+        self.0.upgrade().is_some_and(|step| step.lock().is_ok_and(|mut step| step()))
+    }
+}
+
+impl SpareQueue {
+    pub fn push(&mut self, step: impl FnMut() -> bool + Send + 'static) -> SpareWork {
+        let work = SpareWork(Arc::new(Mutex::new(step)));
+        self.waiting.push_back(Stretch(Arc::downgrade(&work.0)));
+        work
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    pub fn in_hand(&self) -> usize {
+        self.in_hand
+    }
+
+    pub fn take(&mut self) -> Option<Stretch> {
+        self.waiting.pop_front().inspect(|_| self.in_hand += 1)
+    }
+
+    /// What has been begun goes first, so that as little as can be holds memory.
+    pub fn give_back(&mut self, stretch: Stretch, is_unfinished: bool) {
+        self.in_hand -= 1;
+        if is_unfinished {
+            self.waiting.push_front(stretch);
+        }
+    }
+}
