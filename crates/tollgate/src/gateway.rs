@@ -15,7 +15,7 @@ use tollgate_gateway::buyer::{Buyer, Failure};
 use tollgate_gateway::openai::{Config, Gateway, Observer};
 use tollgate_node::Probes;
 use tollgate_protocol::{Credits, Identity, Tariff};
-use tollgate_wire::market::Connections;
+use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::{Cluster, check_secret, read_key};
 
 use crate::account;
@@ -34,6 +34,10 @@ pub struct Args {
     /// The most that a server may ask for a token
     #[arg(long, value_name = "CREDITS", default_value_t = 20)]
     max_price: u64,
+    /// Private networks in which servers may be dialled, such as 10.0.0.0/8,fd00::/8 [default: none,
+    /// or loopback if all the replicas are there]
+    #[arg(long, value_name = "CIDR", value_delimiter = ',')]
+    allow_network: Vec<Network>,
     /// Where to serve the API, under /v1
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
     listen: SocketAddr,
@@ -59,7 +63,8 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
             manifest.vocabulary == tokenizer.vocabulary(),
             "the judge's {title} has another vocabulary; use the file that the operator registered"
         );
-        let buyer = Buyer::new(client.clone(), Arc::new(Connections::default()), manifest);
+        let reach = Reach::for_cluster(&cluster, args.allow_network.clone());
+        let buyer = Buyer::new(client.clone(), Arc::new(Connections::new(reach)), manifest);
         let ceiling =
             Tariff { prompt_token: Credits(args.max_price), output_token: Credits(args.max_price) };
         let (seed, on_purchase) = (tollgate_wire::random(), publish_purchases(probes));

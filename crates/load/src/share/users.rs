@@ -8,7 +8,7 @@ use serde_json::json;
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Listing, Purchase};
 use tollgate_protocol::{AccountView, Decline};
-use tollgate_wire::market::Connections;
+use tollgate_wire::market::{Connections, Reach};
 
 use super::{Stage, Troupe};
 use crate::clock::Moment;
@@ -28,7 +28,7 @@ struct Users {
 }
 
 pub async fn start(stage: Arc<Stage>, turn: u32) -> Troupe {
-    let sellers = Arc::new(Connections::default());
+    let sellers = Arc::new(Connections::new(Reach::anywhere()));
     let buyer = Buyer::new(stage.client.clone(), sellers, stage.manifest.clone());
     let (_under_way, mut all_done) = mpsc::channel(1);
     let (scribe, turns) = (stage.scribe.clone(), stage.briefing.split.users.get() as usize);

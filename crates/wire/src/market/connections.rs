@@ -1,0 +1,140 @@
+//! The buyer's end of the service. An endpoint is a stranger's text, and is dialled with suspicion.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use hyper_util::rt::TokioIo;
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tollgate_protocol::{Delivery, Order, Signed, Token, encode};
+use tonic::transport::{Channel, Endpoint, Uri};
+use tonic::{Response, Streaming};
+
+use super::{Reach, Seller, Sellers};
+use crate::convert::Convert;
+use crate::proto::seller_client::SellerClient;
+use crate::proto::{self, SellRequest};
+
+/// Room for the longest excerpt, and not for a novel passed off as a reason.
+const MAX_DELIVERY_BYTES: usize = 4096;
+/// How long a server may take over a connection or a ping, which even a busy one answers at once.
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// Offers can name any number of endpoints over time.
+const MAX_CONNECTIONS: usize = 8192;
+/// A lookup holds a thread for as long as its name server likes, even after it has timed out here.
+const MAX_LOOKUPS: usize = 128;
+
+/// One connection to each endpoint, made when it is first needed and again whenever it breaks.
+pub struct Connections {
+    dialler: Arc<Dialler>,
+    remotes: Mutex<BTreeMap<String, Arc<Remote>>>,
+}
+
+impl Connections {
+    /// Connections to whatever is within `reach`. Any other endpoint is like one where nobody answers.
+    pub fn new(reach: Reach) -> Self {
+        let lookups = Arc::new(Semaphore::new(MAX_LOOKUPS));
+        Self { dialler: Arc::new(Dialler { reach, lookups }), remotes: Mutex::default() }
+    }
+}
+
+impl Sellers for Connections {
+    fn at(&self, endpoint: &str) -> Arc<dyn Seller> {
+        let mut remotes = self.remotes.lock().expect("no holder panics");
+        if let Some(remote) = remotes.get(endpoint) {
+            return remote.clone();
+        }
+        if remotes.len() == MAX_CONNECTIONS {
+            remotes.clear();
+        }
+        let remote = Arc::new(Remote::new(endpoint, self.dialler.clone()));
+        remotes.entry(endpoint.to_owned()).or_insert(remote).clone()
+    }
+}
+
+struct Dialler {
+    reach: Reach,
+    lookups: Arc<Semaphore>,
+}
+
+impl Dialler {
+    /// The address that is checked is the one that is dialled. So a name gains nothing by resolving
+    /// to a public address at one time, and to a private one at another.
+    async fn dial(self: Arc<Self>, uri: Uri) -> io::Result<TokioIo<TcpStream>> {
+        let mut addresses = self.resolve(&uri).await?;
+        addresses.retain(|address| self.reach.allows(address.ip()));
+        if addresses.is_empty() {
+            tracing::warn!(%uri, "not dialled: the address is neither public nor in an allowed network");
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        let socket = TcpStream::connect(&addresses[..]).await?;
+        socket.set_nodelay(true)?;
+        Ok(TokioIo::new(socket))
+    }
+
+    async fn resolve(&self, uri: &Uri) -> io::Result<Vec<SocketAddr>> {
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+        let port = uri.port_u16().unwrap_or(80);
+        if let Ok(ip) = host.parse() {
+            return Ok(vec![SocketAddr::new(ip, port)]);
+        }
+        let place = self.lookups.clone().acquire_owned().await.map_err(io::Error::other)?;
+        let look_up = move || {
+            let _place = place;
+            (host, port).to_socket_addrs().map(Vec::from_iter)
+        };
+        tokio::task::spawn_blocking(look_up).await?
+    }
+}
+
+/// None for an endpoint that is no `http://` URL.
+struct Remote(Option<SellerClient<Channel>>);
+
+impl Remote {
+    fn new(endpoint: &str, dialler: Arc<Dialler>) -> Self {
+        let uri = endpoint.parse().ok().filter(|uri: &Uri| uri.scheme_str() == Some("http"));
+        Self(uri.map(|uri| {
+            let channel = Endpoint::from(uri)
+                .connect_timeout(TIMEOUT)
+                .http2_keep_alive_interval(TIMEOUT)
+                .keep_alive_timeout(TIMEOUT)
+                .connect_with_connector_lazy(tower::service_fn(move |uri| {
+                    dialler.clone().dial(uri)
+                }));
+            SellerClient::new(channel).max_decoding_message_size(MAX_DELIVERY_BYTES)
+        }))
+    }
+}
+
+impl Seller for Remote {
+    fn sell(&self, order: Signed<Order>, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        let (client, request) =
+            (self.0.clone(), SellRequest { order: encode(&order).into(), prompt });
+        let call = async move {
+            let response = client?.sell(request).await;
+            response.inspect_err(|error| tracing::debug!(%error, "an order was not taken")).ok()
+        };
+        let deliveries = |response: Option<Response<_>>| {
+            stream::unfold(response.map(Response::into_inner), next)
+        };
+        call.map(deliveries).flatten_stream().boxed()
+    }
+}
+
+type Messages = Option<Streaming<proto::Delivery>>;
+
+async fn next(messages: Messages) -> Option<(Delivery, Messages)> {
+    let mut messages = messages?;
+    let delivery = Delivery::from_proto(messages.message().await.ok()??).ok()?;
+    if let Delivery::Excerpt(_) = delivery {
+        return Some((delivery, Some(messages)));
+    }
+    // A stream dropped before its end is reset, and HTTP/2 takes thousands of resets for an attack.
+    let _ = messages.message().await;
+    Some((delivery, None))
+}
