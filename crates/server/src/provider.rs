@@ -1,11 +1,17 @@
 //! One identity under which a server sells. The OpenAI API calls it a provider too.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 use tollgate_client::{Client, Party};
 use tollgate_protocol::{Credits, Identity, Offer, Refusal, Tariff};
 
 use crate::OpenError;
 use crate::estimate::Estimate;
+
+/// How soon an offer that the judge has refused is posted again.
+const RETRY: Duration = Duration::from_secs(10);
 
 /// An identity, and the terms on which it sells.
 #[derive(Clone, Debug)]
@@ -26,10 +32,17 @@ pub(crate) struct OpenProvider {
     pub tariff: Tariff,
     pub party: Party,
     pub stake: Mutex<Estimate>,
+    renewals: JoinHandle<()>,
+}
+
+impl Drop for OpenProvider {
+    fn drop(&mut self) {
+        self.renewals.abort();
+    }
 }
 
 impl Provider {
-    /// Stakes and offers, unless an earlier start has done so.
+    /// Stakes and offers, unless an earlier start has done so, and keeps the offer from expiring.
     pub(crate) async fn open(
         self,
         client: &Client,
@@ -45,15 +58,40 @@ impl Provider {
         if top_up > Credits::ZERO {
             refused(party.stake(funds.total_staked + top_up).await)?;
         }
-        if view.offer.as_ref() != Some(&offer) {
-            refused(party.offer(Some(offer)).await)?;
+        let is_new = view.offer.as_ref() != Some(&offer);
+        if is_new {
+            refused(party.offer(Some(offer.clone())).await)?;
         }
+        let renewals = tokio::spawn(keep_listed(party.clone(), offer, is_new));
         let stake = Estimate::holding(funds.stake + top_up);
         Ok(OpenProvider {
             identity: self.identity,
             tariff: self.tariff,
             party,
             stake: stake.into(),
+            renewals,
         })
+    }
+}
+
+/// Posts `offer` again about halfway through each lifetime. Log time is never ahead of real time, so
+/// sleeping cannot make that late.
+async fn keep_listed(party: Party, offer: Offer, is_fresh: bool) {
+    let mut posted = if is_fresh { Ok(()) } else { party.offer(Some(offer.clone())).await };
+    // From a third to two thirds, so that servers that opened together do not renew together.
+    let (part, whole) = (256 + u32::from(party.key().0[0]), 3 * 256);
+    loop {
+        let pause = match posted {
+            Ok(()) => {
+                let terms = party.client().overview().await.terms;
+                Duration::from_millis(terms.offer_lifetime_ms) / whole * part
+            }
+            Err(refusal) => {
+                tracing::warn!(key = %party.key(), %refusal, "cannot renew the offer");
+                RETRY
+            }
+        };
+        tokio::time::sleep(pause).await;
+        posted = party.offer(Some(offer.clone())).await;
     }
 }

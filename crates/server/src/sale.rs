@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
-use tokio::sync::{SemaphorePermit, mpsc, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{
-    AnswerId, CHUNK_TOKENS, Claim, Credits, Decline, Delivery, Excerpt, Fund, Funds, Lengths,
-    Order, PartyKey, Receipt, Refusal, Side, Signed, Token, Transcript,
+    AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Excerpt, Fund,
+    Lengths, Order, Receipt, Refusal, Side, Signed, Token, Transcript,
 };
 use tollgate_rules::Quote;
 
@@ -26,11 +25,16 @@ const SHORT_OF_STAKE: Decline = Decline::Busy { retry_after_ms: 5000 };
 const FILING_MS: u64 = 10_000;
 /// How long an order waits for the advocate to catch up.
 const ADVOCATE_PATIENCE: Duration = Duration::from_secs(1);
-/// How long an order waits for the judge to say what its user can pay.
+/// How long an order waits for each thing that it asks the judge.
 const JUDGE_PATIENCE: Duration = Duration::from_secs(3);
 /// How much of its output a run has room for from the start. A chat's length limit is the whole
 /// context by default, so setting all of that aside would turn buyers away from an empty server.
 const ASSURED_TOKENS: u32 = 512;
+/// How many unpaid tokens an order with a spent nonce counts as. It is not run, but it takes a place
+/// among the queries to the judge, which its user must not be able to fill for nothing.
+const SPENT_NONCE_TOKENS: u64 = 512;
+/// How many times over a run counts if its user made the claim fail. A failover does not do that.
+const BAD_FAITH: u64 = 16;
 
 pub struct Sale {
     pub shared: Arc<Shared>,
@@ -51,7 +55,7 @@ struct Cost {
 impl Sale {
     pub async fn make(self) {
         let last = self.serve().await.map_or_else(Delivery::Declined, Delivery::Receipt);
-        self.shared.forget(self.id, self.order.body.server);
+        self.shared.forget(&self.order);
         self.sender.send_modify(|deliveries| deliveries.push(last));
     }
 
@@ -60,15 +64,30 @@ impl Sale {
         let longest = Lengths { prompt: order.task.prompt_len, output: order.task.max_tokens };
         let tokens = u64::from(longest.prompt + longest.output);
         let risk = Risk { user: self.order.signer, price: order.tariff.price(longest), tokens };
-        let collateral = self.collateral(longest);
         self.check_time(longest)?;
         // Defence comes first: a forfeit costs a hundred times what a sale earns.
         timeout(ADVOCATE_PATIENCE, self.shared.config.advocate.idle()).await.map_err(|_| BUSY)?;
-        self.reserve(risk, collateral).await?;
+        self.reserve_price(risk).await?;
 
         let mut cost = Cost::default();
-        let result = self.run_and_claim(&mut cost).await;
+        let result = self.serve_on_trust(self.collateral(longest), &mut cost).await;
         self.shared.exposures.lock().release(risk, cost.price, cost.unpaid_tokens, Instant::now());
+        result
+    }
+
+    /// No stake is set aside until the order is known to be one that can be claimed.
+    async fn serve_on_trust(
+        &self,
+        collateral: Credits,
+        cost: &mut Cost,
+    ) -> Result<Signed<Receipt>, Decline> {
+        let purchase = self.shared.config.client.answer(AnswerRef::Purchase(self.id));
+        if let Some(earlier) = ask(&self.shared.customer_queries, purchase).await? {
+            cost.unpaid_tokens = SPENT_NONCE_TOKENS;
+            return Err(Refusal::Superseded { by: earlier.receipt.id }.into());
+        }
+        self.reserve_collateral(collateral).await?;
+        let result = self.run_and_claim(cost).await;
         self.provider().stake.lock().release(collateral, cost.collateral);
         result
     }
@@ -76,40 +95,40 @@ impl Sale {
     fn check_time(&self, longest: Lengths) -> Result<(), Decline> {
         let config = &self.shared.config;
         // A challenger's work is that of making the output a token at a time, as a sale does.
-        let needed_ms = FILING_MS + config.manifest.floor.work(Side::Challenger, longest, 0).ms();
+        let floor_ms = config.manifest.floor.work(Side::Challenger, longest, 0).ms();
+        let needed_ms = FILING_MS + CROWDING * floor_ms;
         if self.order.body.expires_at.since(config.client.now()) < needed_ms {
             return Err(Decline::Expiring { needed_ms });
         }
         Ok(())
     }
 
-    /// Sets aside the most that the claim can take, asking the judge only where in doubt.
-    async fn reserve(&self, risk: Risk, collateral: Credits) -> Result<(), Decline> {
-        let (exposures, stake) = (&self.shared.exposures, &self.provider().stake);
-        let (reading, estimate) =
-            (exposures.lock().poll_reading(risk, Instant::now()), *stake.lock());
-        let read_balance = async {
-            if let Some(asked) = reading {
-                let balance = self.funds(risk.user).await.balance;
-                exposures.lock().handle_reading(risk.user, asked, balance, Instant::now());
-            }
-        };
-        let read_stake = async {
-            if !estimate.covers(collateral) {
-                let free = self.funds(self.order.body.server).await.stake;
-                stake.lock().handle_reading(estimate.mark(), free);
-            }
-        };
-        if reading.is_some() || !estimate.covers(collateral) {
-            // In a queue, every reading would be given up on just as the judge came to it.
-            let _place = self.shared.readings.try_acquire().map_err(|_| BUSY)?;
-            timeout(JUDGE_PATIENCE, join(read_balance, read_stake)).await.map_err(|_| BUSY)?;
+    /// Sets aside the most that the claim can take from the user, asking the judge only if in doubt.
+    async fn reserve_price(&self, risk: Risk) -> Result<(), Decline> {
+        let Shared { exposures, stranger_queries, config, .. } = &*self.shared;
+        let reading = exposures.lock().poll_reading(risk, Instant::now());
+        if let Some(asked) = reading {
+            // Not even a free answer can be claimed from a key that has no account.
+            let unknown = Decline::Unfunded { needed: risk.price, available: Credits::ZERO };
+            let account = ask(stranger_queries, config.client.account(risk.user)).await?;
+            let balance = account.ok_or(unknown)?.funds.balance;
+            exposures.lock().handle_reading(risk.user, asked, balance, Instant::now());
         }
+        exposures.lock().reserve(risk, Instant::now())
+    }
 
-        let (mut exposures, mut stake) = (exposures.lock(), stake.lock());
-        exposures.reserve(risk, Instant::now())?;
+    /// The same for the provider's stake.
+    async fn reserve_collateral(&self, collateral: Credits) -> Result<(), Decline> {
+        let stake = &self.provider().stake;
+        let estimate = *stake.lock();
+        if !estimate.covers(collateral) {
+            let account = self.shared.config.client.account(self.order.body.server);
+            let account = ask(&self.shared.customer_queries, account).await?;
+            let free = account.map_or(Credits::ZERO, |account| account.funds.stake);
+            stake.lock().handle_reading(estimate.mark(), free);
+        }
+        let mut stake = stake.lock();
         if !stake.covers(collateral) {
-            exposures.release(risk, Credits::ZERO, 0, Instant::now());
             return Err(SHORT_OF_STAKE);
         }
         stake.reserve(collateral);
@@ -125,10 +144,11 @@ impl Sale {
         let Finished { output, cache_root, trace } = self.run(&mut room, cost).await?;
         let claim = Claim::new(self.order.clone(), &config.manifest.image, &output, cache_root);
         let lengths = claim.lengths();
+        let tokens = u64::from(lengths.prompt + lengths.output);
 
         let result = file(&self.shared, self.id, claim, &self.prompt, &output).await;
         match &result {
-            // An older receipt means that the user has had a claimed order run all over again.
+            // An older receipt is for a claim from before a restart, so this run was not paid.
             Ok(Signed { body: receipt, .. }) if receipt.claimed_at >= admitted_at => {
                 (cost.price, cost.collateral) = (receipt.price, self.collateral(lengths));
                 config.advocate.keep(self.transcript(receipt, output).into(), trace);
@@ -137,13 +157,20 @@ impl Sale {
             Err(Refusal::Unfunded { fund: Fund::Stake, .. } | Refusal::NotBonded { .. }) => {
                 self.provider().stake.lock().doubt();
             }
-            _ => cost.unpaid_tokens = (lengths.prompt + lengths.output).into(),
+            Err(Refusal::Unfunded { fund: Fund::Balance, .. }) => {
+                cost.unpaid_tokens = BAD_FAITH * tokens;
+            }
+            Err(Refusal::Superseded { by }) if *by != self.id => {
+                cost.unpaid_tokens = BAD_FAITH * tokens;
+            }
+            _ => cost.unpaid_tokens = tokens,
         }
         Ok(result?)
     }
 
     /// Streams the run's tokens. Those that have come by the time that one can be signed share the
-    /// signature. A run that outgrows its `room` is stopped, if there is no more to be had.
+    /// signature. A run is stopped if its order expires, or if it outgrows its `room` and there is no
+    /// more to be had.
     async fn run<'a>(
         &'a self,
         room: &mut SemaphorePermit<'a>,
@@ -162,6 +189,10 @@ impl Sale {
                     Progress::Tokens(more) => tokens.extend(more),
                     Progress::Finished(run) => finished = Some(run),
                 }
+            }
+            if self.shared.config.client.now() >= self.order.body.expires_at {
+                cost.unpaid_tokens = (self.order.body.task.prompt_len + streamed).into();
+                return Err(Refusal::Expired.into());
             }
             for tokens in tokens.chunks(CHUNK_TOKENS as usize) {
                 let excerpt = Excerpt { id: self.id, start: streamed, tokens: tokens.to_vec() };
@@ -197,12 +228,14 @@ impl Sale {
         quote.collateral(self.order.body.tariff.price(lengths))
     }
 
-    async fn funds(&self, party: PartyKey) -> Funds {
-        let view = self.shared.config.client.account(party).await;
-        view.map(|view| view.funds).unwrap_or_default()
-    }
-
     fn provider(&self) -> &OpenProvider {
         &self.shared.providers[&self.order.body.server]
     }
+}
+
+/// The judge's reply, if one of the `places` is free. In a queue, every query would be given up on
+/// just as the judge came to it.
+async fn ask<T>(places: &Semaphore, query: impl Future<Output = T>) -> Result<T, Decline> {
+    let _place = places.try_acquire().map_err(|_| BUSY)?;
+    timeout(JUDGE_PATIENCE, query).await.map_err(|_| BUSY)
 }

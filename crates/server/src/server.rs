@@ -25,8 +25,8 @@ use crate::sale::{BUSY, Sale};
 use crate::{Filing, Outbox, Provider, Runner};
 
 const PROVIDERS_OPENED_AT_ONCE: usize = 256;
-/// An order takes up to two queries, and a defence must never wait behind them for its own.
-const READINGS_AT_ONCE: usize = MAX_QUERIES * 3 / 8;
+/// For strangers, and as many for customers. A defence must never wait behind them for its own.
+const QUERIES_AT_ONCE: usize = MAX_QUERIES * 3 / 8;
 const HOUSEKEEPING: Duration = Duration::from_secs(10);
 
 /// All that a server is made of.
@@ -76,19 +76,35 @@ pub struct Server(Arc<Shared>);
 /// Everything sent so far for one order.
 type Sent = watch::Receiver<Vec<Delivery>>;
 
+/// A purchase at one provider.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct SaleKey {
+    user: PartyKey,
+    nonce: [u8; 16],
+    provider: PartyKey,
+}
+
+impl SaleKey {
+    fn of(order: &Signed<Order>) -> Self {
+        Self { user: order.signer, nonce: order.body.nonce, provider: order.body.server }
+    }
+}
+
 /// What a server's sales have in common.
 pub(crate) struct Shared {
     pub config: Config,
     pub providers: BTreeMap<PartyKey, OpenProvider>,
     pub terms: Mutex<Terms>,
     pub exposures: Mutex<Exposures>,
-    /// Places for the orders that are waiting to hear from the judge what can be paid.
-    pub readings: Semaphore,
+    /// Places for the orders that are waiting to hear from the judge what their user can pay.
+    pub stranger_queries: Semaphore,
+    /// Places for the queries of orders that can be paid. Keys with no credits cannot take these.
+    pub customer_queries: Semaphore,
     /// Memory for the runs on sale, in positions. It is as much again as the advocate has for its
     /// games, and never too little for one run alone.
     pub room: Semaphore,
     /// The orders under way, so that a repeat can join in.
-    sales: watch::Sender<BTreeMap<(AnswerId, PartyKey), Sent>>,
+    sales: watch::Sender<BTreeMap<SaleKey, (AnswerId, Sent)>>,
 }
 
 impl Limits {
@@ -114,7 +130,8 @@ impl Server {
             providers: providers.await?,
             terms: config.client.overview().await.terms.into(),
             exposures: Exposures::new(config.limits.unclaimed_tokens).into(),
-            readings: Semaphore::new(READINGS_AT_ONCE),
+            stranger_queries: Semaphore::new(QUERIES_AT_ONCE),
+            customer_queries: Semaphore::new(QUERIES_AT_ONCE),
             room: Semaphore::new(positions as usize),
             sales: watch::Sender::default(),
             config,
@@ -139,21 +156,17 @@ impl Server {
     fn join_or_start(&self, order: Signed<Order>, prompt: Vec<Token>) -> Result<Sent, Decline> {
         let shared = &self.0;
         shared.check(&order, &prompt)?;
-        let key = (order.id(shared.config.client.cluster()), order.body.server);
+        let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
         let mut found = Err(BUSY);
         shared.sales.send_if_modified(|sales| {
-            if let Some(deliveries) = sales.get(&key) {
-                found = Ok(deliveries.clone());
+            if let Some((id_under_way, deliveries)) = sales.get(&key) {
+                // Only one of two orders with the same nonce could be claimed.
+                found = if *id_under_way == id { Ok(deliveries.clone()) } else { Err(BUSY) };
             } else if sales.len() < shared.config.limits.sales {
                 let (sender, deliveries) = watch::channel(vec![]);
-                sales.insert(key, deliveries.clone());
-                let sale = Sale {
-                    shared: shared.clone(),
-                    id: key.0,
-                    order,
-                    prompt: prompt.into(),
-                    sender,
-                };
+                sales.insert(key, (id, deliveries.clone()));
+                let sale =
+                    Sale { shared: shared.clone(), id, order, prompt: prompt.into(), sender };
                 tokio::spawn(sale.make());
                 found = Ok(deliveries);
             }
@@ -196,9 +209,10 @@ impl Shared {
         Ok(signed.verify(self.config.client.cluster())?)
     }
 
-    pub(crate) fn forget(&self, id: AnswerId, provider: PartyKey) {
-        self.sales
-            .send_if_modified(|sales| sales.remove(&(id, provider)).is_some() && sales.is_empty());
+    pub(crate) fn forget(&self, order: &Signed<Order>) {
+        self.sales.send_if_modified(|sales| {
+            sales.remove(&SaleKey::of(order)).is_some() && sales.is_empty()
+        });
     }
 }
 

@@ -3,6 +3,7 @@
 mod api;
 mod buying;
 mod dawdling;
+mod freeloading;
 mod memory;
 mod rogue;
 mod selling;

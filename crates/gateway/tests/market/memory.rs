@@ -48,16 +48,6 @@ impl Stall {
         self.server.sell(order, prompt)
     }
 
-    /// How `sale` is declined. No further run may start meanwhile.
-    async fn decline(&mut self, sale: Sale) -> Decline {
-        let last = tokio::select! {
-            mut sent = sale.collect::<Vec<_>>() => sent.pop(),
-            _ = self.runs.next() => panic!("a run was started"),
-        };
-        let Some(Delivery::Declined(decline)) = last else { panic!("{last:?}") };
-        decline
-    }
-
     async fn complete(&mut self, sale: Sale) {
         let job = self.runs.next().await;
         self.runs.release(job);
@@ -76,13 +66,13 @@ async fn an_order_that_does_not_fit_is_declined_until_the_run_before_it_has_its_
     let (user, half) = (stall.square.party(PLENTY).await, stall.context / 2);
     let first = stall.order(&user, half, 1);
     let job = stall.runs.next().await;
-    assert!(matches!(stall.decline(stall.order(&user, half, 1)).await, Decline::Busy { .. }));
+    assert!(matches!(stall.runs.decline(stall.order(&user, half, 1)).await, Decline::Busy { .. }));
 
     (0..5).for_each(|replica| stall.square.judge.stop(replica));
     stall.runs.release(job);
     let outbox = stall.square.dir.path().join("server");
     eventually("the claim is written down", async || bytes_in(&outbox) > 0).await;
-    assert!(matches!(stall.decline(stall.order(&user, half, 1)).await, Decline::Busy { .. }));
+    assert!(matches!(stall.runs.decline(stall.order(&user, half, 1)).await, Decline::Busy { .. }));
 
     (0..5).for_each(|replica| stall.square.judge.restart(replica).unwrap());
     expect_receipt(first).await;
@@ -102,8 +92,11 @@ async fn a_run_that_outgrows_the_memory_is_stopped_and_counts_as_unpaid_but_fits
     let job = stall.runs.next().await;
     job.progress.send(Progress::Tokens(vec![1; half as usize])).unwrap();
     eventually("the run is stopped", async || job.progress.is_closed()).await;
-    assert!(matches!(stall.decline(chat).await, Decline::Busy { .. }));
-    assert!(matches!(stall.decline(stall.order(&user, 1, rest)).await, Decline::Capped { .. }));
+    assert!(matches!(stall.runs.decline(chat).await, Decline::Busy { .. }));
+    assert!(matches!(
+        stall.runs.decline(stall.order(&user, 1, rest)).await,
+        Decline::Capped { .. }
+    ));
 
     stall.runs.release(neighbours_job);
     expect_receipt(neighbour).await;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::BoxStream;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tollgate_advocate::{Advocate, Setup, Workers};
 use tollgate_gateway::buyer::{Failure, Purchase};
@@ -55,6 +56,16 @@ impl Runs {
     pub fn release(&self, job: Job) {
         assert!(self.1.start(job));
     }
+
+    /// How `sale` is declined. No further run may start meanwhile.
+    pub async fn decline(&mut self, sale: BoxStream<'static, Delivery>) -> Decline {
+        let last = tokio::select! {
+            mut sent = sale.collect::<Vec<_>>() => sent.pop(),
+            _ = self.next() => panic!("a run was started"),
+        };
+        let Some(Delivery::Declined(decline)) = last else { panic!("{last:?}") };
+        decline
+    }
 }
 
 async fn deliveries(seller: &dyn Seller, order: &Signed<Order>) -> Vec<Delivery> {
@@ -90,7 +101,7 @@ async fn answers_that_share_batches_are_those_of_runs_alone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_repeated_order_gets_the_same_answer_and_is_paid_once() {
+async fn a_repeated_order_is_run_once_and_paid_once() {
     let square = Square::open().await;
     let (user, mut runs) = (square.party(PLENTY).await, None);
     let listing = square.server("server", |config| runs = Some(Runs::hold(config))).await;
@@ -103,12 +114,11 @@ async fn a_repeated_order_gets_the_same_answer_and_is_paid_once() {
     let sent = join_all(streams).await;
     assert_eq!(sent[0], sent[1]);
 
-    let later = server.sell(order, PROMPT.to_vec());
-    let rerun = runs.next().await;
-    runs.release(rerun);
-    let Some(Delivery::Receipt(receipt)) = later.collect::<Vec<_>>().await.pop() else { panic!() };
+    let Some(Delivery::Receipt(receipt)) = sent[0].last() else { panic!("{sent:?}") };
     assert_eq!(receipt.body.output_root, tokens_root(&square.truth()));
-    assert_eq!(sent[0].last(), Some(&Delivery::Receipt(receipt)));
+
+    let later = runs.decline(server.sell(order, PROMPT.to_vec())).await;
+    assert_eq!(later, Decline::Refused(Refusal::Superseded { by: receipt.body.id }));
     assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
 }
 
@@ -258,4 +268,20 @@ async fn an_unacknowledged_claim_takes_4_bytes_a_token_and_512_more_and_survives
     let _server = Server::open(square.config(&provider), vec![provider]).await.unwrap();
     eventually("the outbox is emptied", async || fs::read_dir(&outbox).unwrap().count() == 0).await;
     assert!(square.status(id).await.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_offer_is_renewed_while_its_server_lives_and_lapses_when_it_is_gone() {
+    let square = Square::open().await;
+    let terms = Box::new(Terms { offer_lifetime_ms: 1000, ..Terms::default() });
+    let operator = square.client.party(square.judge.operator().clone());
+    operator.act(Act::Amend { version: 1, terms }).await.unwrap();
+    let provider = square.provider("server").await;
+    let server = Server::open(square.config(&provider), vec![provider]).await.unwrap();
+
+    let offers = async || square.client.offers().await;
+    let is_renewed = async || offers().await.first().is_some_and(|it| it.offer_version > 3);
+    eventually("the offer is renewed", is_renewed).await;
+    drop(server);
+    eventually("the offer lapses", async || offers().await.is_empty()).await;
 }

@@ -1,0 +1,148 @@
+//! Buyers who want to choose what a server risks, or to have it work for nothing.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tollgate_gateway::buyer::Listing;
+use tollgate_protocol::{
+    CROWDING, Credits, Decline, Delivery, Fund, Identity, Lengths, Order, Refusal, Side, Tariff,
+};
+use tollgate_server::{Provider, Server};
+use tollgate_wire::market::Seller;
+use tollgate_wire::{new_identity, random};
+
+use crate::selling::Runs;
+use crate::square::{PLENTY, PRICE, PROMPT, Square, TARIFF};
+
+/// An honest server whose runs wait for the test.
+struct Victim {
+    square: Square,
+    listing: Listing,
+    server: Arc<dyn Seller>,
+    runs: Runs,
+}
+
+impl Victim {
+    async fn open(tariff: Tariff, trusted_tokens: u64) -> Self {
+        let square = Square::open().await;
+        let provider = Provider { tariff, ..square.provider("server").await };
+        let mut config = square.config(&provider);
+        config.limits.unclaimed_tokens = trusted_tokens;
+        let runs = Runs::hold(&mut config);
+        let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+        let listing = Listing { tariff, ..square.list("server", &provider.identity, server) };
+        Self { server: square.seller(&listing), square, listing, runs }
+    }
+
+    fn order(
+        &self,
+        user: &Identity,
+        adapt: impl FnOnce(&mut Order),
+    ) -> BoxStream<'static, Delivery> {
+        self.server.sell(self.square.order(user, &self.listing, adapt), PROMPT.to_vec())
+    }
+
+    async fn decline(&mut self, user: &Identity, adapt: impl FnOnce(&mut Order)) -> Decline {
+        self.runs.decline(self.order(user, adapt)).await
+    }
+
+    async fn buy(&mut self, user: &Identity, adapt: impl FnOnce(&mut Order)) -> Delivery {
+        let sale = self.order(user, adapt);
+        let job = self.runs.next().await;
+        self.runs.release(job);
+        last(sale).await
+    }
+}
+
+async fn last(sale: BoxStream<'static, Delivery>) -> Delivery {
+    sale.collect::<Vec<_>>().await.pop().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_buyer_cannot_put_a_servers_whole_stake_on_one_token_by_overpaying() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    let user = victim.square.party(PLENTY).await;
+    let (huge, tokens) = (Credits(PLENTY.0 / 101), PROMPT.len() as u64);
+    let tariffs = [
+        Tariff { prompt_token: Credits(huge.0 / tokens), ..TARIFF },
+        Tariff { output_token: huge, ..TARIFF },
+    ];
+    for tariff in tariffs {
+        let decline = victim.decline(&user, |it| (it.tariff, it.task.max_tokens) = (tariff, 1));
+        assert_eq!(decline.await, Decline::WrongTariff { tariff: TARIFF });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spent_nonce_gets_no_run_and_soon_no_hearing_while_others_are_served() {
+    let mut victim = Victim::open(TARIFF, 4096).await;
+    let (user, nonce) = (victim.square.party(PLENTY).await, random());
+    let Delivery::Receipt(first) = victim.buy(&user, |it| it.nonce = nonce).await else { panic!() };
+
+    let mut declines = vec![];
+    for _ in 0..8 {
+        declines
+            .push(victim.decline(&user, |it| (it.nonce, it.task.max_tokens) = (nonce, 999)).await);
+    }
+    assert_eq!(declines[0], Decline::Refused(Refusal::Superseded { by: first.body.id }));
+    assert!(matches!(declines[7], Decline::Capped { .. }), "{declines:?}");
+    let other = victim.square.party(PLENTY).await;
+    assert!(matches!(victim.buy(&other, |_| {}).await, Delivery::Receipt(_)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_orders_with_one_nonce_only_the_first_is_run() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    let (user, nonce) = (victim.square.party(PLENTY).await, random());
+    let _first = victim.order(&user, |it| it.nonce = nonce);
+    let _held = victim.runs.next().await;
+    let second = victim.decline(&user, |it| (it.nonce, it.task.sampling.seed) = (nonce, 8)).await;
+    assert!(matches!(second, Decline::Busy { .. }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_must_outlast_its_run_on_a_crowded_server() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    let (user, manifest) = (victim.square.party(PLENTY).await, &victim.square.manifest);
+    let lengths = Lengths { prompt: PROMPT.len() as u32, output: manifest.context / 2 };
+    let crowded_ms = CROWDING * manifest.floor.work(Side::Challenger, lengths, 0).ms();
+    let expires_at = victim.square.client.now().after(9000 + crowded_ms);
+    let tight = |it: &mut Order| (it.task.max_tokens, it.expires_at) = (lengths.output, expires_at);
+    assert!(matches!(victim.decline(&user, tight).await, Decline::Expiring { .. }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_token_is_sent_once_an_order_has_expired() {
+    let mut victim = Victim::open(TARIFF, 1 << 20).await;
+    let user = victim.square.party(PLENTY).await;
+    let expires_at = victim.square.client.now().after(13_000);
+    let sale = victim.order(&user, |it| it.expires_at = expires_at);
+    let job = victim.runs.next().await;
+    victim.square.client.clock().wait_for(|now| *now >= expires_at.after(2000)).await.unwrap();
+    victim.runs.release(job);
+    assert_eq!(sale.collect::<Vec<_>>().await, [Delivery::Declined(Refusal::Expired.into())]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn even_a_free_server_runs_nothing_for_a_key_with_no_account() {
+    let free = Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO };
+    let mut victim = Victim::open(free, 1 << 20).await;
+    assert!(matches!(victim.decline(&new_identity(), |_| {}).await, Decline::Unfunded { .. }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_who_moves_its_balance_during_a_run_loses_far_more_trust_than_the_run() {
+    let mut victim = Victim::open(TARIFF, 256).await;
+    let user = victim.square.party(PRICE).await;
+    let party = victim.square.client.party(user.clone());
+    let sale = victim.order(&user, |_| {});
+    let job = victim.runs.next().await;
+    party.stake(PRICE).await.unwrap();
+    victim.runs.release(job);
+    let Delivery::Declined(Decline::Refused(refusal)) = last(sale).await else { panic!() };
+    assert!(matches!(refusal, Refusal::Unfunded { fund: Fund::Balance, .. }));
+
+    party.unstake(PRICE).await.unwrap();
+    assert!(matches!(victim.decline(&user, |_| {}).await, Decline::Capped { .. }));
+}
