@@ -8,6 +8,7 @@
 //!
 //! Only tokio's clock is read, and only a [`Dial`] touches the network.
 
+mod credit;
 mod feed;
 mod line;
 mod party;
@@ -27,6 +28,7 @@ use tokio::task::JoinSet;
 use tollgate_protocol::{Batch, ClusterId, Genesis, Lane, LogTime, Outcome, Refusal};
 use tollgate_wire::{Cluster, Dial, MAX_QUERIES, MAX_REQUEST_BYTES, Response};
 
+use crate::credit::Slot;
 pub use crate::feed::{Feed, News};
 pub use crate::party::{Listener, Party};
 use crate::routes::{Prefer, Route, Router};
@@ -37,9 +39,6 @@ pub use crate::survey::Standing;
 /// The pause before another replica is tried, so that a cluster which turns everything away is not
 /// asked in a tight loop.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
-/// The room that all of a client's claims in flight may take. What has been sent cannot be called
-/// back, so after a change of leader the judge works through it twice. Nor can a move overtake it.
-const CLAIM_ROOM: usize = 1 << 20;
 
 /// A handle on one cluster. Clones share its connections, which close with the last of them.
 #[derive(Clone)]
@@ -50,7 +49,6 @@ struct Shared {
     router: Arc<Router>,
     counters: Counters,
     queries: Semaphore,
-    claim_room: Semaphore,
     runtime: Handle,
     _lines: JoinSet<()>,
 }
@@ -77,16 +75,8 @@ impl Client {
             .map(|replica| line::maintain(replica, network.clone(), router.clone(), patience_ms))
             .collect();
         let (counters, runtime) = (Counters::default(), Handle::current());
-        let (queries, claim_room) = (Semaphore::new(MAX_QUERIES), Semaphore::new(CLAIM_ROOM));
-        Self(Arc::new(Shared {
-            genesis,
-            router,
-            counters,
-            queries,
-            claim_room,
-            runtime,
-            _lines: lines,
-        }))
+        let queries = Semaphore::new(MAX_QUERIES);
+        Self(Arc::new(Shared { genesis, router, counters, queries, runtime, _lines: lines }))
     }
 
     /// The cluster's keys and settings.
@@ -134,23 +124,42 @@ impl Client {
     /// responds, even if only to say that it is busy.
     pub async fn submit(&self, bytes: impl Into<Bytes>) -> Result<Vec<Outcome>, Refusal> {
         let bytes = bytes.into();
-        let lane = Batch::decode(&bytes).map_or(Lane::Other, |batch| batch.body.lane());
+        let (lane, cost) = match Batch::decode(&bytes) {
+            Ok(batch) => (batch.body.lane(), batch.body.cost()),
+            Err(_) => (Lane::Other, Batch::SIGNATURE_COST),
+        };
         loop {
-            let route = self.0.router.route(lane.into()).await;
-            if let Some(response) = self.attempt(&route, bytes.clone()).await {
+            let (route, slot) = self.wait_for_credit(lane).await;
+            if let Some(response) = self.attempt(&route, slot, bytes.clone(), cost).await {
                 return response;
             }
         }
     }
 
+    /// A good replica, and leave to send it one batch in `lane`.
+    async fn wait_for_credit(&self, lane: Lane) -> (Route, Slot) {
+        loop {
+            let route = self.0.router.route(lane.into()).await;
+            if let Some(slot) = self.0.router.while_good(&route, route.line.slot(lane)).await {
+                return (route, slot);
+            }
+        }
+    }
+
     /// Sends a batch once. With no response, it may or may not have taken effect.
-    async fn attempt(&self, route: &Route, batch: Bytes) -> Option<Result<Vec<Outcome>, Refusal>> {
+    async fn attempt(
+        &self,
+        route: &Route,
+        slot: Slot,
+        batch: Bytes,
+        cost: u64,
+    ) -> Option<Result<Vec<Outcome>, Refusal>> {
         // The replica would hang up, on every identity that shares the line.
         if batch.len() > MAX_REQUEST_BYTES / 2 {
             return Some(Err(Refusal::Oversized));
         }
         self.0.counters.count_batch();
-        let response = route.line.submit(batch, self.now());
+        let response = route.line.submit(slot, batch, cost, route.term, self.now());
         match self.0.router.while_good(route, response).await.flatten() {
             Some(Response::Outcomes(outcomes)) => return Some(Ok(outcomes)),
             Some(Response::Refused(refusal)) => return Some(Err(refusal)),

@@ -9,9 +9,10 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-use tollgate_protocol::LogTime;
+use tollgate_protocol::{Lane, LogTime};
 use tollgate_wire::{Ack, Dial, Judge, ReplicaId, Response, Submission, Unavailable};
 
+use crate::credit::{Credit, Slot, Spent};
 use crate::lock;
 use crate::routes::Router;
 
@@ -28,23 +29,30 @@ const BEAT: Duration = Duration::from_millis(100);
 pub(crate) struct Line {
     pub(crate) replica: ReplicaId,
     pub(crate) judge: Arc<dyn Judge>,
-    /// Unbounded, because each party bounds what it has in flight.
+    /// Unbounded, because credit bounds what is in flight.
     submissions: mpsc::UnboundedSender<Submission>,
+    credits: [Arc<Credit>; Lane::ALL.len()],
     unanswered: Mutex<Unanswered>,
 }
 
 #[derive(Default)]
 struct Unanswered {
     next_id: u64,
-    by_id: BTreeMap<u64, (LogTime, oneshot::Sender<Response>)>,
+    by_id: BTreeMap<u64, Sent>,
     /// When the last response came.
     heard_at: LogTime,
-    /// When the newest batch that has been answered was sent.
-    reached: LogTime,
+    /// When the newest batch that has been answered in each lane was sent.
+    reached: [LogTime; Lane::ALL.len()],
     /// When the newest batch that has been given up on was sent.
     forgotten: LogTime,
     /// How long the last response took, at least.
     trip_ms: u64,
+}
+
+struct Sent {
+    at: LogTime,
+    spent: Spent,
+    response: oneshot::Sender<Response>,
 }
 
 /// A new connection to the same replica is another line.
@@ -55,30 +63,42 @@ impl PartialEq for Line {
 }
 
 impl Line {
-    /// None if the replica has sat on it for too long. The caller watches for the line's loss.
-    pub(crate) async fn submit(&self, batch: Bytes, now: LogTime) -> Option<Response> {
-        let (sender, response) = oneshot::channel();
-        let id = {
-            let mut unanswered = lock(&self.unanswered);
-            let id = unanswered.next_id;
-            unanswered.next_id += 1;
-            unanswered.by_id.insert(id, (now, sender));
-            id
-        };
-        // If this fails the line is lost, and the router is about to say so.
-        let _ = self.submissions.unbounded_send(Submission { id, batch });
-        response.await.ok()
+    /// Waits for leave to send one batch in `lane`.
+    pub(crate) fn slot(&self, lane: Lane) -> impl Future<Output = Slot> {
+        self.credits[lane as usize].slot()
     }
 
-    fn handle_ack(&self, Ack { id, response }: Ack, now: LogTime) {
+    /// Sends `batch` at once. The future gives None if the replica has sat on it for too long. The
+    /// caller watches for the line's loss.
+    pub(crate) fn submit(
+        &self,
+        slot: Slot,
+        batch: Bytes,
+        cost: u64,
+        term: u64,
+        now: LogTime,
+    ) -> impl Future<Output = Option<Response>> + use<> {
+        let (response, responded) = oneshot::channel();
+        let mut unanswered = lock(&self.unanswered);
+        let id = unanswered.next_id;
+        unanswered.next_id += 1;
+        // If this fails the line is lost, and the router is about to say so.
+        let _ = self.submissions.unbounded_send(Submission { id, term: Some(term), batch });
+        unanswered.by_id.insert(id, Sent { at: now, spent: slot.spend(cost), response });
+        async { responded.await.ok() }
+    }
+
+    fn handle_ack(&self, Ack { id, credit, response }: Ack, now: LogTime) {
         let mut unanswered = lock(&self.unanswered);
         unanswered.heard_at = now;
-        let waiting = unanswered.by_id.remove(&id);
-        unanswered.trip_ms = now.since(waiting.as_ref().map_or(unanswered.forgotten, |it| it.0));
-        if let Some((sent_at, sender)) = waiting {
-            unanswered.reached = unanswered.reached.max(sent_at);
+        let sent = unanswered.by_id.remove(&id);
+        unanswered.trip_ms = now.since(sent.as_ref().map_or(unanswered.forgotten, |it| it.at));
+        if let Some(sent) = sent {
+            let reached = &mut unanswered.reached[sent.spent.lane() as usize];
+            *reached = sent.at.max(*reached);
+            sent.spent.refund(credit);
             // Its courier may have moved on to another replica.
-            let _ = sender.send(response);
+            let _ = sent.response.send(response);
         }
     }
 
@@ -87,14 +107,17 @@ impl Line {
     /// batch would be sent again before its turn came, and no response would ever be heeded. The same
     /// goes for one that takes longer than `patience_ms` over each batch, once it has been seen to.
     fn forget_neglected(&self, now: LogTime, patience_ms: u64) {
-        let mut unanswered = lock(&self.unanswered);
-        let patience_ms = patience_ms.max(unanswered.trip_ms.saturating_mul(2));
-        let is_stuck = now.since(unanswered.heard_at) > patience_ms;
-        let horizon = if is_stuck { now } else { unanswered.reached };
-        while let Some(oldest) = unanswered.by_id.first_entry()
-            && horizon.since(oldest.get().0) > patience_ms
-        {
-            unanswered.forgotten = oldest.remove().0;
+        let Unanswered { by_id, heard_at, reached, forgotten, trip_ms, .. } =
+            &mut *lock(&self.unanswered);
+        let patience_ms = patience_ms.max(trip_ms.saturating_mul(2));
+        let is_stuck = now.since(*heard_at) > patience_ms;
+        let is_neglected = |_: &u64, sent: &mut Sent| {
+            let horizon = if is_stuck { now } else { reached[sent.spent.lane() as usize] };
+            horizon.since(sent.at) > patience_ms
+        };
+        for (_, sent) in by_id.extract_if(.., is_neglected) {
+            *forgotten = sent.at;
+            sent.spent.refund(None);
         }
     }
 }
@@ -130,7 +153,9 @@ pub(crate) async fn maintain(
 async fn listen(replica: ReplicaId, judge: Arc<dyn Judge>, router: &Router, patience_ms: u64) {
     let (submissions, outgoing) = mpsc::unbounded();
     let (mut pulses, mut acks) = (judge.pulses(), judge.submit(outgoing.boxed()));
-    let line = Arc::new(Line { replica, judge, submissions, unanswered: Mutex::default() });
+    let credits = Lane::ALL.map(Credit::new);
+    let line =
+        Arc::new(Line { replica, judge, submissions, credits, unanswered: Mutex::default() });
     let (mut beats, mut silent_beats) = (interval(BEAT), 0);
     beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while silent_beats < SILENT_BEATS {

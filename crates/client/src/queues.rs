@@ -7,10 +7,8 @@
 
 use std::collections::VecDeque;
 
-use tollgate_protocol::{Batch, GUARANTEED_BATCHES, Lane, MAX_ACT_BYTES};
+use tollgate_protocol::{Batch, Lane, MAX_ACT_BYTES};
 
-/// Two megabytes in flight: enough for a server that owes every dissection of a storm.
-const WIDEST_WINDOW: usize = 64;
 /// For each batch that is in flight, the next waits for this much more.
 const GATHERED: usize = Batch::ROOM / 8;
 
@@ -29,30 +27,22 @@ struct Queue<T> {
     waiting_room: usize,
     /// Batches that have been started and not yet finished.
     in_flight: usize,
-    /// Those of them that have yet to take their acts.
-    loading: usize,
-    /// How many may be in flight.
-    window: usize,
+    /// Whether one of them is waiting for credit, and has yet to take its acts.
+    is_loading: bool,
 }
 
 impl<T> Queue<T> {
     fn is_ready(&self, lane: Lane) -> bool {
-        let spare = self.waiting_room.saturating_sub(self.loading * Batch::ROOM);
         // A user waits for each claim, and its order's signature must be checked anyway.
         let wanted = if lane == Lane::Claims { 0 } else { self.in_flight * GATHERED };
-        spare >= wanted.clamp(1, Batch::ROOM) && self.in_flight < self.window
+        !self.is_loading && self.waiting_room >= wanted.clamp(1, Batch::ROOM)
     }
 }
 
 impl<T> Queues<T> {
     pub(crate) fn new() -> Self {
-        let queue = |_| Queue {
-            waiting: [].into(),
-            waiting_room: 0,
-            in_flight: 0,
-            loading: 0,
-            window: WIDEST_WINDOW,
-        };
+        let queue =
+            |_| Queue { waiting: [].into(), waiting_room: 0, in_flight: 0, is_loading: false };
         Self { lanes: std::array::from_fn(queue) }
     }
 
@@ -77,7 +67,7 @@ impl<T> Queues<T> {
         let lane = Lane::ALL.into_iter().find(|&lane| self.lanes[lane as usize].is_ready(lane))?;
         let queue = &mut self.lanes[lane as usize];
         queue.in_flight += 1;
-        queue.loading += 1;
+        queue.is_loading = true;
         Some(lane)
     }
 
@@ -91,7 +81,7 @@ impl<T> Queues<T> {
             taken <= Batch::ROOM
         });
         let count = fitting.count();
-        queue.loading -= 1;
+        queue.is_loading = false;
         queue.waiting_room -= queue.waiting.range(..count).map(|act| act.room).sum::<usize>();
         let acts = queue.waiting.drain(..count).collect();
         if queue.waiting.is_empty() {
@@ -102,19 +92,5 @@ impl<T> Queues<T> {
 
     pub(crate) fn finish(&mut self, lane: Lane) {
         self.lanes[lane as usize].in_flight -= 1;
-    }
-
-    /// The judge has taken a batch. A window that was narrowed doubles with each round trip.
-    pub(crate) fn widen(&mut self, lane: Lane) {
-        let window = &mut self.lanes[lane as usize].window;
-        *window = WIDEST_WINDOW.min(*window + 1);
-    }
-
-    /// The judge is busy. Tells whether this batch was beyond the guaranteed number, in which case
-    /// those ahead of it set the pace and it need not wait.
-    pub(crate) fn narrow(&mut self, lane: Lane) -> bool {
-        let queue = &mut self.lanes[lane as usize];
-        queue.window = GUARANTEED_BATCHES;
-        queue.in_flight > GUARANTEED_BATCHES
     }
 }

@@ -29,7 +29,7 @@ impl From<Lane> for Prefer {
 /// A replica that was good in some term.
 pub(crate) struct Route {
     pub(crate) line: Arc<Line>,
-    term: u64,
+    pub(crate) term: u64,
 }
 
 /// The good replicas. It changes only at a failover, so waiting on it costs nothing otherwise.

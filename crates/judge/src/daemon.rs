@@ -191,7 +191,7 @@ fn run(
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
     };
     let (id, genesis, judge) = (secrets.replica, cluster.genesis.clone(), secrets.judge());
-    let config = Config { id, genesis, judge, log_retention_bytes, lane_room: Config::LANE_ROOM };
+    let config = Config { id, genesis, judge, log_retention_bytes };
     let replica = parties.block_on(Replica::start(config, host))?;
 
     let for_peers = Listener::for_few(register(&consensus, listeners.peers)?);

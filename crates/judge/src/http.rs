@@ -66,6 +66,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
 
 pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
     let probes = Probes::default();
+    replica.intake.publish_latencies(&probes);
     let probed = replica.clone();
     probes.ready_when(move || match probed.status() {
         _ if book.is_shut_out() => {

@@ -58,9 +58,7 @@ macro_rules! meters {
 
 meters! {
     batches, true, "Batches that parties have sent to this replica";
-    busy_batches, true, "Batches that this replica, as leader, had no room for";
     moot_acts, true, "Acts that came too late to matter, and were answered without the log";
-    twin_waits, true, "Times that a step proof waited for another of the same step";
     acts, true, "Acts applied";
     log_bytes, true, "Bytes of log applied";
     checkpoints, true, "Checkpoints written";

@@ -36,14 +36,9 @@ pub struct Config {
     pub judge: Identity,
     /// How much log to keep. A peer that falls further behind is sent a snapshot.
     pub log_retention_bytes: u64,
-    /// How much each of the leader's lanes holds, guaranteed batches aside. A batch counts for its
-    /// bytes and a little more for each act.
-    pub lane_room: usize,
 }
 
 impl Config {
-    /// Ticks wait for moves and challenges, so more room would only slow the clock.
-    pub const LANE_ROOM: usize = 16 << 20;
     /// Enough for ten seconds of a storm, or five minutes of a busy market.
     pub const LOG_RETENTION_BYTES: u64 = 512 << 20;
 }
@@ -128,10 +123,10 @@ impl Replica {
         let raft = raft::start(id, &host, machine.clone(), transfers.clone(), &halt).await?;
 
         let (leading, leadership) = watch::channel(Leadership::default());
-        let (forwarder, forwarding) = Forwarder::new(peers.clone(), leadership.clone());
+        let forwarder = Forwarder::default();
         let (reads, reading) = Reads::new(id, raft.clone(), peers.clone(), leadership.clone());
-        let sequencer = Sequencer::new(machine.clone(), config.lane_room);
-        halt.spawn(forwarding);
+        let sequencer = Sequencer::new(machine.clone());
+        halt.spawn(forwarder.clone().run(peers.clone(), leadership.clone()));
         halt.spawn(reading);
         halt.spawn(machine.clone().resolve_doubts(id, peers.clone()));
         halt.spawn(sequencer.clone().run(id, raft.clone(), leadership.clone()));
@@ -212,7 +207,7 @@ impl Replica {
             is_unheard: self.is_unheard(now),
             applied,
             now,
-            readings: self.machine.meters.read(),
+            readings: [self.machine.meters.read(), self.queue_readings().into()].concat(),
         }
     }
 
@@ -249,7 +244,7 @@ impl Judge for Replica {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        self.until_stopped(Arc::<Session>::default().serve(self.clone(), submissions))
+        self.until_stopped(Session::new(self.clone(), self.intake.origin(), submissions).acks())
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {

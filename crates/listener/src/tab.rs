@@ -1,7 +1,8 @@
 //! What one connection is charged.
 
-use std::sync::Arc;
+use std::any::Any;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -17,13 +18,14 @@ pub(crate) type SharedBooks = Arc<Mutex<Books<Arc<Eviction>>>>;
 pub struct Tab {
     books: SharedBooks,
     number: TabNo,
+    state: Arc<OnceLock<Arc<dyn Any + Send + Sync>>>,
 }
 
 impl Tab {
     pub(crate) fn open(books: &SharedBooks, owner: Owner) -> (Self, Arc<Eviction>) {
         let eviction = Arc::<Eviction>::default();
         let number = books.lock().open(owner, eviction.clone());
-        (Self { books: books.clone(), number }, eviction)
+        (Self { books: books.clone(), number, state: Arc::default() }, eviction)
     }
 
     pub(crate) fn close(&self) {
@@ -39,6 +41,11 @@ impl Tab {
     /// The connection has proved whose it is.
     pub fn identify(&self, owner: Owner) {
         self.books.lock().transfer(self.number, owner);
+    }
+
+    /// What the service keeps for all the calls of this connection, made by `make` for the first.
+    pub fn state<T: Any + Send + Sync>(&self, make: impl FnOnce() -> Arc<T>) -> Arc<T> {
+        self.state.get_or_init(|| make()).clone().downcast().expect("a service keeps one type")
     }
 
     /// Puts `bytes` on the tab. That may evict any connection, this one included.

@@ -169,6 +169,23 @@ impl Act {
         }
     }
 
+    /// How many signatures [`check`](Self::check) verifies.
+    pub(crate) fn signatures(&self) -> u64 {
+        match self {
+            Self::Claim(_) | Self::Contradict(_) => 1,
+            Self::Challenge { .. }
+            | Self::Dissect { .. }
+            | Self::Pick { .. }
+            | Self::Prove { .. }
+            | Self::Stake { .. }
+            | Self::Unstake { .. }
+            | Self::Offer { .. }
+            | Self::Issue { .. }
+            | Self::Register(_)
+            | Self::Amend { .. } => 0,
+        }
+    }
+
     /// The answer that it disputes or defends.
     pub fn answer(&self) -> Option<AnswerNo> {
         match self {

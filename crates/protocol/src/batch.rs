@@ -8,9 +8,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::signed::SEAL_BYTES;
 use crate::{Act, ClusterId, Lane, MAX_ACT_BYTES, Refusal, Signable, Signed, encoded_len};
 
-/// How many batches of moves, and how many of challenges, a bonded party may always have in flight.
-pub const GUARANTEED_BATCHES: usize = 2;
-
 /// Acts that are done in order. Each is done or refused by itself.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
@@ -29,10 +26,31 @@ impl Batch {
     /// The longest that a signed batch can be: its acts, their count, a key and a signature.
     pub const MAX_SIGNED_BYTES: usize = Self::ROOM + size_of::<u32>() + SEAL_BYTES;
 
+    /// What checking one signature adds to a batch's [cost](Self::cost).
+    pub const SIGNATURE_COST: u64 = 8 << 10;
+
+    /// The [cost](Self::cost) that a bonded party is served in the log time of the longest tick, in
+    /// each of the timed lanes, however overloaded the judge is. It is a full batch of dissections.
+    pub const GUARANTEED_COST: u64 = Self::ROOM as u64 + Self::SIGNATURE_COST;
+
     /// The room that an act of `bytes` takes. A pick is tiny on the wire, but not in the judge's
     /// time or memory.
     pub fn room_for(bytes: usize) -> usize {
         bytes.max(64)
+    }
+
+    /// What an act of `bytes` costs, apart from any signature in it. A pick takes the judge nearly as
+    /// long as a dissection does.
+    pub fn cost_for(bytes: usize) -> u64 {
+        bytes.max(1024) as u64
+    }
+
+    /// The judge's work on this batch, in units of roughly 5 ns. Credit, fair shares and the
+    /// guaranteed rate are all counted in it.
+    pub fn cost(&self) -> u64 {
+        let cost =
+            |act: &Act| Self::cost_for(encoded_len(act)) + act.signatures() * Self::SIGNATURE_COST;
+        Self::SIGNATURE_COST + self.acts.iter().map(cost).sum::<u64>()
     }
 
     /// Decodes a signed batch, without yet believing the signature.

@@ -25,7 +25,7 @@ mod tokens;
 mod units;
 
 pub use act::{Act, Lane, MAX_ACT_BYTES, Offer};
-pub use batch::{Batch, GUARANTEED_BATCHES};
+pub use batch::Batch;
 pub use claim::{Claim, Contradiction, Excerpt, Piece, Receipt};
 pub use course::{Course, Interval};
 pub use event::{Event, Topics, Transcript};

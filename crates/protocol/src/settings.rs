@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, ClusterId, Credits, GUARANTEED_BATCHES, PartyKey, Refusal, Work};
+use crate::{Batch, ClusterId, Credits, PartyKey, Refusal, Work};
 
 /// What all five replicas must agree on before the first entry.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -78,13 +78,23 @@ impl Settings {
         Ok(())
     }
 
-    /// The log time that it takes to get `bytes` of moves to a judge that is overloaded, and so
-    /// admits only the guaranteed batches. Each then waits behind one tick, and its successor can
-    /// miss the next.
+    /// The log time in which a bonded party is sure to be served this much [cost](Batch::cost).
+    pub fn service_time(&self, cost: u64) -> Work {
+        Work(
+            self.max_tick_ms
+                .saturating_mul(1000)
+                .saturating_mul(cost)
+                .div_ceil(Batch::GUARANTEED_COST),
+        )
+    }
+
+    /// The log time that it takes to get a move of `bytes` to a judge that is overloaded, and so
+    /// serves only the guaranteed rate: its part of a full batch of such moves. A sender may have
+    /// credit for as few as two batches, so no batch counts for less than a tick.
     pub fn delivery(&self, bytes: usize) -> Work {
-        let per_batch = Batch::ROOM / Batch::room_for(bytes).min(Batch::ROOM);
-        let trip_us = self.max_tick_ms.saturating_mul(2 * 1000);
-        Work(trip_us.div_ceil((per_batch * GUARANTEED_BATCHES) as u64))
+        let moves = (Batch::ROOM / Batch::room_for(bytes).min(Batch::ROOM)) as u64;
+        let cost = Batch::SIGNATURE_COST + moves * Batch::cost_for(bytes);
+        Work(self.service_time(cost.max(Batch::GUARANTEED_COST)).0.div_ceil(moves))
     }
 }
 

@@ -19,7 +19,7 @@ fn every_promise_holds_under_every_kind_of_fault() {
     let summary = conduct(Kind::Faults, 300, cores());
     assert_eq!(summary.violations, 0, "\n{summary}");
     for event in [
-        "busy refusals",
+        "batches sent elsewhere",
         "changes of leader",
         "claims in pieces",
         "clock faults",

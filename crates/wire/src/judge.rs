@@ -10,6 +10,14 @@ use tollgate_protocol::{Event, LogTime, Outcome, Query, Refusal, Reply, Topics};
 /// A replica's place in the cluster file, from 0.
 pub type ReplicaId = u64;
 
+/// The credit that a stream of submissions starts with in each lane, and never falls below.
+///
+/// A batch may be sent while the [cost](tollgate_protocol::Batch::cost) of the unanswered ones in
+/// its lane is less than the credit. This much lets two full batches of dissections be in flight.
+pub const MIN_CREDIT: u64 = 64 << 10;
+/// The most credit that is granted: about 40 ms of a replica's work.
+pub const MAX_CREDIT: u64 = 8 << 20;
+
 /// One replica, as parties see it. A stream ends when the replica or the way to it fails.
 pub trait Judge: Send + Sync + 'static {
     /// A pulse at once, ten times a second, and whenever the leader changes.
@@ -55,6 +63,8 @@ pub struct Pulse {
 pub struct Submission {
     /// Chosen by the sender, to match the [`Ack`].
     pub id: u64,
+    /// The term that the sender knows of, if it will send these acts again on hearing of a later one.
+    pub term: Option<u64>,
     /// What should be a signed batch, in Borsh.
     pub batch: Bytes,
 }
@@ -64,6 +74,8 @@ pub struct Submission {
 pub struct Ack {
     /// The submission's.
     pub id: u64,
+    /// The stream's credit in the batch's lane from now on, if the batch was read that far.
+    pub credit: Option<u64>,
     /// What the replica says.
     pub response: Response,
 }

@@ -20,7 +20,8 @@ pub use cluster::{Addresses, Cluster, REPLICAS};
 pub use file::{FileError, check_secret};
 pub use founding::{BadCluster, Founding, found};
 pub use judge::{
-    Ack, Bulletin, Cursor, Dial, Judge, Pulse, ReplicaId, Response, Submission, Unavailable,
+    Ack, Bulletin, Cursor, Dial, Judge, MAX_CREDIT, MIN_CREDIT, Pulse, ReplicaId, Response,
+    Submission, Unavailable,
 };
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};

@@ -3,34 +3,26 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::SemaphorePermit;
 use tollgate_protocol::{Batch, Lane, Outcome, Refusal, encode};
 
 use super::{Letter, Listener, Party, queued};
 
-/// A guaranteed batch is refused only by a race with its predecessor's acknowledgement, and a
-/// deadline may hang on it, so it does not wait as long as a claim is told to.
-const LONGEST_URGENT_WAIT_MS: u32 = 40;
-
 impl Party {
-    /// Sends one batch once. Acts that get no outcome go back to the head of their queue, so every
-    /// attempt asks afresh whether they are wanted, and fills up with those that came since.
+    /// Sends one batch once. It takes its acts only when there is credit for it. Acts that get no
+    /// outcome go back to the head of their queue, so every attempt asks afresh whether they are
+    /// wanted, and fills up with those that came since.
     pub(super) async fn carry(self, lane: Lane) {
         let client = self.client();
-        let mut room = self.wait_for_room(lane).await;
-        let route = client.0.router.route(lane.into()).await;
+        let (route, slot) = client.wait_for_credit(lane).await;
         let load = self.update(|queues| queues.load(lane));
-        if let Some(room) = &mut room {
-            let taken: usize = load.iter().map(|queued| queued.room).sum();
-            drop(room.split(Batch::ROOM.saturating_sub(taken)));
-        }
         let letters = load.into_iter().map(|queued| queued.item);
         let (acts, listeners): (Vec<_>, Vec<_>) =
             letters.filter(|(act, listener)| listener.wants(act)).unzip();
         let mut unanswered = vec![];
         if !acts.is_empty() {
             let batch = self.identity().sign(client.cluster(), Batch { acts });
-            let response = client.attempt(&route, encode(&batch).into()).await;
+            let response =
+                client.attempt(&route, slot, encode(&batch).into(), batch.body.cost()).await;
             let letters = batch.body.acts.into_iter().zip(listeners);
             let outcomes = response.map(|response| {
                 response.unwrap_or_else(|refusal| vec![Err(refusal); letters.len()])
@@ -49,14 +41,6 @@ impl Party {
         });
     }
 
-    /// Room for a full batch of claims, since more may gather meanwhile. Other acts need none.
-    async fn wait_for_room(&self, lane: Lane) -> Option<SemaphorePermit<'_>> {
-        match lane {
-            Lane::Claims => self.client().0.claim_room.acquire_many(Batch::ROOM as u32).await.ok(),
-            Lane::Moves | Lane::Challenges | Lane::Other => None,
-        }
-    }
-
     /// Tells the listeners, and returns what the judge was too busy for once that may go again.
     async fn settle(
         &self,
@@ -64,18 +48,10 @@ impl Party {
         outcomes: impl ExactSizeIterator<Item = (Letter, Outcome)>,
     ) -> Vec<Letter> {
         let (busy, wait_ms) = tell(outcomes);
-        if busy.is_empty() {
-            self.update(|queues| queues.widen(lane));
-            return busy;
+        if !busy.is_empty() {
+            self.client().0.counters.count_busy(lane, busy.len());
+            tokio::time::sleep(Duration::from_millis(wait_ms.max(1).into())).await;
         }
-        self.client().0.counters.count_busy(lane, busy.len());
-        let is_beyond_guarantee = self.update(|queues| queues.narrow(lane));
-        let wait_ms = match lane {
-            Lane::Moves | Lane::Challenges if is_beyond_guarantee => return busy,
-            Lane::Moves | Lane::Challenges => wait_ms.min(LONGEST_URGENT_WAIT_MS),
-            Lane::Claims | Lane::Other => wait_ms,
-        };
-        tokio::time::sleep(Duration::from_millis(wait_ms.max(1).into())).await;
         busy
     }
 }

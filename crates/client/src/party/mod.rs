@@ -26,8 +26,7 @@ pub trait Listener: Send + Sync + 'static {
 
 /// An identity that acts through a [`Client`]. While idle it has no task and no connection.
 ///
-/// Make one for each identity and clone it: only clones share batches, and the count of them that
-/// the judge guarantees. Acts that are outstanding together may take effect in any order.
+/// Make one for each identity and clone it: only clones share batches. Acts that are outstanding together may take effect in any order.
 #[derive(Clone)]
 pub struct Party(Arc<Shared>);
 

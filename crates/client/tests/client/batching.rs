@@ -3,6 +3,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::*;
+use tollgate_wire::MIN_CREDIT;
 
 use crate::stage::{ROUND_TRIP, Stage, pick, piece, send_all};
 
@@ -33,26 +34,48 @@ async fn a_flood_goes_in_full_batches_with_many_in_flight() {
     assert_eq!(send_all(&party, (0..20_000).map(pick)).await.len(), 20_000);
     let seen = stage.seen.lock().unwrap();
     assert_eq!(seen.batches.len(), 20_000usize.div_ceil(picks_per_batch()));
-    assert!(seen.most_in_flight > GUARANTEED_BATCHES);
+    assert!(seen.most_in_flight > 8);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_judge_gets_every_act_once_at_the_guaranteed_rate() {
+async fn the_least_credit_is_kept_to_and_still_carries_every_move_once_in_its_delivery_time() {
+    let dissection = |answer| Act::Dissect {
+        answer: AnswerNo(answer),
+        interval: Interval::of_step(NodeIndex(0), StepIndex(0)),
+        roots: [Root::from([0; 32]); 31].into(),
+    };
+    for acts in [pick, dissection].map(|act| Vec::from_iter((0..20_000).map(act))) {
+        let (stage, party) = Stage::open().await;
+        stage.edit(|script| script.credit = Some(MIN_CREDIT));
+        let started = Instant::now();
+        let mut heard = send_all(&party, acts.clone()).await;
+        heard.sort_by_key(Act::answer);
+        assert_eq!(heard, acts);
+        assert!(stage.seen.lock().unwrap().most_unanswered < MIN_CREDIT);
+        // An overloaded judge lets two ticks pass in a round trip.
+        let settings =
+            Settings { max_tick_ms: ROUND_TRIP.as_millis() as u64 / 2, ..Settings::default() };
+        let delivery = Duration::from_micros(settings.delivery(encoded_len(&acts[0])).0);
+        assert!(started.elapsed() <= ROUND_TRIP + delivery * acts.len() as u32);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_act_that_the_rules_have_no_room_for_is_sent_again() {
     let (stage, party) = Stage::open().await;
-    stage.edit(|script| script.room = Some(GUARANTEED_BATCHES));
-    let started = Instant::now();
-    let mut heard = send_all(&party, (0..20_000).map(pick)).await;
-    heard.sort_by_key(Act::answer);
-    assert_eq!(heard, Vec::from_iter((0..20_000).map(pick)));
-    assert!(party.client().stats().busy(Lane::Moves) > 0);
-    let batches = 20_000usize.div_ceil(picks_per_batch());
-    assert!(started.elapsed() <= ROUND_TRIP * (1 + batches.div_ceil(GUARANTEED_BATCHES)) as u32);
+    stage.edit(|script| script.is_busy = true);
+    let relief = async {
+        sleep(Duration::from_secs(1)).await;
+        stage.edit(|script| script.is_busy = false);
+    };
+    assert_eq!(tokio::join!(party.act(piece(&party)), relief).0, Ok(Done::Accepted));
+    assert!(party.client().stats().busy(Lane::Claims) > 0);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_challenge_is_not_starved_by_its_partys_moves() {
     let (stage, party) = Stage::open().await;
-    stage.edit(|script| script.room = Some(GUARANTEED_BATCHES));
+    stage.edit(|script| script.credit = Some(MIN_CREDIT));
     let challenge = Act::Challenge { answer: AnswerNo(0) };
     let heard = send_all(&party, (0..20_000).map(pick).chain([challenge.clone()])).await;
     assert!(heard[..5_000].contains(&challenge));
@@ -61,9 +84,9 @@ async fn a_challenge_is_not_starved_by_its_partys_moves() {
 #[tokio::test(start_paused = true)]
 async fn an_act_that_nobody_waits_for_is_not_sent_again() {
     let (stage, party) = Stage::open().await;
-    stage.edit(|script| script.room = Some(0));
-    assert!(timeout(ROUND_TRIP, party.act(pick(0))).await.is_err());
-    stage.edit(|script| script.room = None);
+    stage.edit(|script| script.is_busy = true);
+    assert!(timeout(2 * ROUND_TRIP, party.act(pick(0))).await.is_err());
+    stage.edit(|script| script.is_busy = false);
     party.act(pick(1)).await.unwrap();
     assert_eq!(stage.seen.lock().unwrap().batches, [(0, vec![pick(0)]), (0, vec![pick(1)])]);
 }

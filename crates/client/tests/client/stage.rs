@@ -21,8 +21,10 @@ pub struct Script {
     pub term: u64,
     pub leader: ReplicaId,
     pub frozen: Vec<ReplicaId>,
-    /// Batches beyond this many in flight are refused as busy.
-    pub room: Option<usize>,
+    /// What each acknowledgement grants, if not the most.
+    pub credit: Option<u64>,
+    /// Every act is refused as busy.
+    pub is_busy: bool,
     /// Batches are answered one after another.
     pub is_serial: bool,
     /// Every answer takes this much longer.
@@ -39,6 +41,9 @@ pub struct Seen {
     pub most_in_flight: usize,
     /// By lane, as the judge counts them.
     in_flight: [usize; 4],
+    /// The most that was unanswered in a lane when another batch came.
+    pub most_unanswered: u64,
+    unanswered: [u64; 4],
 }
 
 #[derive(Clone, Default)]
@@ -98,25 +103,27 @@ impl Replica {
         script.wait_for(|it| !it.frozen.contains(&self.id) && holds(it)).await.unwrap().clone()
     }
 
-    async fn answer(self, Submission { id, batch }: Submission) -> Ack {
+    async fn answer(self, Submission { id, batch, .. }: Submission) -> Ack {
         let batch = Batch::open(CLUSTER, &batch).unwrap().body;
-        let (lane, acts) = (batch.lane() as usize, batch.acts);
-        let outcomes = Response::Outcomes(vec![Ok(Done::Accepted); acts.len()]);
-        let room = self.stage.script.borrow().room;
+        let (lane, cost) = (batch.lane() as usize, batch.cost());
+        let Script { credit, is_busy, .. } = *self.stage.script.borrow();
+        let outcome =
+            if is_busy { Err(Refusal::Busy { retry_after_ms: 100 }) } else { Ok(Done::Accepted) };
+        let response = Response::Outcomes(vec![outcome; batch.acts.len()]);
         {
             let mut seen = self.stage.seen.lock().unwrap();
-            seen.batches.push((self.id, acts));
-            if room.is_some_and(|room| seen.in_flight[lane] >= room) {
-                let busy = Refusal::Busy { retry_after_ms: 1000 };
-                return Ack { id, response: Response::Refused(busy) };
-            }
+            seen.batches.push((self.id, batch.acts));
+            seen.most_unanswered = seen.most_unanswered.max(seen.unanswered[lane]);
+            seen.unanswered[lane] += cost;
             seen.in_flight[lane] += 1;
             seen.most_in_flight = seen.most_in_flight.max(seen.in_flight[lane]);
         }
         sleep(ROUND_TRIP).await;
         self.when(|it| !it.frozen.contains(&it.leader)).await;
-        self.stage.seen.lock().unwrap().in_flight[lane] -= 1;
-        Ack { id, response: outcomes }
+        let mut seen = self.stage.seen.lock().unwrap();
+        seen.in_flight[lane] -= 1;
+        seen.unanswered[lane] -= cost;
+        Ack { id, credit: credit.or(Some(MAX_CREDIT)), response }
     }
 }
 

@@ -106,14 +106,15 @@ impl Judge for Reception {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let session = Arc::<Session>::default();
-        let mut acks = session.clone().serve(self.replica.clone(), submissions).boxed();
+        let origin = self.tab.state(|| self.replica.intake.origin());
+        let session = Session::new(self.replica.clone(), origin.clone(), submissions);
+        let (held_bytes, mut acks) = (session.held_bytes(), session.acks().boxed());
         let (held, mut stranger) = (self.tab.charge(0), Some(self.tab.clone()));
         // A session takes in batches, and lets go of them, only while it is polled.
         self.replica.until_stopped(stream::poll_fn(move |context| {
             let ack = acks.poll_next_unpin(context);
-            held.set(session.held_bytes());
-            if let Some(party) = session.bonded()
+            held.set(held_bytes());
+            if let Some(party) = origin.owner()
                 && let Some(tab) = stranger.take()
             {
                 tab.identify(Owner::Party(party));

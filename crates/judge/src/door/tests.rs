@@ -46,7 +46,7 @@ impl Bench {
     async fn issue(&self, line: &dyn Judge) {
         let acts = vec![Act::Issue { to: PartyKey([1; 32]), total: Credits(1) }];
         let batch = self.judge.operator().sign(self.cluster.genesis.cluster, Batch { acts });
-        let submission = Submission { id: 0, batch: encode(&batch).into() };
+        let submission = Submission { id: 0, term: None, batch: encode(&batch).into() };
         loop {
             let ack = line.submit(stream::iter([submission.clone()]).boxed()).next().await;
             if matches!(ack.expect("the line is open").response, Response::Outcomes(_)) {
@@ -103,7 +103,8 @@ async fn whoever_holds_too_much_is_hung_up_on_and_nobody_else() {
         (bench.dial().await, Topics { servers: servers.collect(), ..Topics::default() });
     hung_up((0..10).map(|_| long_requests.feed(None, topics.clone()))).await;
 
-    let (deaf, junk) = (bench.dial().await, Submission { id: 0, batch: vec![0; 8].into() });
+    let (deaf, junk) =
+        (bench.dial().await, Submission { id: 0, term: None, batch: vec![0; 8].into() });
     let mut unread = deaf.submit(stream::repeat(junk).boxed());
     unread.next().await;
     hung_up([deaf.pulses()].into_iter()).await;

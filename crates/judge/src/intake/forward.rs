@@ -1,12 +1,14 @@
 //! A follower's side: checked batches go to the leader, over one stream.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::StreamExt;
-use futures::channel::mpsc as pipe;
-use tokio::sync::{mpsc, oneshot, watch};
+use futures::channel::mpsc;
+use tokio::sync::{Notify, oneshot, watch};
 use tollgate_protocol::encode;
 
+use super::queue::FairQueue;
 use super::{Checked, Fate};
 use crate::ReplicaId;
 use crate::host::Link;
@@ -14,68 +16,74 @@ use crate::peer::Peers;
 use crate::peer::proto::{Forward, request, response};
 use crate::raft::Leadership;
 
-type Errand = (Checked, oneshot::Sender<Fate>);
+/// The most [weight](Checked::weight) that the leader has from one follower. It cannot be withdrawn
+/// from there, so its sessions' credit does not bound it.
+const FORWARDED_WEIGHT: u64 = 8 << 20;
 
-/// Its queues have no bounds of their own: each batch in them holds a place in a party's session.
-#[derive(Clone)]
-pub struct Forwarder(mpsc::UnboundedSender<Errand>);
+pub type Errand = (Checked, oneshot::Sender<Fate>);
+
+#[derive(Clone, Default)]
+pub struct Forwarder {
+    queue: FairQueue<Errand>,
+    pushed: Arc<Notify>,
+}
 
 impl Forwarder {
-    /// The forwarder, and the task that does its work.
-    pub fn new(
-        peers: Peers,
-        mut leadership: watch::Receiver<Leadership>,
-    ) -> (Self, impl Future<Output = ()>) {
-        let (forwarder, mut errands) = mpsc::unbounded_channel();
-        let task = async move {
-            while let Some(first) = errands.recv().await {
-                let Some(leader) = leadership.borrow_and_update().leader else { continue };
-                // However this ends, whoever is still waiting learns that their fate is unknown.
-                tokio::select! {
-                    biased;
-                    _ = leadership.changed() => {}
-                    _ = relay(&peers, leader, first, &mut errands) => {}
-                }
-            }
-        };
-        (Self(forwarder), task)
+    pub(super) fn queue(&self) -> &FairQueue<Errand> {
+        &self.queue
     }
 
     pub async fn forward(&self, batch: Checked) -> Fate {
         let (fate, told) = oneshot::channel();
-        let _ = self.0.send((batch, fate));
-        told.await.unwrap_or(Fate::Unknown)
+        let _place = self.queue.push(batch.flow, batch.weight(), (batch, fate));
+        self.pushed.notify_one();
+        told.await.ok()?
     }
-}
 
-/// Ends when the stream to `leader` does.
-async fn relay(
-    peers: &Peers,
-    leader: ReplicaId,
-    first: Errand,
-    errands: &mut mpsc::UnboundedReceiver<Errand>,
-) -> Option<()> {
-    let (requests, outgoing) = pipe::unbounded();
-    let mut responses = peers.exchange(leader, Link::Log, outgoing);
-    let (mut waiting, mut ids, mut errand) = (BTreeMap::new(), 0.., Some(first));
-    loop {
-        if let Some((batch, fate)) = errand.take() {
-            let id = ids.next()?;
-            requests
-                .unbounded_send(request::Kind::Forward(Forward {
-                    id,
-                    batch: encode(&batch).into(),
-                }))
-                .ok()?;
-            waiting.insert(id, fate);
-        }
-        tokio::select! {
-            biased;
-            response = responses.next() => {
-                let response::Kind::Forwarded(told) = response?.ok()? else { return None };
-                let _ = waiting.remove(&told.id)?.send(borsh::from_slice(&told.fate).ok()?);
+    /// Passes batches on to whoever leads.
+    pub async fn run(self, peers: Peers, mut leadership: watch::Receiver<Leadership>) {
+        loop {
+            while self.queue.is_empty() {
+                self.pushed.notified().await;
             }
-            next = errands.recv() => errand = Some(next?),
+            let leader = leadership.borrow_and_update().leader;
+            if let Some(leader) = leader {
+                tokio::select! {
+                    biased;
+                    _ = leadership.changed() => {}
+                    _ = self.relay(&peers, leader) => {}
+                }
+            }
+            // However that ended, whoever is still waiting learns that their fate is unknown.
+            self.queue.clear();
+        }
+    }
+
+    /// Ends when the stream to `leader` does.
+    async fn relay(&self, peers: &Peers, leader: ReplicaId) -> Option<()> {
+        let (requests, outgoing) = mpsc::unbounded();
+        let mut responses = peers.exchange(leader, Link::Log, outgoing);
+        let (mut waiting, mut ids, mut weight) = (BTreeMap::new(), 0.., 0);
+        loop {
+            while weight < FORWARDED_WEIGHT
+                && let Some((batch, fate)) = self.queue.pop()
+            {
+                let id = ids.next()?;
+                let forward = Forward { id, batch: encode(&batch).into() };
+                requests.unbounded_send(request::Kind::Forward(forward)).ok()?;
+                weight += batch.weight();
+                waiting.insert(id, (batch.weight(), fate));
+            }
+            tokio::select! {
+                biased;
+                response = responses.next() => {
+                    let response::Kind::Forwarded(told) = response?.ok()? else { return None };
+                    let (freed, fate) = waiting.remove(&told.id)?;
+                    weight -= freed;
+                    let _ = fate.send(borsh::from_slice(&told.fate).ok()?);
+                }
+                () = self.pushed.notified() => {}
+            }
         }
     }
 }

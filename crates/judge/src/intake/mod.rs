@@ -1,102 +1,119 @@
 //! The way of a batch, from a party's stream to its acknowledgement.
 //!
 //! ```text
-//! session -> screen -> (forward, on a follower) -> admission -> sequencer -> log -> rules
+//! session -> screen -> (forward, on a follower) -> sequencer -> log -> rules
 //! ```
 //!
-//! Until its signature has been checked a batch could be anyone's, so up to there fairness is by
-//! session, and a session that sends too much is simply not read. From there on it is by identity,
-//! and a party that sends too much is refused.
+//! Under overload the queue is at the sender, and no batch is refused for want of room. Everything
+//! is counted in a batch's [cost](Batch::cost), and charged to the [owner](origin) of its connection:
+//!
+//! - [`credit`] says how much a session may have unanswered, and so keeps the queues here short;
+//! - the fair [`queue`] before each stage says whose batch goes next;
+//! - the [`guarantee`] says for which batches log time waits.
+//!
+//! A sender that learns of a new term sends its acts again. So a batch is fenced by the term in which
+//! it was sent, and is dropped wherever a later term finds it.
 
-mod admission;
+mod credit;
 mod forward;
+mod guarantee;
+mod metrics;
+mod origin;
 mod pipeline;
+mod queue;
 mod screen;
 mod sequencer;
 mod session;
-mod twins;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tollgate_protocol::{Batch, Done, Lane, Outcome, Refusal, Signed};
+use tokio::sync::oneshot;
+use tollgate_protocol::{Batch, Done, Outcome, Refusal, Signed};
 use tollgate_wire::Response;
 
-use self::admission::Sharer;
 pub(crate) use self::forward::Forwarder;
+use self::guarantee::Hold;
+use self::metrics::Latencies;
+pub(crate) use self::origin::Origin;
+use self::queue::{FairQueue, Flow};
 use self::screen::Screened;
 pub(crate) use self::sequencer::Sequencer;
-use self::session::SHARED_BYTES;
 pub(crate) use self::session::Session;
-use self::twins::Twins;
 use crate::Replica;
-use crate::host::Pool;
+use crate::host::{Job, Pool};
 use crate::state::Effects;
 
 /// So few are signed sooner than another thread is woken to do it.
-const RECEIPTS_IN_PLACE: usize = 2;
+const RECEIPTS_IN_PLACE: u64 = 2;
 
 /// Acts that have passed every check that needs no state, ready to be copied into an entry.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Checked {
-    sharer: Sharer,
-    lane: Lane,
-    /// Whether ticks wait for it: it is timed, and its signer is bonded and not wasteful.
-    holds_clock: bool,
+    flow: Flow,
+    /// That of the batch as it was sent.
+    cost: u64,
     acts: usize,
     command: Vec<u8>,
 }
 
 impl Checked {
-    /// What it costs to apply, in units of roughly 5 ns. Bytes alone would let picks, which are
-    /// tiny, take ten times the share of dissections.
-    fn weight(&self) -> usize {
-        self.command.len() + 100 * self.acts
+    /// What is left of its cost once its signatures are checked: the rules' time, in units of
+    /// roughly 5 ns.
+    fn weight(&self) -> u64 {
+        (self.command.len() + 100 * self.acts) as u64
     }
 }
 
-/// What became of a checked batch.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Fate {
-    Applied(Effects),
-    Busy {
-        retry_after_ms: u32,
-    },
-    /// The leader changed, or could not be reached. The batch may yet be applied.
-    Unknown,
+/// What the rules made of a checked batch.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Applied {
+    effects: Effects,
+    /// From being proposed until it was applied.
+    in_log_us: u64,
 }
+
+/// None if the leader changed or could not be reached. The batch may yet be applied.
+pub(crate) type Fate = Option<Applied>;
 
 pub(crate) struct Intake {
     forwarder: Forwarder,
-    twins: Twins,
-    shared_room: Arc<Semaphore>,
+    signatures: FairQueue<Job>,
+    latencies: Latencies,
+    origins: AtomicU64,
 }
 
 impl Intake {
     pub fn new(forwarder: Forwarder) -> Self {
         Self {
             forwarder,
-            twins: Twins::default(),
-            shared_room: Arc::new(Semaphore::new(SHARED_BYTES)),
+            signatures: FairQueue::default(),
+            latencies: Latencies::default(),
+            origins: AtomicU64::new(0),
         }
+    }
+
+    /// For a new connection.
+    pub fn origin(&self) -> Arc<Origin> {
+        Arc::new(Origin::new(self.origins.fetch_add(1, Ordering::Relaxed)))
     }
 }
 
 impl Replica {
-    /// `turn` is the session's leave to have a signature checked.
+    /// The response to a batch that was sent in `term`, and how long the log had it.
     async fn answer(
         &self,
         batch: Signed<Batch>,
-        lane: Lane,
-        turn: OwnedSemaphorePermit,
-        session: &Session,
-    ) -> Response {
-        let outcomes = self.outcomes(batch, lane, turn, session).await;
-        match outcomes.filter(|_| self.halt.check().is_ok()) {
-            Some(Ok(outcomes)) => Response::Outcomes(outcomes),
-            Some(Err(refusal)) => Response::Refused(refusal),
-            None => Response::Elsewhere { leader: self.leader() },
+        cost: u64,
+        term: u64,
+        origin: &Origin,
+    ) -> (Response, Duration) {
+        match self.outcomes(batch, cost, term, origin).await.filter(|_| self.halt.check().is_ok()) {
+            Some(Ok((outcomes, in_log))) => (Response::Outcomes(outcomes), in_log),
+            Some(Err(refusal)) => (Response::Refused(refusal), Duration::ZERO),
+            None => (self.elsewhere(), Duration::ZERO),
         }
     }
 
@@ -104,50 +121,109 @@ impl Replica {
     async fn outcomes(
         &self,
         batch: Signed<Batch>,
-        lane: Lane,
-        turn: OwnedSemaphorePermit,
-        session: &Session,
-    ) -> Option<Result<Vec<Outcome>, Refusal>> {
+        cost: u64,
+        term: u64,
+        origin: &Origin,
+    ) -> Option<Result<(Vec<Outcome>, Duration), Refusal>> {
         let leading = self.leader()? == self.id;
-        let is_trusted = lane.is_timed() && !session.is_suspect(lane);
-        let ticket = (leading && is_trusted).then(|| self.sequencer.ticket());
-        let screened = self.screen(batch, lane, turn).await.ok()?;
-        if lane.is_timed()
-            && let Some(is_fit) = screened.as_ref().map_or(Some(false), Screened::is_fit)
-        {
-            session.note_fitness(lane, is_fit);
-        }
-        let Screened { refusals, rest, proving: _proving } = match screened {
+        let (signer, lane) = (batch.signer, batch.body.lane());
+        let hold =
+            |flow, cost| (leading && lane.is_timed()).then(|| self.sequencer.hold(flow, cost))?;
+        let introduction = match origin.introduction() {
+            Some(flow) => {
+                let hold = hold(flow, Batch::SIGNATURE_COST);
+                self.introduce(origin, flow, batch.clone()).await?;
+                hold
+            }
+            None => None,
+        };
+        // Held from now, so that the wait for a signature check is not log time.
+        let flow = origin.flow(lane, &self.machine);
+        let hold = hold(flow, cost);
+        drop(introduction);
+
+        let Screened { refusals, rest } = match self.screen(batch, flow, cost, term).await? {
             Ok(screened) => screened,
             Err(refusal) => return Some(Err(refusal)),
         };
-        if let Some(party) = rest.as_ref().and_then(|rest| rest.sharer) {
-            session.note_bonded(party);
-        }
-        let fate = match rest {
-            Some(rest) if leading => self.sequencer.admit(rest, ticket).await,
-            Some(rest) => self.intake.forwarder.forward(rest).await,
-            None => Fate::Applied(vec![]),
+        let Applied { effects, in_log_us } = match rest {
+            Some(mut rest) => {
+                if origin.owner().is_none() && self.machine.is_bonded(signer).await.ok()? {
+                    origin.identify(signer);
+                    rest.flow = origin.flow(lane, &self.machine);
+                }
+                self.commit_batch(rest, term, hold).await?
+            }
+            None => Applied::default(),
         };
-        match fate {
-            Fate::Applied(effects) => Some(Ok(refusals.among(self.seal(effects).await?))),
-            Fate::Busy { retry_after_ms } => Some(Err(Refusal::Busy { retry_after_ms })),
-            Fate::Unknown => None,
+        let outcomes = refusals.among(self.seal(flow, effects).await?);
+        Some(Ok((outcomes, Duration::from_micros(in_log_us))))
+    }
+
+    /// Checks the first batch's signature alone, which is cheap whatever the batch holds.
+    async fn introduce(&self, origin: &Origin, flow: Flow, batch: Signed<Batch>) -> Option<()> {
+        let (signer, cluster) = (batch.signer, self.machine.genesis.cluster);
+        let verified =
+            self.sign_or_verify(flow, Batch::SIGNATURE_COST, move || batch.verify(cluster));
+        if verified.await?.is_ok() && self.machine.is_bonded(signer).await.ok()? {
+            origin.identify(signer);
+        }
+        Some(())
+    }
+
+    async fn commit_batch(&self, batch: Checked, term: u64, hold: Option<Hold>) -> Fate {
+        match self.leader().filter(|_| !self.is_stale(term))? == self.id {
+            true => self.sequencer.admit(batch, hold).await,
+            false => self.intake.forwarder.forward(batch).await,
         }
     }
 
     /// Signs the receipts.
-    async fn seal(&self, effects: Effects) -> Option<Vec<Outcome>> {
-        let receipts = effects.iter().filter(|it| matches!(it, Ok(Done::Claimed(_)))).count();
+    async fn seal(&self, flow: Flow, effects: Effects) -> Option<Vec<Outcome>> {
+        let receipts =
+            effects.iter().filter(|it| matches!(it, Ok(Done::Claimed(_)))).count() as u64;
         let replica = self.clone();
         let seal = move || {
             let seal = |done: Done| done.seal(replica.machine.genesis.cluster, &replica.judge);
             effects.into_iter().map(|effect| effect.map(seal)).collect()
         };
         if receipts > RECEIPTS_IN_PLACE {
-            self.host.cpu.run(Pool::Signatures, seal).await.ok()
+            // Making a signature takes about half as long as checking one.
+            self.sign_or_verify(flow, receipts * Batch::SIGNATURE_COST / 2, seal).await
         } else {
             Some(seal())
         }
+    }
+
+    /// Runs `work` on a signature thread, in its turn. None if the replica is stopping.
+    async fn sign_or_verify<T: Send + 'static>(
+        &self,
+        flow: Flow,
+        cost: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (done, result) = oneshot::channel();
+        let queue = self.intake.signatures.clone();
+        let _place = queue.push(flow, cost, Box::new(move || drop(done.send(work()))));
+        // The pool serves in order of arrival. So it is given one turn for each job, and a thread
+        // that takes a turn runs whichever job is next by then.
+        self.host.cpu.spawn(
+            Pool::Signatures,
+            Box::new(move || queue.pop().into_iter().for_each(|job| job())),
+        );
+        result.await.ok()
+    }
+
+    fn term(&self) -> u64 {
+        self.leadership.borrow().term
+    }
+
+    /// Whether a batch that was sent in `term` has been given up on by its sender, or soon will be.
+    fn is_stale(&self, term: u64) -> bool {
+        term < self.term()
+    }
+
+    fn elsewhere(&self) -> Response {
+        Response::Elsewhere { leader: self.leader() }
     }
 }

@@ -1,6 +1,6 @@
 //! The leader's side: admitted batches and ticks become entries.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,9 +13,10 @@ use tokio::time::{Instant, sleep_until};
 use tollgate_protocol::encode;
 use tollgate_rules::Entry;
 
-use super::admission::Admission;
+use super::guarantee::{Guarantees, Hold};
 use super::pipeline::{ENTRY_WEIGHT, Pipeline};
-use super::{Checked, Fate};
+use super::queue::{FairQueue, Flow};
+use super::{Applied, Checked, Fate};
 use crate::ReplicaId;
 use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
 use crate::state::{Command, Machine};
@@ -25,99 +26,67 @@ use crate::ticker::Ticker;
 /// five flushes, whatever it holds.
 const SPACING: Duration = Duration::from_millis(2);
 /// With less than this in flight the judge has time to spare, and halves the spacing.
-const LIGHT_WEIGHT: usize = ENTRY_WEIGHT / 16;
+const LIGHT_WEIGHT: u64 = ENTRY_WEIGHT / 16;
 /// How often the tick rule is consulted when nothing else happens.
 const POLL: Duration = Duration::from_millis(4);
 /// How many ticks of no length an entry carries while the rules have chores.
 const CHORE_TICKS: usize = 8;
-/// About how long full lanes take to make room.
-const RETRY_AFTER_MS: u32 = 50;
 
 #[derive(Clone)]
 pub struct Sequencer(Arc<Shared>);
 
 struct Shared {
-    admission: Mutex<Admission<Waiting>>,
-    arrivals: Arc<Mutex<Arrivals>>,
+    queue: FairQueue<Waiting>,
+    guarantees: Guarantees,
     admitted: Notify,
     /// When the proposer means to look again. Its timer can be over a millisecond late.
     again_at: Mutex<Instant>,
     machine: Arc<Machine>,
 }
 
-struct Waiting {
+pub struct Waiting {
     command: Vec<u8>,
-    weight: usize,
-    fate: oneshot::Sender<Fate>,
-    _ticket: Option<Ticket>,
-}
-
-/// When each move or challenge that is not yet in the log reached this replica, oldest first.
-#[derive(Default)]
-struct Arrivals {
-    times: BTreeMap<u64, Instant>,
-    next: u64,
-}
-
-/// Holds back every tick that falls due after it was taken.
-pub struct Ticket {
-    arrivals: Arc<Mutex<Arrivals>>,
-    number: u64,
-}
-
-impl Drop for Ticket {
-    fn drop(&mut self) {
-        self.arrivals.lock().times.remove(&self.number);
-    }
+    weight: u64,
+    fate: oneshot::Sender<Applied>,
+    _hold: Option<Hold>,
 }
 
 impl Sequencer {
-    pub fn new(machine: Arc<Machine>, lane_room: usize) -> Self {
+    pub fn new(machine: Arc<Machine>) -> Self {
         Self(Arc::new(Shared {
-            admission: Admission::new(lane_room).into(),
-            arrivals: Arc::default(),
+            queue: FairQueue::default(),
+            guarantees: Guarantees::new(machine.genesis.settings),
             admitted: Notify::new(),
             again_at: Instant::now().into(),
             machine,
         }))
     }
 
-    /// Taken when a batch arrives, so that time spent waiting for a signature check is not log time.
-    pub fn ticket(&self) -> Ticket {
-        let mut arrivals = self.0.arrivals.lock();
-        let number = arrivals.next;
-        arrivals.next += 1;
-        arrivals.times.insert(number, Instant::now());
-        Ticket { arrivals: self.0.arrivals.clone(), number }
+    pub(super) fn queue(&self) -> &FairQueue<Waiting> {
+        &self.0.queue
     }
 
-    /// Queues or refuses `batch` at once. The future only waits to hear what became of it.
-    pub fn admit(
-        &self,
-        batch: Checked,
-        ticket: Option<Ticket>,
-    ) -> impl Future<Output = Fate> + use<> {
-        let (weight, Checked { sharer, lane, holds_clock, command, .. }) = (batch.weight(), batch);
+    /// Makes log time wait for `cost` of service to `flow`, as far as that is guaranteed.
+    pub(super) fn hold(&self, flow: Flow, cost: u64) -> Option<Hold> {
+        self.0.guarantees.hold(flow, cost)
+    }
+
+    /// Queues `batch` at once. Dropping the future withdraws it, if it has yet to be proposed.
+    pub fn admit(&self, batch: Checked, hold: Option<Hold>) -> impl Future<Output = Fate> + use<> {
+        let (weight, Checked { flow, cost, command, .. }) = (batch.weight(), batch);
         let (fate, told) = oneshot::channel();
-        let ticket = holds_clock.then(|| ticket.unwrap_or_else(|| self.ticket()));
-        let waiting = Waiting { command, weight, fate, _ticket: ticket };
-        let mut admission = self.0.admission.lock();
-        let before = admission.weight();
-        let offered = admission.offer(lane, sharer, weight, waiting);
-        drop(admission);
-        let is_late = || Instant::now() >= *self.0.again_at.lock();
-        match offered {
-            Ok(()) if before == 0 || before + weight >= ENTRY_WEIGHT || is_late() => {
-                self.0.admitted.notify_one()
-            }
-            // The proposer knows of the others and is waiting its turn; waking it costs more than a claim.
-            Ok(()) => {}
-            Err(refused) => {
-                self.0.machine.meters.busy_batches.add(1);
-                let _ = refused.fate.send(Fate::Busy { retry_after_ms: RETRY_AFTER_MS });
-            }
+        let _hold = hold.or_else(|| self.hold(flow, cost));
+        let place = self.0.queue.push(flow, weight, Waiting { command, weight, fate, _hold });
+        let queued = self.0.queue.cost();
+        // Otherwise the proposer knows of the others and is waiting its turn, and waking it costs
+        // more than a claim.
+        if queued <= weight || queued >= ENTRY_WEIGHT || Instant::now() >= *self.0.again_at.lock() {
+            self.0.admitted.notify_one();
         }
-        async { told.await.unwrap_or(Fate::Unknown) }
+        async {
+            let _place = place;
+            told.await.ok()
+        }
     }
 
     /// Proposes entries whenever this replica leads.
@@ -159,7 +128,7 @@ struct Closing(Arc<Shared>);
 
 impl Drop for Closing {
     fn drop(&mut self) {
-        self.0.admission.lock().take(usize::MAX);
+        self.0.queue.clear();
     }
 }
 
@@ -178,8 +147,9 @@ type Landed = Landing<ClientWriteResult<Types>>;
 struct Flight {
     landing: oneshot::Receiver<Landed>,
     /// One for each of its first commands.
-    fates: Vec<oneshot::Sender<Fate>>,
-    weight: usize,
+    fates: Vec<oneshot::Sender<Applied>>,
+    proposed_at: Instant,
+    weight: u64,
     has_tick: bool,
     has_chores: bool,
 }
@@ -197,7 +167,7 @@ impl Proposer {
         while self.weight_in_flight() < self.pipeline.room() {
             let is_light = self.weight_in_flight() < LIGHT_WEIGHT;
             let spaced_at = self.proposed_at + if is_light { SPACING / 2 } else { SPACING };
-            if Instant::now() < spaced_at && self.shared.admission.lock().weight() < ENTRY_WEIGHT {
+            if Instant::now() < spaced_at && self.shared.queue.cost() < ENTRY_WEIGHT {
                 return spaced_at;
             }
             if !self.propose_entry(term).await {
@@ -207,23 +177,28 @@ impl Proposer {
         Instant::now() + POLL
     }
 
-    fn weight_in_flight(&self) -> usize {
+    fn weight_in_flight(&self) -> u64 {
         self.flights.iter().map(|flight| flight.weight).sum()
     }
 
     async fn propose_entry(&mut self, term: u64) -> bool {
-        let batches = self.shared.admission.lock().take(ENTRY_WEIGHT);
-        let weight = batches.iter().map(|batch| batch.weight).sum();
+        let (mut batches, mut weight) = (vec![], 0);
+        while weight < ENTRY_WEIGHT
+            && let Some(batch) = self.shared.queue.pop()
+        {
+            weight += batch.weight;
+            batches.push(batch);
+        }
         let mut commands =
             Vec::with_capacity(batches.iter().map(|batch| batch.command.len()).sum());
         let mut fates = Vec::with_capacity(batches.len());
-        // Each ticket ends here, with its batch ahead of any tick.
+        // Each hold ends here, with its batch ahead of any tick.
         for batch in batches {
             commands.extend_from_slice(&batch.command);
             fates.push(batch.fate);
         }
         let now = Instant::now();
-        let oldest = self.shared.arrivals.lock().times.values().next().copied();
+        let oldest = self.shared.guarantees.oldest_hold(self.shared.machine.now());
         let step_ms = self.ticker.poll(now.into_std(), Some(term), oldest.map(Instant::into_std));
         let has_chores = self.shared.machine.progress().borrow().has_chores
             && !self.flights.iter().any(|flight| flight.has_chores);
@@ -236,7 +211,14 @@ impl Proposer {
         }
         let (responder, landing) = Responder::new();
         let has_tick = step_ms.is_some();
-        self.flights.push_back(Flight { landing, fates, weight, has_tick, has_chores });
+        self.flights.push_back(Flight {
+            landing,
+            fates,
+            proposed_at: now,
+            weight,
+            has_tick,
+            has_chores,
+        });
         self.proposed_at = now;
         // The cache keeps what it is given, spare capacity included.
         let write =
@@ -253,8 +235,9 @@ impl Proposer {
             if let Some(delays) = delays {
                 self.pipeline.handle_applied(delays);
             }
+            let in_log_us = flight.proposed_at.elapsed().as_micros() as u64;
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
-                let _ = fate.send(Fate::Applied(effects));
+                let _ = fate.send(Applied { effects, in_log_us });
             }
         }
     }
@@ -263,7 +246,7 @@ impl Proposer {
     fn stand_down(&mut self) -> Instant {
         let now = Instant::now();
         self.ticker.poll(now.into_std(), None, None);
-        self.shared.admission.lock().take(usize::MAX);
+        self.shared.queue.clear();
         self.pipeline = Pipeline::default();
         self.flights.iter_mut().for_each(|flight| flight.fates.clear());
         now

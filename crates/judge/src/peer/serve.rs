@@ -156,7 +156,7 @@ impl Replica {
                 Ok(Answer::Forwarded(Forwarded { id, fate }))
             }
         });
-        // Admission bounds these, and the sender bounds them again.
+        // The follower bounds these.
         fates.buffer_unordered(usize::MAX).boxed()
     }
 }

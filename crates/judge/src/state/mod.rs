@@ -9,7 +9,6 @@ mod checkpoint;
 mod hints;
 mod schedule;
 mod timings;
-mod waste;
 
 use std::io;
 use std::sync::Arc;
@@ -18,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tollgate_protocol::{
-    Act, Done, Genesis, Lane, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
+    Act, Done, Genesis, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
 };
 use tollgate_rules::{Entry, Rules, Table};
 
@@ -29,7 +28,6 @@ pub(crate) use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
 pub(crate) use self::timings::Timing;
 use self::timings::Timings;
-use self::waste::Waste;
 use crate::feed::Feed;
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogEntry, Pool, Stopwatch};
@@ -68,7 +66,6 @@ pub(crate) struct Machine {
     hashes: watch::Sender<Hashes>,
     timings: Timings,
     pub hints: Hints,
-    pub waste: Waste,
     pub feed: Feed,
     pub genesis: Genesis,
     pub meters: Meters,
@@ -97,7 +94,6 @@ impl Machine {
             schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
             timings: Timings::default(),
             hints: Hints::default(),
-            waste: Waste::default(),
             hashes: watch::Sender::default(),
             feed: Feed::new(position.index, progress.now),
             genesis: config.genesis.clone(),
@@ -131,13 +127,19 @@ impl Machine {
         self.rules.lock()
     }
 
+    /// Whether `party` was owed a share of the judge when it was last looked at. The operator always is.
+    pub fn was_bonded(&self, party: PartyKey) -> bool {
+        party == self.genesis.operator || self.hints.was_bonded(party)
+    }
+
     /// Whether `party` is owed a share of the judge. A no is always checked with the rules.
     pub async fn is_bonded(self: &Arc<Self>, party: PartyKey) -> io::Result<bool> {
-        if self.hints.was_bonded(party) {
-            return Ok(true);
+        if !self.was_bonded(party) {
+            let machine = self.clone();
+            let look = move || machine.hints.note_bond(party, machine.rules().is_bonded(party));
+            self.host.cpu.run(Pool::Rules, look).await?;
         }
-        let machine = self.clone();
-        self.host.cpu.run(Pool::Rules, move || machine.rules().is_bonded(party)).await
+        Ok(self.was_bonded(party))
     }
 
     /// Answers from the state as it is, between two entries.
@@ -215,12 +217,7 @@ impl Machine {
                     }
                 }
                 stopwatch.lap();
-                let is_bonded = rules.is_bonded(*signer);
-                self.hints.note_bond(*signer, is_bonded);
-                let lane = Lane::of(acts);
-                if is_bonded && lane.is_timed() {
-                    self.waste.note(*signer, lane, &effects, rules.now());
-                }
+                self.hints.note_bond(*signer, rules.is_bonded(*signer));
                 effects
             }
         }

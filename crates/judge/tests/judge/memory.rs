@@ -195,6 +195,12 @@ impl Processor {
         *self.stalled.lock() = Some((pool, vec![]));
     }
 
+    /// Runs the first `count` jobs of a pool that stays stalled.
+    pub fn run_stalled(&self, count: usize) {
+        let jobs = Vec::from_iter(self.stalled.lock().as_mut().unwrap().1.drain(..count));
+        jobs.into_iter().for_each(|job| job());
+    }
+
     pub fn resume(&self) {
         let stalled = self.stalled.lock().take();
         stalled.into_iter().flat_map(|(_, jobs)| jobs).for_each(|job| job());

@@ -144,12 +144,12 @@ impl Judge for Tapped {
         self.tap.streams.lock().push(sending.clone());
         let is_closed = self.tap.is_closed.clone();
         let submissions = submissions.filter(move |_| ready(!is_closed.load(Ordering::Relaxed)));
-        let submissions = submissions.inspect(move |Submission { id, batch }| {
+        let submissions = submissions.inspect(move |Submission { id, batch, .. }| {
             if let Some(stream) = sending.upgrade() {
                 stream.flight.lock().handle_send(*id, batch.clone(), stream.clerk.clock.now());
             }
         });
-        let record = move |Ack { id, response }: &Ack| {
+        let record = move |Ack { id, response, .. }: &Ack| {
             let now = unanswered.clerk.clock.now();
             if let Some(batch) = unanswered.flight.lock().handle_ack(*id, now) {
                 unanswered.record(batch, Fate::Answered(response.clone()));

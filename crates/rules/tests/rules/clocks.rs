@@ -73,11 +73,18 @@ fn a_late_move_is_refused_even_if_the_judge_has_not_yet_got_to_its_forfeit() {
     for party in [SERVER, RIVAL] {
         let mut room = Courtroom::with(Settings { max_tick_ms: 1000, ..SETTINGS }, 5);
         let answers = [(); 60].map(|()| room.sell(&honest));
-        for answer in answers {
+        let owe = |room: &mut Courtroom, answer| {
             room.challenge(RIVAL, answer);
             if party == RIVAL {
                 room.make_move(SERVER, answer, &honest);
             }
+        };
+        // One move is made for each that comes to be owed, so that all sixty fall due together.
+        let earlier = [(); 60].map(|()| room.sell(&honest));
+        earlier.into_iter().for_each(|answer| owe(&mut room, answer));
+        for (earlier, answer) in earlier.into_iter().zip(answers) {
+            room.make_move(party, earlier, &honest);
+            owe(&mut room, answer);
         }
         room.wait_until(room.deadline(party, answers[0]));
         room.rules.tick(1000);

@@ -85,7 +85,6 @@ impl Actor {
             genesis: world.scenario.genesis.clone(),
             judge: world.scenario.judge.clone(),
             log_retention_bytes: world.scenario.log_retention_bytes,
-            lane_room: world.scenario.lane_room,
         };
         let why = match Replica::start(config, host).await {
             Ok(replica) => {

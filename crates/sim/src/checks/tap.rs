@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tollgate_protocol::{Batch, Query, Refusal, Reply, Topics};
+use tollgate_protocol::{Batch, Query, Reply, Topics};
 use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pulse, Response, Submission, Unavailable};
 
 use super::history::{Horizon, Moment};
@@ -76,13 +76,13 @@ struct Session {
 }
 
 impl Session {
-    fn handle_submission(&self, Submission { id, batch }: &Submission) {
+    fn handle_submission(&self, Submission { id, batch, .. }: &Submission) {
         let mut history = self.world.history.lock();
         history.unanswered.insert((self.opened, *id), (self.world.now_ms(), self.ends));
         self.sent.lock().insert(*id, (history.horizon(), batch.clone()));
     }
 
-    fn handle_ack(&self, Ack { id, response }: &Ack) {
+    fn handle_ack(&self, Ack { id, response, .. }: &Ack) {
         let (mut history, sent) = (self.world.history.lock(), self.sent.lock().remove(id));
         history.unanswered.remove(&(self.opened, *id));
         require!(history.story, Response, sent.is_some(), "{response:?} answers no submission");
@@ -96,7 +96,7 @@ impl Session {
                     history.handle_outcome(horizon, batch.signer, act, outcome);
                 }
             }
-            (Response::Refused(Refusal::Busy { .. }), _) => history.story.count("busy refusals"),
+            (Response::Elsewhere { .. }, _) => history.story.count("batches sent elsewhere"),
             _ => {}
         }
     }

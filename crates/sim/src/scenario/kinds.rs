@@ -109,7 +109,6 @@ impl Scenario {
     }
 
     fn make_room_for_attackers(&mut self, count: usize, luck: &Luck) {
-        self.lane_room = tollgate_judge::Config::LANE_ROOM;
         self.log_retention_bytes = tollgate_judge::Config::LOG_RETENTION_BYTES;
         // An attack makes a run long enough without stalling.
         self.plays.retain(|&play| play != Play::LastMoment);

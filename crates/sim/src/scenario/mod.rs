@@ -49,8 +49,6 @@ pub struct Scenario {
     pub manifest: Manifest,
     pub judge: Identity,
     pub log_retention_bytes: u64,
-    /// Mostly so little that a few batches fill it, since each costs a signature check.
-    pub lane_room: usize,
     /// How far the processes run between two deliveries, and so the least that a message takes.
     pub step_ms: u64,
     pub errands: Vec<Errand>,
@@ -112,7 +110,6 @@ impl Scenario {
             manifest: tollgate_player::manifest(&MODEL, "simulated"),
             judge,
             log_retention_bytes: luck.choose(&[16 << 10, 64 << 10, 256 << 10, 512 << 20]),
-            lane_room: luck.choose(&[6 << 10, 6 << 10, 32 << 10, 16 << 20]),
             step_ms: luck.choose(&[4, 10, 10, 20]),
             errands: vec![],
             watchers: luck

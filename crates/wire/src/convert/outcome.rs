@@ -12,8 +12,8 @@ const ARRIVED: u64 = 2;
 const NO_SEQUENCE: u64 = 0;
 
 messages! {
-    Submission => Submission { id, batch }
-    Ack => Ack { id, response }
+    Submission => Submission { id, term, batch }
+    Ack => Ack { id, credit, response }
 }
 
 impl Convert<Option<ack::Response>> for Response {

@@ -16,20 +16,19 @@ async fn log_time_waits_for_a_move_whose_signature_has_yet_to_be_checked() {
     assert!(matches!(acks.next().await.unwrap().response, Response::Outcomes(_)));
 }
 
-/// Whether ticks wait for a batch, once `copies` of it have been answered on its session.
-async fn holds_the_clock(bench: &Bench, batch: &Signed<Batch>, copies: u64) -> bool {
-    holds_the_clock_after(bench, (batch, copies), batch).await
-}
-
-async fn holds_the_clock_after(
+/// The log time that passes while a batch waits for the leader, right after `copies` of another
+/// have been answered on its session.
+async fn passing_ms(
     bench: &Bench,
     (earlier, copies): (&Signed<Batch>, u64),
     batch: &Signed<Batch>,
-) -> bool {
+) -> u64 {
     let [leader, ..] = bench.roles();
     let (sending, submissions) = futures::channel::mpsc::unbounded();
     let mut acks = leader.replica.submit(submissions.boxed());
-    let send = |id, batch| sending.unbounded_send(Submission { id, batch: encode(batch).into() });
+    let send = |id, batch| {
+        sending.unbounded_send(Submission { id, term: None, batch: encode(batch).into() })
+    };
     for id in 0..copies {
         send(id, earlier).unwrap();
         acks.next().await;
@@ -41,7 +40,7 @@ async fn holds_the_clock_after(
     let passed_ms = leader.now().since(sent_at);
     leader.cpu.resume();
     acks.next().await.expect("it is answered all the same");
-    passed_ms < 500
+    passed_ms
 }
 
 #[tokio::test(start_paused = true)]
@@ -59,22 +58,43 @@ async fn ticks_wait_for_the_moves_of_a_watcher_that_keeps_challenging_more_than_
     }
     let sign = |acts| watcher.sign(genesis().cluster, Batch { acts });
     let (challenges, moves) = (sign(unfunded), sign(picks()));
-    assert!(holds_the_clock_after(&bench, (&challenges, 200), &moves).await);
-    assert!(!holds_the_clock(&bench, &challenges, 1).await);
+    assert!(
+        passing_ms(&bench, (&challenges, 200), &moves).await <= 2 * Settings::default().max_tick_ms
+    );
 }
 
 #[tokio::test(start_paused = true)]
-async fn ticks_do_not_wait_for_strangers_forgers_or_parties_that_keep_being_refused() {
-    let bench = Bench::new().await;
+async fn ticks_wait_for_no_stranger_or_forger_and_for_a_bonded_party_only_at_the_guaranteed_rate() {
+    let (bench, settings) = (Bench::new().await, Settings::default());
     let sign = |signer: &Identity| signer.sign(genesis().cluster, Batch { acts: picks() });
     let (bonded, stranger) = (sign(bench.server.identity()), sign(&identity(99)));
     let forged = Signed { signer: bonded.signer, ..stranger.clone() };
-    assert!(!holds_the_clock(&bench, &stranger, 1).await);
-    assert!(!holds_the_clock(&bench, &forged, 100).await);
-    assert!(holds_the_clock(&bench, &bonded, 20).await);
-    assert!(!holds_the_clock(&bench, &bonded, 100).await);
-    sleep(20 * SECOND).await;
-    assert!(holds_the_clock(&bench, &bonded, 1).await);
+    assert!(passing_ms(&bench, (&stranger, 1), &stranger).await > 900);
+    assert!(passing_ms(&bench, (&forged, 1), &forged).await > 900);
+    let paid_ms = settings.service_time(bonded.body.cost()).ms();
+    for copies in [1, 20, 100] {
+        let passed_ms = passing_ms(&bench, (&bonded, copies), &bonded).await;
+        assert!(passed_ms.abs_diff(paid_ms) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partys_connections_have_one_guarantee_between_them_and_log_time_keeps_to_it() {
+    let (bench, settings) = (Bench::new().await, Settings::default());
+    let [leader, ..] = bench.roles();
+    let flood = (0..30).map(|_| leader.submit(bench.server.identity(), picks(), 100_000));
+    tokio::spawn(stream::select_all(flood).count());
+    sleep(MOMENT / 10).await;
+    leader.cpu.stall(Pool::Signatures);
+    sleep(2 * SECOND).await;
+    assert!(leader.reading("queue_depth") >= 30);
+    let (stopped_at, paid) = (leader.now(), settings.service_time(Batch { acts: picks() }.cost()));
+    for _ in 0..10 {
+        leader.cpu.run_stalled(1);
+        sleep(2 * SECOND).await;
+    }
+    let passed_ms = leader.now().since(stopped_at);
+    assert!(passed_ms.abs_diff(10 * paid.ms()) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,73 +1,115 @@
 //! How batches share a replica and the log.
 
-use tollgate_protocol::{GUARANTEED_BATCHES, Refusal};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tollgate_protocol::{Contradiction, Excerpt};
 
 use super::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_flood_gets_an_answer_to_every_batch_and_takes_nobodys_guarantee() {
+async fn a_flood_gets_an_outcome_for_every_batch_and_a_quiet_party_goes_ahead_of_it() {
     const FLOOD: usize = 1000;
     let bench = Bench::new().await;
     let watcher = bench.booth.party(&bench.client, 2).await;
     let [leader, ..] = bench.roles();
+    let before = leader.reading("batches");
     bench.nodes.iter().for_each(|node| node.log.stall());
     let all = |signer: &_, copies| {
         tokio::spawn(leader.submit(signer, picks(), copies).collect::<Vec<_>>())
     };
     let floods = [all(bench.server.identity(), FLOOD), all(&identity(99), FLOOD)];
     sleep(MOMENT / 2).await;
-    let modest = all(watcher.identity(), GUARANTEED_BATCHES);
+    assert_eq!(leader.reading("batches") - before, 4, "each has one in hand, and one overdrawn");
+    let modest = all(watcher.identity(), 2);
     sleep(MOMENT / 2).await;
     bench.nodes.iter().for_each(|node| node.log.resume());
 
-    let is_busy = |ack: &Ack| matches!(ack.response, Response::Refused(Refusal::Busy { .. }));
     let is_applied = |ack: &Ack| matches!(ack.response, Response::Outcomes(_));
     assert!(modest.await.unwrap().iter().all(is_applied));
+    assert!(floods.iter().all(|flood| !flood.is_finished()));
     for flood in floods {
         let mut acks = flood.await.unwrap();
-        assert!(acks.iter().any(is_busy) && acks.iter().all(|ack| is_busy(ack) || is_applied(ack)));
+        assert!(acks.iter().all(is_applied));
         acks.sort_by_key(|ack| ack.id);
         assert!(acks.iter().map(|ack| ack.id).eq(0..FLOOD as u64));
     }
 }
 
+/// As many contradictions as fit in a batch, each with a signature that takes a full check to refute.
+fn forgeries() -> Vec<Act> {
+    let excerpt = Excerpt { id: tollgate_protocol::AnswerId([1; 32]), start: 0, tokens: vec![1] };
+    let mut excerpt = identity(99).sign(genesis().cluster, excerpt);
+    excerpt.body.start = 1;
+    let act =
+        Act::Contradict(Box::new(Contradiction { answer: AnswerNo(0), excerpt, chunk: None }));
+    vec![act.clone(); Batch::ROOM / encode(&act).len()]
+}
+
 #[tokio::test(start_paused = true)]
-async fn one_of_fifty_identical_step_proofs_reaches_the_log() {
+async fn a_challenge_goes_ahead_of_strangers_forgeries_and_hanging_up_leaves_none_behind() {
     let bench = Bench::new().await;
     let (answer, watcher) = (bench.sell(0).await, bench.booth.party(&bench.client, 2).await);
-    watcher.act(Act::Challenge { answer }).await.unwrap();
-    for (round, &interval) in (0..).zip(bench.booth.path.split_last().unwrap().1) {
-        bench.server.act(bench.booth.dissection(answer, interval)).await.unwrap();
-        watcher.act(Act::Pick { answer, round, segment: 0 }).await.unwrap();
-    }
     let [leader, ..] = bench.roles();
-    let before = leader.reading("acts");
-    let proofs = (0..50).map(|n| leader.submit(&identity(n), vec![bench.booth.proof(answer)], 1));
-    let outcomes = stream::select_all(proofs).map(|ack| match ack.response {
-        Response::Outcomes(mut outcomes) => outcomes.remove(0),
-        other => panic!("{other:?}"),
-    });
-    let outcomes: Vec<_> = outcomes.collect().await;
-    assert!(
-        outcomes[0].is_ok()
-            && outcomes[1..].iter().all(|it| matches!(it, Err(Refusal::Settled(_))))
-    );
-    assert_eq!(leader.reading("acts") - before, 1);
+    watcher.act(picks().remove(0)).await.unwrap_err();
+    leader.cpu.stall(Pool::Signatures);
+    let flood =
+        || stream::select_all((0..50).map(|_| leader.submit(&identity(99), forgeries(), 8)));
+    let (mut staying, mut leaving) = (flood(), flood());
+    assert!(timeout(MOMENT, stream::select(&mut staying, &mut leaving).next()).await.is_err());
+    assert_eq!(leader.reading("queue_depth"), 100);
+    assert!(leader.reading("queue_age_ms") >= MOMENT.as_millis() as u64);
+    drop(leaving);
+    let mut challenge = Box::pin(watcher.act(Act::Challenge { answer }));
+    assert!(timeout(MOMENT, &mut challenge).await.is_err());
+    assert_eq!(leader.reading("queue_depth"), 51);
+
+    // The newcomers' class has the same weight as challenges, and came first.
+    leader.cpu.run_stalled(2);
+    timeout(MOMENT, challenge).await.expect("it has had its turn").unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_from_an_earlier_term_is_turned_away_wherever_it_is() {
+    let bench = Bench::new().await;
+    let [old, heir, ..] = bench.roles();
+    let term = Some(old.replica.status().term);
+    let batch = bench.server.identity().sign(genesis().cluster, Batch { acts: picks() });
+    let submission = Submission { id: 0, term, batch: encode(&batch).into() };
+    let send = || old.replica.submit(stream::iter([submission.clone()]).boxed());
+    let before = heir.reading("acts");
+    old.cpu.stall(Pool::Signatures);
+    let mut waiting = send();
+    assert!(timeout(MOMENT, waiting.next()).await.is_err());
+    old.replica.hand_over(Some(heir.id)).await.unwrap();
+
+    let late = timeout(MOMENT, send().next()).await.expect("it needs no signature check");
+    old.cpu.resume();
+    for ack in [late, waiting.next().await] {
+        assert_eq!(ack.unwrap().response, Response::Elsewhere { leader: Some(heir.id) });
+    }
+    assert_eq!(heir.reading("acts"), before);
 }
 
 #[tokio::test(start_paused = true)]
 async fn full_batches_of_claims_get_little_more_of_a_busy_replica_than_lone_claims_do() {
     let bench = Bench::new().await;
-    let [_, one, other, ..] = bench.roles();
-    let claim = bench.claim(0).remove(0);
-    let full = Batch::ROOM / encode(&claim).len();
-    let waiting = async |node: &Node, claims: usize| {
-        node.cpu.stall(Pool::Signatures);
-        let before = node.reading("batches");
-        let mut acks = node.submit(bench.server.identity(), vec![claim.clone(); claims], 100);
-        assert!(timeout(MOMENT, acks.next()).await.is_err());
-        claims as u64 * (node.reading("batches") - before)
+    let other = bench.booth.party(&bench.client, 2).await;
+    let [_, follower, ..] = bench.roles();
+    let full = Batch::ROOM / encode(&bench.claim(0)[0]).len();
+    let flood = |server: &Party, claims: usize| {
+        let acts =
+            vec![bench.booth.claim(server.key(), 0).pieces(&PROMPT, &OUTPUT).remove(0); claims];
+        let served = Arc::new(AtomicUsize::new(0));
+        let (counted, acks) = (served.clone(), follower.submit(server.identity(), acts, 10_000));
+        tokio::spawn(acks.map(move |_| counted.fetch_add(claims, Ordering::Relaxed)).count());
+        served
     };
-    let (in_full_batches, alone) = (waiting(one, full).await, waiting(other, 1).await);
-    assert!(in_full_batches <= 4 * alone, "{in_full_batches} claims wait, against {alone}");
+    follower.cpu.stall(Pool::Signatures);
+    let served = [flood(&bench.server, full), flood(&other, 1)];
+    for _ in 0..1000 {
+        sleep(MOMENT / 30).await;
+        follower.cpu.run_stalled(1);
+    }
+    let [in_full_batches, alone] = served.map(|it| it.load(Ordering::Relaxed));
+    assert!((alone..=4 * alone).contains(&in_full_batches), "{in_full_batches} against {alone}");
 }

@@ -73,13 +73,8 @@ async fn boot(switch: &Switch, id: ReplicaId, log: Log, state: Arc<State>) -> No
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
     };
-    let config = Config {
-        id,
-        genesis: genesis(),
-        judge: identity(0),
-        log_retention_bytes: RETENTION_BYTES,
-        lane_room: Config::LANE_ROOM,
-    };
+    let config =
+        Config { id, genesis: genesis(), judge: identity(0), log_retention_bytes: RETENTION_BYTES };
     let replica = Replica::start(config, host).await.unwrap();
     switch.send_modify(|plugged| _ = plugged.insert(id, replica.clone()));
     Node { id, replica, log, state, cpu, is_mute }
@@ -136,7 +131,8 @@ impl Node {
     /// Sends `copies` of a batch on a session of their own.
     fn submit(&self, signer: &Identity, acts: Vec<Act>, copies: usize) -> BoxStream<'static, Ack> {
         let batch = Bytes::from(encode(&signer.sign(genesis().cluster, Batch { acts })));
-        let submissions = (0..copies as u64).map(move |id| Submission { id, batch: batch.clone() });
+        let submissions =
+            (0..copies as u64).map(move |id| Submission { id, term: None, batch: batch.clone() });
         self.replica.submit(stream::iter(submissions).boxed())
     }
 

@@ -26,9 +26,10 @@ impl Bench {
         }
     }
 
-    /// Gives `leader` more than any pipeline holds.
+    /// Gives `leader` more than any pipeline holds, on enough sessions that their first credit will do.
     fn flood(&self, leader: &Node) {
-        tokio::spawn(leader.submit(self.server.identity(), picks(), 2000).count());
+        let sessions = (0..1000).map(|_| leader.submit(self.server.identity(), picks(), 2));
+        tokio::spawn(stream::select_all(sessions).count());
     }
 
     /// The entries that `leader` has in flight once nothing more commits.

@@ -1,0 +1,135 @@
+//! Whom log time waits for.
+//!
+//! Deadlines count the delivery of every move at a [guaranteed rate](Settings::service_time), so
+//! the clock must not outrun that rate for any bonded party. Nor need it wait for more. Each batch
+//! that is served pays for a stretch of log time, and its owner's next batch holds the clock only
+//! once that has passed. Whatever a party sends, and on however many connections, the clock thus
+//! waits for about a hundredth of a core on its behalf.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tollgate_protocol::{LogTime, Settings};
+
+use super::queue::Flow;
+
+/// A handle on the leader's accounts. Clones are the same accounts.
+#[derive(Clone)]
+pub struct Guarantees(Arc<Mutex<State>>);
+
+struct State {
+    settings: Settings,
+    /// As of the last tick that was considered.
+    now: LogTime,
+    accounts: BTreeMap<Flow, Account>,
+    taken: u64,
+}
+
+#[derive(Default)]
+struct Account {
+    /// When each of its holds was taken, oldest first.
+    holds: BTreeMap<u64, Instant>,
+    paid_until: LogTime,
+}
+
+/// Holds back the ticks that fall due after it was taken, unless its flow has been served enough.
+/// Dropping it counts as service.
+pub struct Hold {
+    guarantees: Guarantees,
+    flow: Flow,
+    number: u64,
+    cost: u64,
+}
+
+impl Guarantees {
+    pub fn new(settings: Settings) -> Self {
+        Self(Arc::new(State { settings, now: LogTime(0), accounts: [].into(), taken: 0 }.into()))
+    }
+
+    /// None if the clock does not wait for `flow`. A newcomer may turn out to be anyone, so all
+    /// newcomers have one account between them.
+    pub fn hold(&self, flow: Flow, cost: u64) -> Option<Hold> {
+        let flow = match flow {
+            Flow::Bonded(_, lane) if lane.is_timed() => flow,
+            Flow::Newcomer(_) => Flow::Newcomer(0),
+            Flow::Bonded(..) | Flow::Stranger(_) => return None,
+        };
+        let mut state = self.0.lock();
+        let number = state.taken;
+        state.taken += 1;
+        state.accounts.entry(flow).or_default().holds.insert(number, Instant::now());
+        Some(Hold { guarantees: self.clone(), flow, number, cost })
+    }
+
+    /// When the oldest hold was taken that keeps the clock from moving on from `now`.
+    pub fn oldest_hold(&self, now: LogTime) -> Option<Instant> {
+        let mut state = self.0.lock();
+        state.now = now;
+        state.accounts.retain(|_, it| !it.holds.is_empty() || it.paid_until > now);
+        let due = state.accounts.values().filter(|account| account.paid_until <= now);
+        due.filter_map(|account| account.holds.values().next().copied()).min()
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let State { settings, now, accounts, .. } = &mut *self.guarantees.0.lock();
+        let account = accounts.get_mut(&self.flow).expect("an account with a hold is kept");
+        account.holds.remove(&self.number);
+        // A tick may have passed the time that was paid for, and the rest of its step is still owed.
+        // But service beyond the guarantee runs up no debt, and a full batch of picks must not keep
+        // the next move waiting for long.
+        let from =
+            account.paid_until.clamp(LogTime(now.0.saturating_sub(settings.max_tick_ms)), *now);
+        let paid_ms = settings.service_time(self.cost).0 / 1000;
+        account.paid_until = from.after(paid_ms.min(settings.response_window_ms / 4));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use tollgate_protocol::{Batch, Lane, PartyKey};
+
+    use super::*;
+
+    const FLOW: Flow = Flow::Bonded(PartyKey([1; 32]), Lane::Moves);
+
+    /// How many batches of `cost` are served in ten log-seconds, if none is until the clock waits.
+    fn served(step_ms: u64, cost: u64) -> u64 {
+        let guarantees = Guarantees::new(Settings::default());
+        let mut holds = VecDeque::from([(); 2].map(|()| guarantees.hold(FLOW, cost)));
+        let mut served = 0;
+        for now in (0..10_000).step_by(step_ms as usize).map(LogTime) {
+            while guarantees.oldest_hold(now).is_some() {
+                holds.pop_front();
+                holds.push_back(guarantees.hold(FLOW, cost));
+                served += 1;
+            }
+        }
+        served
+    }
+
+    #[test]
+    fn the_clock_waits_for_the_guaranteed_rate_and_no_more_whatever_its_steps() {
+        let batches = [Batch::SIGNATURE_COST + 1024, Batch::GUARANTEED_COST, 520 << 10];
+        for (step_ms, cost) in
+            [20, 23, 33, 40].into_iter().flat_map(|ms| batches.map(|it| (ms, it)))
+        {
+            let guaranteed = 10_000_000 / Settings::default().service_time(cost).0;
+            let served = served(step_ms, cost);
+            assert!(served.abs_diff(guaranteed) <= 4, "{served} of {cost} by {step_ms} ms");
+        }
+    }
+
+    #[test]
+    fn service_beyond_the_guarantee_takes_nothing_from_it_later() {
+        let guarantees = Guarantees::new(Settings::default());
+        (0..10_000).for_each(|_| drop(guarantees.hold(FLOW, Batch::GUARANTEED_COST)));
+        let _waiting = guarantees.hold(FLOW, Batch::GUARANTEED_COST);
+        assert!(guarantees.oldest_hold(LogTime(Settings::default().max_tick_ms)).is_some());
+    }
+}

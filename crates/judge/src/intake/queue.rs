@@ -1,0 +1,251 @@
+//! The fair queue in which batches wait, for their signatures and then for the log.
+//!
+//! It is self-clocked fair queueing, on two levels: between classes by weight, and inside a class
+//! equally between owners. An item is tagged with the service that its flow will have had once the
+//! item is served, and the lowest tag goes first. So a small item of a quiet owner is served almost
+//! at once, however much the others have waiting.
+//!
+//! The queue refuses nothing. [Credit](super::credit) bounds what each session has in it, and an
+//! item leaves as soon as nobody waits for its result.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tollgate_protocol::{Lane, PartyKey};
+
+/// Whose share of the judge a batch comes out of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Flow {
+    /// One lane of a bonded party, over all its connections.
+    Bonded(PartyKey, Lane),
+    /// The one signature that tells whose a new connection is, by the connection's number.
+    Newcomer(u64),
+    /// Any other connection. Keys cost nothing, so all strangers have one class between them.
+    Stranger(u64),
+}
+
+/// Each class's part of the service when all have items waiting, in the order of [`Flow::class`].
+const WEIGHTS: [u64; 6] = [8, 4, 3, 1, 4, 1];
+/// A multiple of every weight.
+const WEIGHT_SCALE: u64 = 24;
+
+impl Flow {
+    fn class(self) -> usize {
+        match self {
+            Self::Bonded(_, lane) => lane as usize,
+            Self::Newcomer(_) => Lane::ALL.len(),
+            Self::Stranger(_) => Lane::ALL.len() + 1,
+        }
+    }
+}
+
+/// A handle on a queue. Clones are the same queue.
+pub struct FairQueue<T>(Arc<Mutex<State<T>>>);
+
+struct State<T> {
+    classes: [Class<T>; WEIGHTS.len()],
+    /// The weighted service of the class that was served last.
+    served: u64,
+    pushed: u64,
+    cost: u64,
+}
+
+struct Class<T> {
+    items: BTreeMap<Key, Item<T>>,
+    flows: BTreeMap<Flow, Backlog>,
+    /// The tag of the item that was served last.
+    tag: u64,
+    /// The service that it has had, divided by its weight.
+    served: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    tag: u64,
+    number: u64,
+}
+
+struct Item<T> {
+    flow: Flow,
+    cost: u64,
+    queued_at: Instant,
+    value: T,
+}
+
+#[derive(Default)]
+struct Backlog {
+    last_tag: u64,
+    items: usize,
+}
+
+/// Keeps an item in its queue. Dropping it withdraws the item, if that has yet to be served.
+#[must_use]
+pub struct Place<T> {
+    queue: FairQueue<T>,
+    class: usize,
+    key: Key,
+}
+
+impl<T> FairQueue<T> {
+    pub fn push(&self, flow: Flow, cost: u64, value: T) -> Place<T> {
+        let state = &mut *self.0.lock();
+        let class = &mut state.classes[flow.class()];
+        if class.items.is_empty() {
+            // A class saves up nothing while it is idle.
+            class.served = class.served.max(state.served);
+        }
+        let backlog = class.flows.entry(flow).or_default();
+        backlog.last_tag = backlog.last_tag.max(class.tag) + cost;
+        backlog.items += 1;
+        let key = Key { tag: backlog.last_tag, number: state.pushed };
+        class.items.insert(key, Item { flow, cost, queued_at: Instant::now(), value });
+        state.pushed += 1;
+        state.cost += cost;
+        Place { queue: self.clone(), class: flow.class(), key }
+    }
+
+    /// The item whose turn it is.
+    pub fn pop(&self) -> Option<T> {
+        let state = &mut *self.0.lock();
+        let heads =
+            state.classes.iter().zip(WEIGHTS).enumerate().filter_map(|(at, (class, weight))| {
+                let (&key, item) = class.items.first_key_value()?;
+                Some((class.served + item.cost * (WEIGHT_SCALE / weight), at, key))
+            });
+        let (served, at, key) = heads.min()?;
+        state.served = served;
+        state.classes[at].served = served;
+        state.classes[at].tag = key.tag;
+        state.remove(at, key)
+    }
+
+    /// Drops all that is waiting.
+    pub fn clear(&self) {
+        while self.pop().is_some() {}
+    }
+
+    /// The cost of all that is waiting.
+    pub fn cost(&self) -> u64 {
+        self.0.lock().cost
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().classes.iter().all(|class| class.items.is_empty())
+    }
+
+    /// How many items wait, and how long the oldest has.
+    pub fn depth_and_age(&self) -> (usize, Duration) {
+        let state = self.0.lock();
+        let items = || state.classes.iter().flat_map(|class| class.items.values());
+        let oldest = items().map(|item| item.queued_at).min();
+        (items().count(), oldest.map_or(Duration::ZERO, |at| at.elapsed()))
+    }
+}
+
+impl<T> State<T> {
+    fn remove(&mut self, class: usize, key: Key) -> Option<T> {
+        let class = &mut self.classes[class];
+        let Item { flow, cost, value, .. } = class.items.remove(&key)?;
+        let backlog = class.flows.get_mut(&flow).expect("every item is in its flow's backlog");
+        backlog.items -= 1;
+        if backlog.items == 0 {
+            class.flows.remove(&flow);
+        }
+        self.cost -= cost;
+        Some(value)
+    }
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        let class = |_| Class { items: [].into(), flows: [].into(), tag: 0, served: 0 };
+        Self(Arc::new(State { classes: WEIGHTS.map(class), served: 0, pushed: 0, cost: 0 }.into()))
+    }
+}
+
+impl<T> Clone for FairQueue<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T> Drop for Place<T> {
+    fn drop(&mut self) {
+        // The lock is let go before the item is dropped.
+        let _withdrawn = self.queue.0.lock().remove(self.class, self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONE: u64 = 10;
+    const FULL: u64 = 500;
+
+    fn party(number: u8, lane: Lane) -> Flow {
+        Flow::Bonded(PartyKey([number; 32]), lane)
+    }
+
+    fn fill(queue: &FairQueue<Flow>, flow: Flow, cost: u64, count: usize) -> Vec<Place<Flow>> {
+        (0..count).map(|_| queue.push(flow, cost, flow)).collect()
+    }
+
+    fn serve(queue: &FairQueue<Flow>, count: usize) -> Vec<Flow> {
+        std::iter::from_fn(|| queue.pop()).take(count).collect()
+    }
+
+    #[test]
+    fn a_quiet_owner_is_served_next_however_many_others_are_backlogged() {
+        let queue = FairQueue::default();
+        let _mob = Vec::from_iter((1..=200).map(|n| fill(&queue, party(n, Lane::Moves), FULL, 9)));
+        let _quiet = fill(&queue, party(0, Lane::Moves), LONE, 1);
+        assert_eq!(queue.pop(), Some(party(0, Lane::Moves)));
+    }
+
+    #[test]
+    fn owners_get_equal_work_whatever_the_size_of_their_batches() {
+        let (full, lone) = (party(0, Lane::Claims), party(1, Lane::Claims));
+        let queue = FairQueue::default();
+        let _places = [fill(&queue, full, FULL, 100), fill(&queue, lone, LONE, 1000)];
+        let served = serve(&queue, 510);
+        assert_eq!(served.iter().filter(|&&flow| flow == full).count(), 10);
+    }
+
+    #[test]
+    fn any_number_of_strangers_get_one_share_and_no_lane_is_starved() {
+        let queue = FairQueue::default();
+        let _crowd = Vec::from_iter((0..1000).map(|n| fill(&queue, Flow::Stranger(n), LONE, 1)));
+        let _lanes = Lane::ALL.map(|lane| fill(&queue, party(0, lane), LONE, 1000));
+        let served = serve(&queue, 170);
+        let share = |lane| served.iter().filter(|&&flow| flow == party(0, lane)).count();
+        assert_eq!(Lane::ALL.map(share), [80, 40, 30, 10]);
+    }
+
+    #[test]
+    fn a_class_that_has_been_idle_gets_no_more_than_its_share() {
+        let (moves, stranger) = (party(0, Lane::Moves), Flow::Stranger(0));
+        let queue = FairQueue::default();
+        let _moves = fill(&queue, moves, LONE, 2000);
+        serve(&queue, 1000);
+        let _late = fill(&queue, stranger, LONE, 1000);
+        assert_eq!(serve(&queue, 90).iter().filter(|&&flow| flow == stranger).count(), 10);
+    }
+
+    #[test]
+    fn items_come_out_once_in_each_flows_order_unless_they_are_withdrawn() {
+        let queue = FairQueue::default();
+        let push = |number: u8| queue.push(party(number % 7, Lane::Moves), number.into(), number);
+        let mut places = Vec::from_iter((0..=255).map(push));
+        places.truncate(200);
+        let mut served = Vec::from_iter(std::iter::from_fn(|| queue.pop()));
+        served.sort_by_key(|number| number % 7);
+        let mut kept = Vec::from_iter(0..200);
+        kept.sort_by_key(|number| number % 7);
+        assert_eq!((served, queue.cost(), queue.is_empty()), (kept, 0, true));
+    }
+}
