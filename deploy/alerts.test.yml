@@ -8,6 +8,8 @@ tests:
       - {series: 'tollgate_allowance_seconds{job="tollgate"}', values: 14400+0x10}
       - {series: 'tollgate_full_allowance_seconds{job="tollgate"}', values: 14400+0x10}
       - {series: 'tollgate_connected{job="tollgate"}', values: 1+0x10}
+      - {series: 'tollgate_replicas_reached{job="tollgate"}', values: 5 5 0 3 4 4 4 4 4 4 4}
+      - {series: 'tollgate_outdated_addresses{job="tollgate"}', values: 2+0x10}
       - {series: 'tollgate_free_stake_credits{job="tollgate"}', values: 900+0x10}
       - {series: 'tollgate_locked_stake_credits{job="tollgate"}', values: 900+0x10}
       - {series: 'tollgate_min_stake_credits{job="tollgate"}', values: 100+0x10}
@@ -33,6 +35,7 @@ tests:
       - {series: 'tollgate_allowance_seconds{job="tollgate"}', values: 14400+0x10}
       - {series: 'tollgate_full_allowance_seconds{job="tollgate"}', values: 14400+0x10}
       - {series: 'tollgate_connected{job="tollgate"}', values: 0+0x10}
+      - {series: 'tollgate_replicas_reached{job="tollgate"}', values: 0+0x10}
       - {series: 'tollgate_free_stake_credits{job="tollgate"}', values: 90+0x10}
       - {series: 'tollgate_locked_stake_credits{job="tollgate"}', values: 900+0x10}
       - {series: 'tollgate_min_stake_credits{job="tollgate"}', values: 100+0x10}
@@ -55,6 +58,19 @@ tests:
           - {labels: '{alertname="WatcherMissedWindows"}', value: 1}
           - {labels: '{alertname="BuyerCheated"}', value: 1}
           - {labels: '{alertname="Down"}', value: 1}
+
+  - name: a party that is connected, but cannot reach the replicas that have moved
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_connected{job="tollgate"}', values: 1+0x10}
+      - {series: 'tollgate_replicas_reached{job="tollgate"}', values: 5 4 3 2 2 2 2 2 2 2 2}
+      - {series: 'tollgate_outdated_addresses{job="tollgate"}', values: 0 1 2 3 3 3 3 3 3 3 3}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="FewReplicasReached"}', value: 1}
+          - {labels: '{alertname="ClusterFileOutdated"}', value: 1}
 
   - name: a replica that cannot rejoin
     interval: 1m

@@ -31,6 +31,23 @@ groups:
           summary: "{{ $labels.instance }} cannot reach the judge, and cannot see its own deadlines"
           action: Check its network and its cluster file.
 
+      # One replica may be away for its own upkeep, and the operator's alerts tell of that.
+      - alert: FewReplicasReached
+        expr: tollgate_replicas_reached < 4 and tollgate_connected == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches only {{ $value }} of the judge's five replicas"
+          action: Its log names the others. Check that its firewall lets it out to their addresses.
+
+      - alert: ClusterFileOutdated
+        expr: tollgate_outdated_addresses >= 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "If {{ $labels.instance }} loses its disk, it may not find the judge again"
+          action: Copy the operator's new cluster file over the old one. It needs no restart.
+
       - alert: StakeRunningLow
         expr: >
           tollgate_free_stake_credits < tollgate_locked_stake_credits / 9

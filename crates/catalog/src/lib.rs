@@ -76,7 +76,8 @@ impl Catalog {
         }
     }
 
-    fn cache(&self) -> Result<&Path, Error> {
+    /// The folder that it keeps models in.
+    pub fn cache(&self) -> Result<&Path, Error> {
         self.cache.as_deref().ok_or(Error::NoCache)
     }
 }

@@ -26,7 +26,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tollgate_protocol::{Batch, ClusterId, Genesis, Lane, LogTime, Outcome, Refusal};
-use tollgate_wire::{Cluster, Dial, MAX_QUERIES, MAX_REQUEST_BYTES, Response};
+use tollgate_wire::{Cluster, Dial, Directory, MAX_QUERIES, MAX_REQUEST_BYTES, Response};
 
 use crate::credit::Slot;
 pub use crate::feed::{Feed, News};
@@ -54,13 +54,22 @@ struct Shared {
 }
 
 impl Client {
-    /// A client that reaches `cluster` over gRPC. It connects in the background.
+    /// A client that reaches `cluster` over gRPC, and follows its replicas when they move. It
+    /// connects in the background.
     ///
     /// # Panics
     /// Outside a tokio runtime.
     pub fn connect(cluster: &Cluster) -> Self {
+        Self::follow(&cluster.clone().into())
+    }
+
+    /// The same for a `directory`, which can remember the replicas' moves on disk.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn follow(directory: &Directory) -> Self {
         let seed = u64::from_le_bytes(tollgate_wire::random());
-        Self::new(cluster.genesis.clone(), cluster.clone(), seed)
+        Self::new(directory.cluster().genesis, directory.clone(), seed)
     }
 
     /// A client over any network. Clients with different seeds start on different followers.

@@ -52,6 +52,17 @@ impl Ports {
             }
         }
     }
+
+    /// The first of `count` addresses in a row, as a replica's host needs.
+    pub fn take_run(&mut self, count: u16) -> anyhow::Result<SocketAddr> {
+        loop {
+            let first = self.take()?;
+            let last = (1..count).try_fold(first, |_, _| self.take())?;
+            if last.port() - first.port() == count - 1 {
+                return Ok(first);
+            }
+        }
+    }
 }
 
 /// Where each block starts, in random order, but first those that end by `first_outgoing`.

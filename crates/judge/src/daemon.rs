@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 
 use tokio::runtime::{Builder, Runtime};
 use tollgate_listener::Listener;
-use tollgate_wire::{Addresses, Cluster, ReplicaSecrets};
+use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 
 use crate::door::{PARTIES_ROOM_BYTES, serve_parties};
 use crate::os::{
@@ -21,10 +21,8 @@ use crate::{Boot, Config, Host, Replica, Stopped, http};
 /// What a daemon is started with.
 #[derive(Clone)]
 pub struct Setup {
-    /// The cluster's file.
-    pub cluster: Cluster,
-    /// Where that file is, if the replica is to take up new addresses from it.
-    pub cluster_file: Option<PathBuf>,
+    /// The cluster, and where its replicas are.
+    pub directory: Directory,
     /// Says which replica this is.
     pub secrets: ReplicaSecrets,
     /// Holds the state and nothing else. It may be missing, empty or old.
@@ -167,7 +165,8 @@ fn run(
     listeners: Listeners,
     started: &mpsc::Sender<Replica>,
 ) -> Result<Stopped, Stopped> {
-    let Setup { cluster, cluster_file, secrets, data, log_retention_bytes, is_profiled } = setup;
+    let Setup { directory, secrets, data, log_retention_bytes, is_profiled } = setup;
+    let cluster = directory.cluster();
     if secrets.judge().key() != cluster.genesis.judge {
         return Err(Stopped::Misconfigured("the key file is not one of this cluster's".to_owned()));
     }
@@ -201,17 +200,18 @@ fn run(
     let peers = consensus.spawn(serve_peers(
         replica.clone(),
         book.clone(),
+        directory.clone(),
         secrets.peer_tls(&cluster),
         for_peers,
     ));
-    if let Some(file) = cluster_file {
-        let (halt, secrets, book) = (replica.halt.clone(), secrets.clone(), book.clone());
-        consensus.spawn(async move { halt.stop(book.follow(&file, &cluster, &secrets).await) });
-    }
+    let following = book.clone().follow(directory.clone(), secrets.clone());
+    let halt = replica.halt.clone();
+    consensus.spawn(async move { halt.stop(following.await) });
     let probes = http::probes(&replica, book);
     report_footprint(&probes, &state, &log);
     let _ = started.send(replica.clone());
-    let serving_parties = serve_parties(replica.clone(), secrets.party_tls(), for_parties);
+    let serving_parties =
+        serve_parties(replica.clone(), directory, secrets.party_tls(), for_parties);
     let serving_http = axum::serve(for_http, http::routes(replica.clone(), &probes));
     let why = parties.block_on(async {
         tokio::select! {

@@ -69,9 +69,7 @@ pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
     replica.intake.publish_latencies(&probes);
     let probed = replica.clone();
     probes.ready_when(move || match probed.status() {
-        _ if book.is_shut_out() => {
-            Err("a peer's cluster file does not list this process".to_owned())
-        }
+        _ if book.is_shut_out() => Err("a peer has this replica at another address".to_owned()),
         Status { waiting_because: Some(why), .. } => Err(format!("rejoining: {why}")),
         Status { leader: None, .. } => Err("there is no leader".to_owned()),
         Status { is_unheard: true, .. } => Err("it cannot call the leader".to_owned()),

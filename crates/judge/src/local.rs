@@ -100,8 +100,7 @@ impl LocalJudge {
     pub fn restart(&mut self, id: ReplicaId) -> Result<(), Stopped> {
         self.stop(id);
         let setup = Setup {
-            cluster: self.cluster().clone(),
-            cluster_file: None,
+            directory: self.cluster().clone().into(),
             secrets: self.secrets(id).clone(),
             data: self.data(id),
             log_retention_bytes: self.log_retention_bytes,

@@ -40,7 +40,6 @@ impl Account {
                 let _ = tokio::time::timeout(POLL, stale.notified()).await;
             }
         });
-        publish_link(probes, &account.client);
         account.publish_credits(probes);
         account.publish_clocks(probes);
         account
@@ -112,14 +111,6 @@ async fn read(client: &Client, party: PartyKey) -> Option<Reading> {
     };
     let deadline = duties.iter().filter_map(|duty| duty.deadline).min();
     Some(Reading { view, min_stake: terms.min_stake, deadline })
-}
-
-/// Publishes whether `client` can reach the judge.
-pub fn publish_link(probes: &Probes, client: &Client) {
-    let client = client.clone();
-    probes.gauge("connected", "1 while it hears a replica that has a leader", move || {
-        u8::from(client.is_ready()).into()
-    });
 }
 
 /// No party is ready without the judge.

@@ -9,10 +9,9 @@ use tollgate_catalog::{Catalog, ModelName};
 use tollgate_client::Client;
 use tollgate_explorer::{Config, Explorer};
 use tollgate_protocol::PartyKey;
-use tollgate_wire::Cluster;
 use tonic::transport::Uri;
 
-use crate::account;
+use crate::{account, link};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,7 +36,7 @@ pub struct Args {
 }
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
-    let (cluster, catalog) = (Cluster::read(&args.cluster)?, Catalog::from_env());
+    let (directory, catalog) = (link::directory(&args.cluster, None)?, Catalog::from_env());
     let tokenizer = |model: &ModelName| anyhow::Ok((model.title(), catalog.tokenizer(model)?));
     let config = Config {
         tokenizers: args.model.iter().map(tokenizer).collect::<Result<_, _>>()?,
@@ -45,8 +44,8 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
         gateway: args.gateway,
     };
     tollgate_node::run_probed(args.http, async |probes, stop| {
-        let client = Client::connect(&cluster);
-        account::publish_link(probes, &client);
+        let client = Client::follow(&directory);
+        link::publish(probes, &client, &directory);
         let pages = tollgate_node::listen(args.listen).await?;
 
         let explorer = Explorer::start(client.clone(), config);

@@ -16,9 +16,9 @@ use tollgate_gateway::openai::{Config, Gateway, Observer};
 use tollgate_node::Probes;
 use tollgate_protocol::{Credits, Identity, Tariff};
 use tollgate_wire::market::{Connections, Network, Reach};
-use tollgate_wire::{Cluster, check_secret, read_key};
+use tollgate_wire::{check_secret, read_key};
 
-use crate::account;
+use crate::{account, link};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -50,12 +50,12 @@ pub struct Args {
 pub type ApiKeys = BTreeMap<String, PathBuf>;
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
-    let (cluster, users) = (Cluster::read(&args.cluster)?, read_users(&args.api_keys)?);
+    let (directory, users) = (link::directory(&args.cluster, None)?, read_users(&args.api_keys)?);
     // A gateway has no weights and so no root: it takes the operator's word for the name.
     let (tokenizer, title) = (Catalog::from_env().tokenizer(&args.model)?, args.model.title());
     tollgate_node::run_probed(args.http, async |probes, stop| {
-        let client = Client::connect(&cluster);
-        account::publish_link(probes, &client);
+        let client = Client::follow(&directory);
+        link::publish(probes, &client, &directory);
         let api = tollgate_node::listen(args.listen).await?;
         let manifest = client.models().await.into_iter().rfind(|manifest| manifest.name == title);
         let manifest = manifest.with_context(|| format!("ask the operator to register {title}"))?;
@@ -63,7 +63,7 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
             manifest.vocabulary == tokenizer.vocabulary(),
             "the judge's {title} has another vocabulary; use the file that the operator registered"
         );
-        let reach = Reach::for_cluster(&cluster, args.allow_network.clone());
+        let reach = Reach::for_cluster(&directory.cluster(), args.allow_network.clone());
         let buyer = Buyer::new(client.clone(), Arc::new(Connections::new(reach)), manifest);
         let ceiling =
             Tariff { prompt_token: Credits(args.max_price), output_token: Credits(args.max_price) };

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use tollgate_judge::{Config, Daemon, Listeners, Replica, Role, Setup};
-use tollgate_wire::{Cluster, ReplicaSecrets};
+use tollgate_wire::{Directory, ReplicaSecrets};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,15 +41,16 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
 }
 
 async fn serve(args: Args) -> anyhow::Result<()> {
-    let (cluster, secrets) = (Cluster::read(&args.cluster)?, ReplicaSecrets::read(&args.secrets)?);
+    let secrets = ReplicaSecrets::read(&args.secrets)?;
+    let directory = Directory::open_as(secrets.replica, &args.cluster, &args.data)?;
+    let cluster = directory.cluster();
     let addresses = cluster.replicas.get(secrets.replica as usize);
     let addresses = addresses.context("the key file names a replica that the cluster lacks")?;
     let listeners = Listeners::bind(addresses, args.bind)?;
     tracing::info!("replica {} serves parties at {}", secrets.replica, addresses.parties);
     let log_retention_bytes = u64::from(args.log_retention_mib) << 20;
     let setup = Setup {
-        cluster,
-        cluster_file: Some(args.cluster),
+        directory,
         secrets,
         data: args.data,
         log_retention_bytes,

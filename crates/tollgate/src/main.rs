@@ -11,6 +11,7 @@ mod explorer;
 mod gateway;
 mod judge;
 mod key;
+mod link;
 mod load;
 mod obligations;
 mod operator;

@@ -1,12 +1,14 @@
 //! The cluster file: all that anyone needs to find the judge and to know it for the real one.
 
 use std::path::Path;
+use std::time::SystemTime;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::Genesis;
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
-use crate::{FileError, ReplicaId, ReplicaSecrets, file};
+use crate::{BadCluster, FileError, Relocation, ReplicaId, ReplicaSecrets, file};
 
 /// How many replicas a cluster has. Any two can be lost.
 pub const REPLICAS: usize = 5;
@@ -21,10 +23,13 @@ pub struct Cluster {
     pub genesis: Genesis,
     /// Where its replicas are.
     pub replicas: Vec<Addresses>,
+    /// The latest relocation of each replica that has moved. It dates the address in `replicas`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relocations: Vec<Relocation>,
 }
 
 /// Where one replica listens, each as `host:port`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Addresses {
     /// For parties: gRPC over TLS.
@@ -48,6 +53,32 @@ impl Cluster {
         file::write(path, self)
     }
 
+    /// Moves `replica` on the word of `operator`, who says so at `now`.
+    ///
+    /// The serial is the time, unless that is too low. So it also outdoes relocations that this copy
+    /// of the file has missed, as one from a backup has.
+    pub fn relocate(
+        &mut self,
+        operator: &tollgate_protocol::Identity,
+        replica: ReplicaId,
+        to: Addresses,
+        now: SystemTime,
+    ) -> Result<(), BadCluster> {
+        let now_s = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        let serial = now_s.max(self.serial(replica) + 1);
+        let mut moved = self.clone();
+        moved.replicas[replica as usize] = to.clone();
+        moved.relocations.retain(|it| it.replica != replica);
+        moved.relocations.push(Relocation::sign(&self.genesis, operator, replica, serial, to));
+        moved.relocations.sort_by_key(|it| it.replica);
+        moved.check().map(|()| *self = moved).map_err(BadCluster)
+    }
+
+    /// How new its address for `replica` is.
+    pub(crate) fn serial(&self, replica: ReplicaId) -> u64 {
+        self.relocations.iter().find(|it| it.replica == replica).map_or(0, |it| it.serial)
+    }
+
     /// For a party, to know `replica` from an impostor.
     pub fn party_tls(&self, replica: ReplicaId) -> ClientTlsConfig {
         ClientTlsConfig::new().ca_certificate(self.certificate()).domain_name(tls_name(replica))
@@ -69,6 +100,15 @@ impl Cluster {
         let mut addresses = self.replicas.iter().flat_map(|at| [&at.parties, &at.peers, &at.http]);
         if let Some(address) = addresses.find(|address| host(address).is_none()) {
             return Err(format!("`{address}` is not an address; write it as host:port"));
+        }
+        if !self.relocations.is_sorted_by(|a, b| a.replica < b.replica) {
+            return Err("list at most one relocation for each replica, in their order".to_owned());
+        }
+        if let Some(forged) = self.relocations.iter().find(|it| !it.is_valid(&self.genesis)) {
+            let replica = forged.replica;
+            return Err(format!(
+                "the operator has not signed this relocation of replica {replica}"
+            ));
         }
         let Genesis { settings, terms, .. } = &self.genesis;
         settings.check().and(terms.check()).map_err(|refusal| refusal.to_string())

@@ -26,7 +26,7 @@ pub struct Founding {
 /// No cluster can be made of these addresses and settings.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct BadCluster(String);
+pub struct BadCluster(pub(crate) String);
 
 impl From<rcgen::Error> for BadCluster {
     fn from(error: rcgen::Error) -> Self {
@@ -47,7 +47,8 @@ pub fn found(
     let authority = authority(id)?;
     let genesis =
         Genesis { cluster: id, operator: operator.key(), judge: judge.key(), settings, terms };
-    let cluster = Cluster { authority: authority.pem(), genesis, replicas: addresses };
+    let cluster =
+        Cluster { authority: authority.pem(), genesis, replicas: addresses, relocations: vec![] };
     cluster.check().map_err(BadCluster)?;
 
     let secrets = |(replica, at): (ReplicaId, &Addresses)| {

@@ -3,26 +3,31 @@
 //! [`Judge`] is all that a replica offers to parties, in the protocol's own types. [`service`] puts
 //! one on the network as the gRPC service in `proto/`, and a [`Cluster`] dials its other end,
 //! so no other crate sees a protobuf, and a simulator can join the two sides with no socket between.
+//! A [`Directory`] dials it too, and follows the replicas when the operator moves them.
 
 mod cluster;
 mod convert;
+mod directory;
 mod file;
 mod founding;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod judge;
 pub mod market;
+mod relocation;
 mod remote;
 mod secrets;
 mod service;
 
 pub use cluster::{Addresses, Cluster, REPLICAS};
+pub use directory::Directory;
 pub use file::{FileError, check_secret};
 pub use founding::{BadCluster, Founding, found};
 pub use judge::{
     Ack, Bulletin, Cursor, Dial, Judge, MAX_CREDIT, MIN_CREDIT, Pulse, ReplicaId, Response,
     Submission, Unavailable,
 };
+pub use relocation::Relocation;
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};
 pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, server, service};

@@ -1,21 +1,21 @@
 //! The party's end of the gRPC service.
 
 use std::error::Error;
-use std::future::ready;
+use std::future::{pending, ready};
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tollgate_protocol::{Query, Reply, Topics};
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
-use tonic::{Response, Status, Streaming};
+use tonic::{Response, Status};
 
 use crate::convert::Convert;
 use crate::proto::judge_client::JudgeClient;
 use crate::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pulse, ReplicaId, STREAM_WINDOW_BYTES, Submission,
-    Unavailable, proto,
+    Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, Pulse, ReplicaId, STREAM_WINDOW_BYTES,
+    Submission, Unavailable, proto,
 };
 
 /// Replicas do not lie, so this only stops a corrupt length from exhausting memory.
@@ -40,15 +40,8 @@ impl Dial for Cluster {
 
     fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
         let address = self.replicas[replica as usize].parties.clone();
-        let endpoint = endpoint(&address, self.party_tls(replica));
-        let connect = async move {
-            let client = JudgeClient::new(endpoint?.connect().await?);
-            Ok(Arc::new(Remote(client.max_decoding_message_size(MAX_REPLY_BYTES))) as _)
-        };
-        let explain = move |error: tonic::transport::Error| {
-            Unavailable(format!("cannot reach {address}: {}", first_cause(&error)))
-        };
-        connect.map_err(explain).boxed()
+        let tls = self.party_tls(replica);
+        async move { Ok(Arc::new(Remote::connect(&address, tls).await?) as _) }.boxed()
     }
 }
 
@@ -58,12 +51,40 @@ fn first_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
 }
 
 /// A replica at the other end of one connection.
-struct Remote(JudgeClient<Channel>);
+pub(crate) struct Remote {
+    client: JudgeClient<Channel>,
+    /// Hears the relocations that come with pulses.
+    directory: Option<Directory>,
+    /// Ends the pulses, so that the client dials again.
+    superseded: Shared<BoxFuture<'static, ()>>,
+}
+
+impl Remote {
+    pub(crate) async fn connect(address: &str, tls: ClientTlsConfig) -> Result<Self, Unavailable> {
+        let channel = async { endpoint(address, tls)?.connect().await }.await.map_err(|error| {
+            Unavailable(format!("cannot reach {address}: {}", first_cause(&error)))
+        })?;
+        let client = JudgeClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
+        Ok(Self { client, directory: None, superseded: pending().boxed().shared() })
+    }
+
+    /// The same connection, which tells `directory` what it hears until it is `superseded`.
+    pub(crate) fn informing(
+        self,
+        directory: Directory,
+        superseded: impl Future<Output = ()> + Send + 'static,
+    ) -> Self {
+        Self { directory: Some(directory), superseded: superseded.boxed().shared(), ..self }
+    }
+}
 
 /// The messages that `call` streams back, up to the first thing that goes wrong.
-fn receive<T: Convert<P> + Send + 'static, P: Send + 'static>(
-    call: impl Future<Output = Result<Response<Streaming<P>>, Status>> + Send + 'static,
-) -> BoxStream<'static, T> {
+fn receive<T: Convert<P> + Send + 'static, P: Send + 'static, S>(
+    call: impl Future<Output = Result<Response<S>, Status>> + Send + 'static,
+) -> BoxStream<'static, T>
+where
+    S: Stream<Item = Result<P, Status>> + Send + 'static,
+{
     let decode = |message: Result<P, Status>| {
         let message =
             message.inspect_err(|error| tracing::debug!(%error, "a stream broke")).ok()?;
@@ -78,19 +99,24 @@ fn receive<T: Convert<P> + Send + 'static, P: Send + 'static>(
 
 impl Judge for Remote {
     fn pulses(&self) -> BoxStream<'static, Pulse> {
-        let mut client = self.0.clone();
-        receive(async move { client.pulses(proto::PulsesRequest {}).await })
+        let (mut client, directory) = (self.client.clone(), self.directory.clone());
+        let overhear = move |pulse: &proto::Pulse| {
+            directory.iter().for_each(|directory| directory.hear(&pulse.relocations));
+        };
+        let call = async move { client.pulses(proto::PulsesRequest {}).await };
+        let call = call.map_ok(|response| response.map(|pulses| pulses.inspect_ok(overhear)));
+        receive(call).take_until(self.superseded.clone()).boxed()
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let mut client = self.0.clone();
+        let mut client = self.client.clone();
         let submissions: BoxStream<'static, proto::Submission> =
             submissions.map(|submission| submission.to_proto()).boxed();
         receive(async move { client.submit(submissions).boxed().await })
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
-        let mut client = self.0.clone();
+        let mut client = self.client.clone();
         let ask = async move {
             let query: proto::Query = query.to_proto();
             Ok(Reply::from_proto(client.ask(query).await?.into_inner())?)
@@ -99,7 +125,7 @@ impl Judge for Remote {
     }
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
-        let mut client = self.0.clone();
+        let mut client = self.client.clone();
         let request = proto::FeedRequest { after: after.to_proto(), topics: topics.to_proto() };
         receive(async move { client.feed(request).await })
     }

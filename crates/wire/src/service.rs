@@ -11,7 +11,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::convert::{BadMessage, Convert};
 use crate::proto::judge_server::{self, JudgeServer};
-use crate::{Cursor, Judge, STREAM_WINDOW_BYTES, proto};
+use crate::{Cursor, Directory, Judge, Pulse, STREAM_WINDOW_BYTES, proto};
 
 /// The largest message that a replica reads; a larger one ends its stream.
 ///
@@ -37,13 +37,16 @@ pub fn server() -> Server {
         .http2_keepalive_timeout(Some(PING_INTERVAL))
 }
 
-/// `judge` as a service to add to a [`server`].
-pub fn service(judge: Arc<dyn Judge>) -> JudgeServer<Edge> {
-    JudgeServer::new(Edge(judge)).max_decoding_message_size(MAX_REQUEST_BYTES)
+/// `judge` as a service to add to a [`server`]. Its pulses pass on what `directory` knows.
+pub fn service(judge: Arc<dyn Judge>, directory: Directory) -> JudgeServer<Edge> {
+    JudgeServer::new(Edge { judge, directory }).max_decoding_message_size(MAX_REQUEST_BYTES)
 }
 
 /// Translates between protobuf and a [`Judge`].
-pub struct Edge(Arc<dyn Judge>);
+pub struct Edge {
+    judge: Arc<dyn Judge>,
+    directory: Directory,
+}
 
 type Returned<T> = Result<Response<T>, Status>;
 type Stream<P> = BoxStream<'static, Result<P, Status>>;
@@ -65,7 +68,12 @@ impl judge_server::Judge for Edge {
     type FeedStream = Stream<proto::Bulletin>;
 
     async fn pulses(&self, _: Request<proto::PulsesRequest>) -> Returned<Self::PulsesStream> {
-        respond(self.0.pulses())
+        let (directory, mut has_changed) = (self.directory.clone(), self.directory.changes());
+        let with_news = move |pulse: Pulse| {
+            let relocations = if has_changed() { directory.tell() } else { vec![] };
+            Ok(proto::Pulse { relocations, ..pulse.to_proto() })
+        };
+        Ok(Response::new(self.judge.pulses().map(with_news).boxed()))
     }
 
     async fn submit(
@@ -74,11 +82,11 @@ impl judge_server::Judge for Edge {
     ) -> Returned<Self::SubmitStream> {
         let decode = |message: Result<_, _>| Convert::from_proto(message.ok()?).ok();
         let submissions = request.into_inner().scan((), move |(), message| ready(decode(message)));
-        respond(self.0.submit(submissions.boxed()))
+        respond(self.judge.submit(submissions.boxed()))
     }
 
     async fn ask(&self, request: Request<proto::Query>) -> Returned<proto::Reply> {
-        match self.0.query(Convert::from_proto(request.into_inner())?).await {
+        match self.judge.query(Convert::from_proto(request.into_inner())?).await {
             Ok(reply) => Ok(Response::new(reply.to_proto())),
             Err(why) => Err(Status::unavailable(why.0)),
         }
@@ -86,6 +94,6 @@ impl judge_server::Judge for Edge {
 
     async fn feed(&self, request: Request<proto::FeedRequest>) -> Returned<Self::FeedStream> {
         let proto::FeedRequest { after, topics } = request.into_inner();
-        respond(self.0.feed(after.map(Cursor), Convert::from_proto(topics)?))
+        respond(self.judge.feed(after.map(Cursor), Convert::from_proto(topics)?))
     }
 }

@@ -44,7 +44,10 @@ async fn ask(cluster: &Cluster, tls: ServerTlsConfig) -> Result<Reply, Unavailab
     let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let mut cluster = cluster.clone();
     cluster.replicas[0].parties = incoming.local_addr().unwrap().to_string();
-    let routes = server().tls_config(tls).unwrap().add_service(service(Arc::new(Blank)));
+    let routes = server()
+        .tls_config(tls)
+        .unwrap()
+        .add_service(service(Arc::new(Blank), cluster.clone().into()));
     tokio::spawn(routes.serve_with_incoming(incoming));
     cluster.dial(0).await?.query(Query::Models).await
 }

@@ -13,7 +13,7 @@ use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_r
 use tollgate_listener::{Listener, Owner, Tab};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Judge, MAX_REQUEST_BYTES, Pulse, Submission, Unavailable,
+    Ack, Bulletin, Cursor, Directory, Judge, MAX_REQUEST_BYTES, Pulse, Submission, Unavailable,
 };
 use tonic::Status;
 use tonic::body::Body;
@@ -33,6 +33,7 @@ const UNREAD_BYTES: usize = 8 << 20;
 /// Serves whoever comes to `listener`.
 pub async fn serve_parties(
     replica: Replica,
+    directory: Directory,
     tls: ServerTlsConfig,
     listener: Listener,
 ) -> Result<(), tonic::transport::Error> {
@@ -52,7 +53,8 @@ pub async fn serve_parties(
             ))
         });
         let reception = Reception { replica: replica.clone(), tab: tab.clone() };
-        let response = tollgate_wire::service(Arc::new(reception)).oneshot(request);
+        let response =
+            tollgate_wire::service(Arc::new(reception), directory.clone()).oneshot(request);
         response.map_ok(move |response| charge_response(response, tab, decoder))
     });
     tollgate_wire::server().tls_config(tls)?.serve_with_incoming(service, listener.incoming()).await

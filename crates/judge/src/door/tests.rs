@@ -34,7 +34,7 @@ impl Bench {
         cluster.replicas[0].parties = listener.local_addr().unwrap().to_string();
         let door = Listener::for_many(listener, ROOM_BYTES);
         let (replica, tls) = (judge.replica(0).unwrap().clone(), judge.secrets(0).party_tls());
-        tokio::spawn(serve_parties(replica, tls, door));
+        tokio::spawn(serve_parties(replica, cluster.clone().into(), tls, door));
         Self { judge, cluster, _directory: directory }
     }
 

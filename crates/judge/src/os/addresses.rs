@@ -2,19 +2,22 @@
 //!
 //! A replacement has its predecessor's number and certificate. Were the predecessor only cut off,
 //! the two could vote twice in one election, so a replica deals with one process for each number:
-//! the one at the address in its own cluster file. That is the address for parties, since peers may
+//! the one at the newest address that it knows of. That is the address for parties, since peers may
 //! each reach a replica through a tunnel of their own.
 
-use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::Instant;
-use tollgate_wire::{Addresses, Cluster, ReplicaSecrets};
+use tokio::time::{Instant, timeout};
+use tollgate_wire::{Addresses, Cluster, Directory, ReplicaSecrets};
 use tonic::transport::{Channel, Error};
 
+use super::gossip;
 use super::network::connect;
+use crate::peer::others;
 use crate::{ReplicaId, Stopped};
 
 const REREAD: Duration = Duration::from_millis(500);
@@ -72,36 +75,46 @@ impl AddressBook {
         }
     }
 
-    /// Takes up each new address in the file that `cluster` came from. A restart would not do: with
-    /// two replicas lost, none of the rest can afford one. Ends if this replica is itself replaced.
-    pub async fn follow(
-        &self,
-        file: &Path,
-        cluster: &Cluster,
-        secrets: &ReplicaSecrets,
-    ) -> Stopped {
-        loop {
-            tokio::time::sleep(REREAD).await;
-            // It may be half copied.
-            let Some(latest) = Cluster::read(file).ok().filter(|it| it.genesis == cluster.genesis)
-            else {
-                continue;
-            };
-            for (replica, at) in (0..).zip(&latest.replicas) {
-                let known = self.routes.borrow()[replica as usize].at.clone();
-                if (&known.parties, &known.peers) == (&at.parties, &at.peers) {
-                    continue;
-                }
-                if replica == secrets.replica {
+    /// Takes up each new address that `directory` learns, from the cluster file or from peers. A
+    /// restart would not do: with two replicas lost, none of the rest can afford one.
+    ///
+    /// Ends if the cluster file gives this replica's place to another process. One that only hears
+    /// so from a peer stays, shut out, and tells parties that still call it where to go.
+    pub async fn follow(self: Arc<Self>, directory: Directory, secrets: ReplicaSecrets) -> Stopped {
+        let own = self.routes.borrow()[secrets.replica as usize].at.clone();
+        let gossips = others(secrets.replica).map(|peer| gossip::with(peer, &self, &directory));
+        let take_up = async {
+            loop {
+                let cluster = directory.cluster();
+                let at = &cluster.replicas[secrets.replica as usize];
+                if !is_same(at, &own) && !directory.is_outdated(secrets.replica) {
                     return Stopped::Misconfigured(format!("its place has gone to {}", at.parties));
                 }
-                if let Ok(route) = connect(&latest, secrets, replica) {
-                    tracing::info!("replica {replica} is now at {}", at.peers);
-                    self.routes.send_modify(|routes| routes[replica as usize] = route);
+                self.reroute(&cluster, &secrets);
+                if timeout(REREAD, directory.differs_from(&cluster.replicas)).await.is_err() {
+                    gossip::off_thread(&directory, Directory::reread).await;
                 }
+            }
+        };
+        tokio::select! {
+            why = take_up => why,
+            _ = join_all(gossips) => unreachable!("gossip goes on for ever"),
+        }
+    }
+
+    fn reroute(&self, cluster: &Cluster, secrets: &ReplicaSecrets) {
+        for (replica, at) in (0..).zip(&cluster.replicas) {
+            let is_known = is_same(at, &self.routes.borrow()[replica as usize].at);
+            if !is_known && let Ok(route) = connect(cluster, secrets, replica) {
+                tracing::info!("replica {replica} is now at {}", at.peers);
+                self.routes.send_modify(|routes| routes[replica as usize] = route);
             }
         }
     }
+}
+
+fn is_same(a: &Addresses, b: &Addresses) -> bool {
+    (&a.parties, &a.peers) == (&b.parties, &b.peers)
 }
 
 fn lists(routes: &[Route], address: &str) -> bool {

@@ -4,6 +4,7 @@ mod addresses;
 mod directory;
 mod footprint;
 mod generation;
+mod gossip;
 mod interrupts;
 mod log;
 mod network;

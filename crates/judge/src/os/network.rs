@@ -10,13 +10,15 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tollgate_listener::{Listener, Owner, Tab};
-use tollgate_wire::{Cluster, ReplicaSecrets};
+use tollgate_wire::{Cluster, Directory, ReplicaSecrets};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, Endpoint, Server, ServerTlsConfig};
 use tonic::{Code, Status, Streaming};
 
 use super::addresses::{AddressBook, Route};
+use super::gossip;
 use crate::host::{Link, Network};
+use crate::peer::proto::Relocations;
 use crate::peer::proto::peer_client::PeerClient;
 use crate::peer::proto::peer_server::{Peer, PeerServer};
 use crate::peer::{Request, Response};
@@ -126,6 +128,7 @@ impl Stream for Outgoing {
 pub async fn serve_peers(
     replica: Replica,
     book: Arc<AddressBook>,
+    directory: Directory,
     tls: ServerTlsConfig,
     listener: Listener,
 ) -> Result<(), tonic::transport::Error> {
@@ -137,7 +140,8 @@ pub async fn serve_peers(
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
         .add_service(
-            PeerServer::new(Service { replica, book }).max_decoding_message_size(MAX_MESSAGE_BYTES),
+            PeerServer::new(Service { replica, book, directory })
+                .max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
         .serve_with_incoming(listener.incoming())
         .await
@@ -146,11 +150,21 @@ pub async fn serve_peers(
 struct Service {
     replica: Replica,
     book: Arc<AddressBook>,
+    directory: Directory,
 }
 
 #[tonic::async_trait]
 impl Peer for Service {
     type ExchangeStream = BoxStream<'static, Result<Response, Status>>;
+
+    async fn gossip(
+        &self,
+        request: tonic::Request<Relocations>,
+    ) -> Result<tonic::Response<Relocations>, Status> {
+        Tab::of(request.extensions()).identify(Owner::Peer);
+        gossip::hear(&self.directory, request.into_inner()).await;
+        Ok(tonic::Response::new(gossip::tell(&self.directory)))
+    }
 
     async fn exchange(
         &self,
@@ -172,8 +186,8 @@ impl Peer for Service {
             }
             Some(address) => {
                 return Err(Status::permission_denied(format!(
-                    "my cluster file has no replica at {address}; if that one has been replaced, \
-                     stop it, and if it is a replacement, give me the new file"
+                    "I know of no replica at {address}; if that one has been replaced, stop it, \
+                     and if it is the replacement, start it with the newest cluster file"
                 )));
             }
         });

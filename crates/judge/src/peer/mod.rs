@@ -19,7 +19,7 @@ use crate::os::{AddressBook, GrpcNetwork};
 use crate::state::Timing;
 use crate::{Position, ReplicaId, Report, Vouch, backup};
 
-#[expect(missing_docs, reason = "generated from peer.proto")]
+#[expect(missing_docs, clippy::too_many_lines, reason = "generated from peer.proto")]
 pub(crate) mod proto {
     tonic::include_proto!("tollgate.peer");
 }

@@ -15,8 +15,9 @@ use tollgate_catalog::ModelName;
 use tollgate_client::Client;
 use tollgate_cluster::Layout;
 use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, Identity, Manifest};
-use tollgate_wire::{Cluster, Founding, read_key};
+use tollgate_wire::{Founding, read_key};
 
+use crate::link;
 use crate::patience::patiently;
 use crate::up::{Plan, USER};
 
@@ -34,10 +35,10 @@ impl Place {
         &self,
         command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let cluster = Cluster::read(&Founding::cluster_path(&self.dir))
+        let directory = link::directory(&Founding::cluster_path(&self.dir), None)
             .context("no cluster here; start one with `tollgate up`, or name its --dir")?;
         tokio::runtime::Runtime::new()?
-            .block_on(async { command(&Client::connect(&cluster)).await })
+            .block_on(async { command(&Client::follow(&directory)).await })
     }
 
     /// The identity in `key`, or else the local user's.

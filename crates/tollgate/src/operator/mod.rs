@@ -65,7 +65,7 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::HandOver(args) => hand_over::execute(args, &open()?, output).await,
             Command::Backup(args) => backup::execute(args, &open()?, output).await,
             Command::Restore(args) => restore::execute(args, &open()?, output),
-            Command::Replace(args) => replace::execute(args, open()?, output),
+            Command::Replace(args) => replace::execute(args, &open()?, output),
             Command::Vouch(args) => vouch::execute(args, &open()?, output).await,
             Command::Issue(args) => issue::execute(args, &open()?, output).await,
             Command::Register(args) => register::execute(args, &open()?, output).await,

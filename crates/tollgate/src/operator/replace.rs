@@ -1,10 +1,12 @@
 //! Replaces a lost replica.
 //!
 //! To Raft nothing happens. The newcomer has its predecessor's number and key and an empty disk,
-//! which the rejoin rule makes safe, so it needs no quorum and no change of members.
+//! which the rejoin rule makes safe, so it needs no quorum and no change of members. A new address is
+//! signed, so that replicas can pass it on to each other and to parties.
 
 use std::fmt;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::ensure;
 use tollgate_wire::{Addresses, Founding, ReplicaId};
@@ -19,7 +21,7 @@ pub struct Args {
     #[arg(value_parser = replica_parser())]
     replica: ReplicaId,
 
-    /// Where the new one will listen, if not where the lost one did
+    /// Where the new one will listen, if not where the lost one did; it needs the operator's key
     #[arg(long, value_name = "HOST[:PORT]", value_parser = parse_host)]
     at: Option<Addresses>,
 }
@@ -33,20 +35,20 @@ struct Report {
     key: PathBuf,
 }
 
-pub fn execute(Args { replica, at }: Args, office: Office, output: Output) -> anyhow::Result<()> {
-    let Office { dir, mut cluster } = office;
+pub fn execute(Args { replica, at }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
+    let (dir, mut cluster) = (&office.dir, office.cluster.clone());
     // Two processes under one number could each vote in the same election.
     let is_lost = status::survey(&cluster).replicas[replica as usize].status.is_none();
     ensure!(is_lost, "replica {replica} is still running; stop it first");
 
-    let cluster_file = Founding::cluster_path(&dir);
-    let addresses = &mut cluster.replicas[replica as usize];
-    let moved = at.is_some_and(|at| std::mem::replace(addresses, at) != *addresses);
-    let address = addresses.parties.clone();
-    if moved {
+    let cluster_file = Founding::cluster_path(dir);
+    let moved = at.is_some();
+    if let Some(at) = at {
+        cluster.relocate(&office.operator()?, replica, at, SystemTime::now())?;
         cluster.write(&cluster_file)?;
     }
-    let key = Founding::replica_path(&dir, replica);
+    let address = cluster.replicas[replica as usize].parties.clone();
+    let key = Founding::replica_path(dir, replica);
     output.print(&Report { replica, address, moved, cluster_file, key })
 }
 
@@ -57,7 +59,7 @@ impl fmt::Display for Report {
             writeln!(
                 f,
                 "First copy {cluster_file} to every other replica. They take it up without a restart, \
-                 and from then on shut the lost one out. Parties can have it later."
+                 and from then on shut the lost one out. Parties learn the address from them."
             )?;
         }
         writeln!(

@@ -19,10 +19,11 @@ use tollgate_node::Probes;
 use tollgate_player::Honest;
 use tollgate_protocol::{Credits, Manifest, Side, Status, Tariff};
 use tollgate_server::{Batcher, Provider, Runner};
-use tollgate_wire::{Cluster, read_key};
+use tollgate_wire::read_key;
 
 use self::sales::{Meters, Sales};
 use crate::account::{self, Account};
+use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{RETRY, load};
 
@@ -85,10 +86,11 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
 
 /// Runs a server whose conduct is whatever `adapt` makes of the honest one.
 pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> anyhow::Result<()> {
-    let (cluster, provider, endpoint) =
-        (Cluster::read(&args.cluster)?, args.provider()?, args.endpoint()?);
+    let directory = link::directory(&args.cluster, Some(&args.data))?;
+    let (provider, endpoint) = (args.provider()?, args.endpoint()?);
     tollgate_node::run_probed(args.http, async |probes, stop| {
-        let client = Client::connect(&cluster);
+        let client = Client::follow(&directory);
+        link::publish(probes, &client, &directory);
         let party = client.party(provider.identity.clone());
         let account = Account::publish(probes, &client, party.key());
         let (model, manifest) = load(&client, args.model.clone()).await?;
@@ -105,7 +107,7 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
             advocate: advocate.clone(),
             listen: args.listen,
             data: args.data.clone(),
-            cluster,
+            directory,
             provider,
             model,
             manifest,

@@ -17,7 +17,7 @@ use tollgate_model::Model;
 use tollgate_node::{Probes, Stop, in_bulkhead};
 use tollgate_protocol::Manifest;
 use tollgate_server::{Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
-use tollgate_wire::Cluster;
+use tollgate_wire::Directory;
 use tonic::transport::server::TcpIncoming;
 
 use crate::account::Account;
@@ -29,7 +29,7 @@ const CORES_A_THREAD: usize = 4;
 
 /// All that it takes to sell.
 pub struct Sales {
-    pub cluster: Cluster,
+    pub directory: Directory,
     pub provider: Provider,
     pub model: Arc<Model>,
     pub manifest: Manifest,
@@ -100,7 +100,7 @@ impl Sales {
         let outbox = FileOutbox::open(self.data.join("outbox"))
             .with_context(|| format!("cannot write in {}", self.data.display()))?;
         let config = Config {
-            client: Client::connect(&self.cluster),
+            client: Client::follow(&self.directory),
             manifest: self.manifest.clone(),
             endpoint: self.endpoint.clone(),
             runner: self.runner.clone(),

@@ -18,10 +18,11 @@ use tollgate_node::Probes;
 use tollgate_player::{Honest, Unfit};
 use tollgate_protocol::{Credits, Manifest, Refusal, Side, Status, Transcript};
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
-use tollgate_wire::{Cluster, read_key};
+use tollgate_wire::read_key;
 
 use self::bookmark::Bookmark;
 use crate::account::Account;
+use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{RETRY, load};
 
@@ -84,7 +85,9 @@ async fn start(
     args: Args,
     probes: &Probes,
 ) -> anyhow::Result<(Obligations, impl Future<Output = anyhow::Result<()>> + use<>)> {
-    let client = Client::connect(&Cluster::read(&args.cluster)?);
+    let directory = link::directory(&args.cluster, args.data.as_deref())?;
+    let client = Client::follow(&directory);
+    link::publish(probes, &client, &directory);
     let party = client.party(read_key(&args.key)?);
     let account = Account::publish(probes, &client, party.key());
     let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), client.cluster())?);

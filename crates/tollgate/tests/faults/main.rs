@@ -8,6 +8,7 @@ mod history;
 mod input;
 mod judges;
 mod losses;
+mod moves;
 mod operator;
 mod pauses;
 mod pruning;

@@ -10,20 +10,10 @@ use crate::losses::ELECTIONS;
 use crate::traffic::Traffic;
 use crate::{PATIENCE, until};
 
-/// The first of three free ports in a row.
-fn host(ports: &mut Ports) -> String {
-    loop {
-        let [first, _, last] = [(); 3].map(|()| ports.take().unwrap());
-        if last.port() == first.port() + 2 {
-            return first.to_string();
-        }
-    }
-}
-
 #[test]
 fn a_founded_cluster_comes_up_and_takes_the_operators_acts_only_with_the_operators_key() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
-    let (dir, hosts) = (dir.path(), ALL.map(|_| host(&mut ports)));
+    let (dir, hosts) = (dir.path(), ALL.map(|_| ports.take_run(3).unwrap().to_string()));
     let hosts = hosts.iter().map(String::as_str);
     let init: Vec<_> = ["init", "--retention=90s"].into_iter().chain(hosts).collect();
     assert!(operate(dir, &init[..5]).unwrap_err().contains("5 replicas"));
@@ -103,7 +93,7 @@ async fn two_lost_replicas_are_replaced_at_new_addresses_and_one_that_wakes_is_s
     traffic.flows().await;
 
     for replica in [sleeper, dead] {
-        let at = host(&mut judges.ports);
+        let at = judges.ports.take_run(3).unwrap().to_string();
         judges.operate(&["replace", &replica.to_string(), "--at", &at]).unwrap();
     }
     [sleeper, dead].into_iter().for_each(|replica| judges.boot(replica, Disk::Empty));

@@ -98,7 +98,7 @@ fn under_kills_every_request_gets_its_whole_answer_and_pays_for_it_once() {
 }
 
 /// Raises a flag however the scope ends, so that a failure does not leave the clients running.
-struct Raise<'a>(&'a AtomicBool);
+pub struct Raise<'a>(pub &'a AtomicBool);
 
 impl Drop for Raise<'_> {
     fn drop(&mut self) {

@@ -8,7 +8,7 @@ use crate::by_hand::Hand;
 use crate::local::Local;
 
 /// The answer's status, and who won its only game and how.
-fn verdict(answer: &Value) -> [&str; 3] {
+pub fn verdict(answer: &Value) -> [&str; 3] {
     let [game] = &answer["games"].as_array().unwrap()[..] else { panic!("{answer}") };
     [&answer["status"], &game["winner"], &game["by"]].map(|word| word.as_str().unwrap())
 }

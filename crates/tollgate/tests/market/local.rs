@@ -15,7 +15,7 @@ pub struct Local<'a> {
     pub roster: Roster,
     pub up: Child,
     /// The parent of the nodes that the test has restarted.
-    restarted: Supervisor,
+    pub restarted: Supervisor,
 }
 
 pub fn tollgate(dir: &Path, arguments: &str) -> Command {
@@ -54,6 +54,18 @@ pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
+/// Buys a short chat completion, and returns the body of the gateway's response.
+pub fn chat(roster: &Roster, server: &str) -> Value {
+    let Roster { gateway, api_key, model, .. } = roster;
+    let messages = json!([{"role": "user", "content": "What is the capital of France?"}]);
+    let request = json!({"model": model, "messages": messages, "max_tokens": 12,
+            "temperature": 0, "provider": {"only": [server]}});
+    let post = agent().post(format!("{gateway}/chat/completions"));
+    let response =
+        post.header("Authorization", format!("Bearer {api_key}")).send(request.to_string());
+    serde_json::from_str(&response.unwrap().body_mut().read_to_string().unwrap()).unwrap()
+}
+
 impl<'a> Local<'a> {
     pub fn up(dir: &'a Path, flags: &str) -> Self {
         Self::start(dir, tollgate(dir, &format!("up --port 0 {flags}")).stdout(Stdio::null()))
@@ -74,12 +86,16 @@ impl<'a> Local<'a> {
 
     /// Kills a node without warning, and empties its disk.
     pub fn wipe(&mut self, name: &str) {
+        self.kill(name);
+        fs::remove_dir_all(&self.node(name).data).unwrap();
+    }
+
+    pub fn kill(&mut self, name: &str) {
         let node = self.node(name).clone();
         if self.restarted.kill(name).is_err() {
             signal(node.pid, Signal::KILL);
         }
         eventually("the node is gone", || (!is_listening(&node)).then_some(()));
-        fs::remove_dir_all(&node.data).unwrap();
     }
 
     /// Runs a dead node's `argv` and any `more`, until it is ready.
@@ -100,16 +116,8 @@ impl<'a> Local<'a> {
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
-    /// Buys a short chat completion, and returns the body of the gateway's response.
     pub fn chat(&self, server: &str) -> Value {
-        let Roster { gateway, api_key, model, .. } = &self.roster;
-        let messages = json!([{"role": "user", "content": "What is the capital of France?"}]);
-        let request = json!({"model": model, "messages": messages, "max_tokens": 12,
-            "temperature": 0, "provider": {"only": [server]}});
-        let post = agent().post(format!("{gateway}/chat/completions"));
-        let response =
-            post.header("Authorization", format!("Bearer {api_key}")).send(request.to_string());
-        serde_json::from_str(&response.unwrap().body_mut().read_to_string().unwrap()).unwrap()
+        chat(&self.roster, server)
     }
 
     /// The same, for its id alone.

@@ -7,6 +7,7 @@ mod failover;
 mod games;
 mod local;
 mod monitoring;
+mod moves;
 mod newcomers;
 mod obligations;
 mod people;

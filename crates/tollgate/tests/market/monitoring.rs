@@ -25,7 +25,7 @@ fn metrics(local: &Local, node: &str) -> String {
     get(&format!("{}/metrics", local.node(node).http)).unwrap().1
 }
 
-fn level(local: &Local, node: &str, name: &str) -> f64 {
+pub fn level(local: &Local, node: &str, name: &str) -> f64 {
     let (metrics, start) = (metrics(local, node), format!("tollgate_{name} "));
     metrics.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse().unwrap()
 }

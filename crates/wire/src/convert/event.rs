@@ -9,7 +9,6 @@ use crate::proto::event::Kind;
 use crate::{Bulletin, Pulse, proto};
 
 messages! {
-    Pulse => Pulse { term, leader, now }
     Bulletin => Bulletin { cursor, now, gap, events }
     Topics => Topics { claims, games, settlements, servers }
     Transcript => Transcript {
@@ -17,6 +16,19 @@ messages! {
     }
     Task => Task { prompt_len, prompt_root, sampling, stop, max_tokens }
     Sampling => Sampling { temperature_q16, top_p_q16, seed }
+}
+
+/// Relocations only ride on a pulse. The two ends of the service put them on and take them off.
+impl Convert<proto::Pulse> for Pulse {
+    fn to_proto(&self) -> proto::Pulse {
+        let Self { term, leader, now } = *self;
+        proto::Pulse { term, leader, now: now.to_proto(), relocations: vec![] }
+    }
+
+    fn from_proto(pulse: proto::Pulse) -> Converted<Self> {
+        let proto::Pulse { term, leader, now, relocations: _ } = pulse;
+        Ok(Self { term, leader, now: get(now)? })
+    }
 }
 
 macro_rules! events {

@@ -1,0 +1,47 @@
+//! Replicas tell each other where the operator has moved them.
+//!
+//! Each call carries news both ways. So a replica with an old cluster file, which can call nobody,
+//! is told by those who call it, and a newcomer makes itself known to those who have yet to hear.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use tollgate_wire::Directory;
+
+use super::AddressBook;
+use crate::ReplicaId;
+use crate::host::Link;
+use crate::peer::proto::Relocations;
+use crate::peer::proto::peer_client::PeerClient;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Swaps news with `peer`, for ever.
+pub async fn with(peer: ReplicaId, book: &AddressBook, directory: &Directory) {
+    loop {
+        let route = book.route(peer).expect("the book has every replica");
+        let mut client = PeerClient::new(route.channels[Link::Control as usize].clone());
+        if let Ok(Ok(reply)) = timeout(CALL_TIMEOUT, client.gossip(tell(directory))).await {
+            hear(directory, reply.into_inner()).await;
+        }
+        sleep(INTERVAL).await;
+    }
+}
+
+pub fn tell(directory: &Directory) -> Relocations {
+    Relocations { relocations: directory.tell() }
+}
+
+pub async fn hear(directory: &Directory, Relocations { relocations }: Relocations) {
+    if relocations != directory.tell() {
+        off_thread(directory, move |directory| directory.hear(&relocations)).await;
+    }
+}
+
+/// Runs `work`, which may wait for a disk, where it cannot hold up Raft.
+pub async fn off_thread(directory: &Directory, work: impl FnOnce(&Directory) + Send + 'static) {
+    let directory = directory.clone();
+    // It fails only when the runtime is shutting down.
+    let _ = tokio::task::spawn_blocking(move || work(&directory)).await;
+}
