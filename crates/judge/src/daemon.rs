@@ -176,6 +176,7 @@ fn run(
     let workers = cores().div_ceil(2);
     let (consensus, parties) =
         (runtime("consensus", workers.min(2))?, runtime("parties", workers)?);
+    let operators = runtime("http", 1)?;
     let book = consensus.block_on(async { AddressBook::new(&cluster, &secrets) });
     let book = Arc::new(book.map_err(misconfigured)?);
     let (state, log) = (data.join("state"), data.join("log"));
@@ -196,7 +197,7 @@ fn run(
     let for_peers = Listener::for_few(register(&consensus, listeners.peers)?);
     let for_parties =
         Listener::for_many(register(&parties, listeners.parties)?, PARTIES_ROOM_BYTES);
-    let for_http = Listener::for_few(register(&parties, listeners.http)?);
+    let for_http = Listener::for_few(register(&operators, listeners.http)?);
     let peers = consensus.spawn(serve_peers(
         replica.clone(),
         book.clone(),
@@ -212,14 +213,14 @@ fn run(
     let _ = started.send(replica.clone());
     let serving_parties =
         serve_parties(replica.clone(), directory, secrets.party_tls(), for_parties);
-    let serving_http = axum::serve(for_http, http::routes(replica.clone(), &probes));
+    let routes = http::routes(replica.clone(), &probes);
+    operators.spawn(tollgate_listener::http::serve(for_http, routes, std::future::pending()));
     let why = parties.block_on(async {
         tokio::select! {
             biased;
             why = replica.stopped() => why,
             Ok(Err(error)) = peers => misconfigured(error),
             Err(error) = serving_parties => misconfigured(error),
-            Err(error) = serving_http => misconfigured(error),
         }
     });
     replica.halt.stop(why.clone());

@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Path, Request, State};
-use axum::http::{StatusCode, Version};
-use axum::middleware::map_request;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
@@ -28,15 +27,6 @@ pub(crate) fn routes(replica: Replica, probes: &Probes) -> Router {
         .route("/v1/answers/{id}", get(answer))
         .with_state(replica)
         .merge(probes.router())
-        .layer(map_request(one_at_a_time))
-}
-
-/// The door counts connections here, which bounds nothing if one can have hundreds of replies.
-async fn one_at_a_time(request: Request) -> Result<Request, Failure> {
-    match request.version() {
-        Version::HTTP_2 => Err(failure(StatusCode::HTTP_VERSION_NOT_SUPPORTED, "use HTTP/1.1")),
-        _ => Ok(request),
-    }
 }
 
 fn failure(status: StatusCode, why: impl ToString) -> Failure {

@@ -34,7 +34,7 @@ impl Owner {
         })
     }
 
-    fn is_stranger(self) -> bool {
+    pub(crate) fn is_stranger(self) -> bool {
         matches!(self, Self::Stranger(_))
     }
 }
@@ -101,6 +101,10 @@ impl<T> Books<T> {
             self.holdings.remove(&owner);
         }
         Some((handle, bytes))
+    }
+
+    pub fn owner(&self, tab: TabNo) -> Option<Owner> {
+        self.tabs.get(&tab).map(|(owner, _)| *owner)
     }
 
     pub fn transfer(&mut self, tab: TabNo, owner: Owner) {

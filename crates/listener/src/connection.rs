@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
 use tonic::transport::server::Connected;
 
 use crate::Tab;
@@ -18,6 +19,8 @@ pub struct Connection {
     pub(crate) stream: TcpStream,
     pub(crate) eviction: Arc<Eviction>,
     pub(crate) tab: Tab,
+    /// Its place among its listener's open files, which it keeps even after an eviction.
+    pub(crate) file: Option<OwnedSemaphorePermit>,
 }
 
 impl Connection {

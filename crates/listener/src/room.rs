@@ -25,11 +25,7 @@ impl Room {
     /// Its connections hold at most `bytes`, and take at most half of the process's files.
     /// Strangers can count on `strangers_bytes` of that, and the others on the rest.
     pub fn new(bytes: usize, strangers_bytes: usize) -> Self {
-        let most = getrlimit(Resource::Nofile).maximum;
-        // Where this is not allowed, there is merely room for fewer.
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize;
-        let connection_bytes = CONNECTION_BYTES.max(bytes / files * 2);
+        let connection_bytes = CONNECTION_BYTES.max(bytes / files() * 2);
         let books = Arc::new(Books::new(bytes, strangers_bytes).into());
         Self { books, connection_bytes, capacity: bytes / connection_bytes }
     }
@@ -55,6 +51,14 @@ impl Room {
         let _ = stream.set_nodelay(true);
         let (tab, eviction) = Tab::open(&self.books, owner);
         tab.adjust(0, self.connection_bytes);
-        Connection { stream, eviction, tab }
+        Connection { stream, eviction, tab, file: None }
     }
+}
+
+/// Lets the process open as many files as it may, and says how many that is.
+pub(crate) fn files() -> usize {
+    let most = getrlimit(Resource::Nofile).maximum;
+    // Where this is not allowed, there is merely room for fewer.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as usize
 }

@@ -4,12 +4,14 @@ use std::any::Any;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tonic::transport::server::TlsConnectInfo;
 
 use crate::Owner;
 use crate::books::{Books, TabNo};
+use crate::grpc::FRAME_BYTES;
 
 pub(crate) type SharedBooks = Arc<Mutex<Books<Arc<Eviction>>>>;
 
@@ -38,6 +40,11 @@ impl Tab {
         under_tls.or_else(|| extensions.get()).expect("it came through a listener")
     }
 
+    /// Who answers for the connection, unless it has ended.
+    pub fn owner(&self) -> Option<Owner> {
+        self.books.lock().owner(self.number)
+    }
+
     /// The connection has proved whose it is.
     pub fn identify(&self, owner: Owner) {
         self.books.lock().transfer(self.number, owner);
@@ -52,6 +59,12 @@ impl Tab {
     pub fn charge(&self, bytes: usize) -> Charge {
         self.adjust(0, bytes);
         Charge { tab: self.clone(), bytes: bytes.into() }
+    }
+
+    /// `bytes`, charged for until the last copy of them is dropped. `with` is kept as long.
+    pub(crate) fn charge_until_sent(&self, bytes: Bytes, with: impl Send + 'static) -> Bytes {
+        let _kept = (self.charge(bytes.len() + FRAME_BYTES), with);
+        Bytes::from_owner(Unsent { bytes, _kept })
     }
 
     pub(crate) fn adjust(&self, from: usize, to: usize) {
@@ -88,6 +101,17 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.set(0);
+    }
+}
+
+struct Unsent<K> {
+    bytes: Bytes,
+    _kept: K,
+}
+
+impl<K> AsRef<[u8]> for Unsent<K> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 

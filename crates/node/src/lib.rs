@@ -9,19 +9,24 @@ use std::time::Duration;
 
 use anyhow::Context;
 use axum::Router;
-use axum::serve::ListenerExt;
 pub use bulkhead::{abort_on_panic, in_bulkhead};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 pub use logs::start_logging;
 pub use probes::Probes;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
+use tollgate_listener::Listener;
+pub use tollgate_listener::http::serve;
 
 /// Raft logs every retry as an error. The judge reports what matters of that itself.
 const DEFAULT_LOG: &str = "warn,openraft=off,tollgate=info";
 /// How long a role that is asked to stop may go on with the work under way.
 const DRAIN: Duration = Duration::from_secs(30);
+/// What the connections to a server's, a gateway's or an explorer's main port may hold together.
+const PUBLIC_ROOM_BYTES: usize = 256 << 20;
+/// Connections that the kernel keeps until they are accepted. Past that, a caller waits a second.
+const BACKLOG: u32 = 4096;
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 /// Resolves once the process has been asked to stop.
@@ -37,7 +42,7 @@ pub fn run_probed<W: Future<Output = anyhow::Result<()>>>(
 ) -> anyhow::Result<()> {
     run(async {
         let (stop, probes) = (stop_signal()?.boxed().shared(), Probes::default());
-        tokio::spawn(serve_probes(listen(http).await?.into_std()?, probes.router()));
+        tokio::spawn(serve_probes(bind(http)?.into_std()?, probes.router()));
         let work = tokio::select! {
             work = start(&probes, stop.clone()) => work?,
             () = stop.clone() => return Ok(()),
@@ -57,12 +62,12 @@ pub fn run_probed<W: Future<Output = anyhow::Result<()>>>(
     })
 }
 
-/// Anyone may call this port, so it gets a thread of its own.
+/// Serves a role's health and metrics for ever. Anyone may call them, so they get a thread of their own.
 async fn serve_probes(socket: std::net::TcpListener, router: Router) {
     loop {
         let (socket, router) = (socket.try_clone(), router.clone());
         let serving = async {
-            serve(socket?.try_into()?, router, std::future::pending()).await;
+            serve(Listener::for_few(socket?.try_into()?), router, std::future::pending()).await;
             Ok(())
         };
         if let Err(error) = in_bulkhead("probes", 1, serving).await {
@@ -94,19 +99,18 @@ pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()> + use<>> {
     })
 }
 
-/// Listens at `address`, or says why not.
-pub async fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
-    let context = || format!("cannot listen at {address}; stop what is there, or choose another");
-    TcpListener::bind(address).await.with_context(context)
+/// Opens a role's main port at `address`, or says why not.
+pub fn listen(address: SocketAddr) -> anyhow::Result<Listener> {
+    Ok(Listener::for_many(bind(address)?, PUBLIC_ROOM_BYTES))
 }
 
-/// Serves `router` until `stop` resolves, and then until the requests under way are answered.
-pub async fn serve(
-    listener: TcpListener,
-    router: Router,
-    stop: impl Future<Output = ()> + Send + 'static,
-) {
-    // Streamed tokens are small writes, which must not wait for one another.
-    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
-    let _ = axum::serve(listener, router).with_graceful_shutdown(stop).await;
+fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let context = || format!("cannot listen at {address}; stop what is there, or choose another");
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    bind().with_context(context)
 }

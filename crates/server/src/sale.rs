@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Excerpt, Fund,
@@ -53,21 +53,21 @@ struct Cost {
 }
 
 impl Sale {
-    pub async fn make(self) {
-        let last = self.serve().await.map_or_else(Delivery::Declined, Delivery::Receipt);
+    /// `funded` is told once the user is known to be good for the price.
+    pub async fn make(self, funded: oneshot::Sender<()>) {
+        let last = self.serve(funded).await.map_or_else(Delivery::Declined, Delivery::Receipt);
         self.shared.forget(&self.order);
         self.sender.send_modify(|deliveries| deliveries.push(last));
     }
 
-    async fn serve(&self) -> Result<Signed<Receipt>, Decline> {
+    async fn serve(&self, funded: oneshot::Sender<()>) -> Result<Signed<Receipt>, Decline> {
         let order = &self.order.body;
         let longest = Lengths { prompt: order.task.prompt_len, output: order.task.max_tokens };
         let tokens = u64::from(longest.prompt + longest.output);
         let risk = Risk { user: self.order.signer, price: order.tariff.price(longest), tokens };
         self.check_time(longest)?;
-        // Defence comes first: a forfeit costs a hundred times what a sale earns.
-        timeout(ADVOCATE_PATIENCE, self.shared.config.advocate.idle()).await.map_err(|_| BUSY)?;
         self.reserve_price(risk).await?;
+        let _ = funded.send(());
 
         let mut cost = Cost::default();
         let result = self.serve_on_trust(self.collateral(longest), &mut cost).await;
@@ -81,6 +81,8 @@ impl Sale {
         collateral: Credits,
         cost: &mut Cost,
     ) -> Result<Signed<Receipt>, Decline> {
+        // Defence comes first: a forfeit costs a hundred times what a sale earns.
+        timeout(ADVOCATE_PATIENCE, self.shared.config.advocate.idle()).await.map_err(|_| BUSY)?;
         let purchase = self.shared.config.client.answer(AnswerRef::Purchase(self.id));
         if let Some(earlier) = ask(&self.shared.customer_queries, purchase).await? {
             cost.unpaid_tokens = SPENT_NONCE_TOKENS;

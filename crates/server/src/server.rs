@@ -5,9 +5,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 use tollgate_advocate::{Advocate, Defence};
 use tollgate_client::Client;
@@ -15,8 +15,7 @@ use tollgate_protocol::{
     AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, Refusal, Signed, Terms, Token,
 };
 use tollgate_vm::tokens_root;
-use tollgate_wire::MAX_QUERIES;
-use tollgate_wire::market::Seller;
+use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
 use crate::exposure::Exposures;
 use crate::filing::refile;
@@ -25,8 +24,8 @@ use crate::sale::{BUSY, Sale};
 use crate::{Filing, Outbox, Provider, Runner};
 
 const PROVIDERS_OPENED_AT_ONCE: usize = 256;
-/// For strangers, and as many for customers. A defence must never wait behind them for its own.
-const QUERIES_AT_ONCE: usize = MAX_QUERIES * 3 / 8;
+/// For strangers, and as many for customers. The port lets no more orders than this be checked at once.
+const QUERIES_AT_ONCE: usize = MAX_CHECKS;
 const HOUSEKEEPING: Duration = Duration::from_secs(10);
 
 /// All that a server is made of.
@@ -153,7 +152,12 @@ impl Server {
         let _ = self.0.sales.subscribe().wait_for(BTreeMap::is_empty).await;
     }
 
-    fn join_or_start(&self, order: Signed<Order>, prompt: Vec<Token>) -> Result<Sent, Decline> {
+    fn join_or_start(
+        &self,
+        order: Signed<Order>,
+        prompt: Vec<Token>,
+        funded: oneshot::Sender<()>,
+    ) -> Result<Sent, Decline> {
         let shared = &self.0;
         shared.check(&order, &prompt)?;
         let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
@@ -167,7 +171,7 @@ impl Server {
                 sales.insert(key, (id, deliveries.clone()));
                 let sale =
                     Sale { shared: shared.clone(), id, order, prompt: prompt.into(), sender };
-                tokio::spawn(sale.make());
+                tokio::spawn(sale.make(funded));
                 found = Ok(deliveries);
             }
             false
@@ -177,16 +181,24 @@ impl Server {
 }
 
 impl Seller for Server {
-    /// The sale goes on if the stream is dropped: the user has signed, and the work is begun.
     fn sell(&self, order: Signed<Order>, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        self.take(order, prompt).deliveries
+    }
+}
+
+impl OrderTaker for Server {
+    /// The sale goes on if the stream is dropped: the user has signed, and the work is begun.
+    fn take(&self, order: Signed<Order>, prompt: Vec<Token>) -> TakenOrder {
         let next = async |(mut deliveries, place): (Sent, usize)| {
             let delivery = deliveries.wait_for(|all| place < all.len()).await.ok()?[place].clone();
             Some((delivery, (deliveries, place + 1)))
         };
-        match self.join_or_start(order, prompt) {
+        let (funded, is_funded) = oneshot::channel();
+        let deliveries = match self.join_or_start(order, prompt, funded) {
             Ok(deliveries) => stream::unfold((deliveries, 0), next).boxed(),
             Err(decline) => stream::iter([Delivery::Declined(decline)]).boxed(),
-        }
+        };
+        TakenOrder { is_funded: is_funded.map(|sent| sent.is_ok()).boxed(), deliveries }
     }
 }
 

@@ -46,7 +46,7 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::follow(&directory);
         link::publish(probes, &client, &directory);
-        let pages = tollgate_node::listen(args.listen).await?;
+        let pages = tollgate_node::listen(args.listen)?;
 
         let explorer = Explorer::start(client.clone(), config);
         let (counted, help) = (explorer.clone(), "Lookups at the judge on behalf of browsers");

@@ -56,7 +56,7 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::follow(&directory);
         link::publish(probes, &client, &directory);
-        let api = tollgate_node::listen(args.listen).await?;
+        let api = tollgate_node::listen(args.listen)?;
         let manifest = client.models().await.into_iter().rfind(|manifest| manifest.name == title);
         let manifest = manifest.with_context(|| format!("ask the operator to register {title}"))?;
         ensure!(

@@ -18,11 +18,12 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use axum::response::Response;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tollgate_catalog::Tokenizer;
 use tollgate_client::Client;
+use tollgate_listener::{Owner, Tab, Turns};
 use tollgate_protocol::{Identity, Tariff};
 
 use self::completion::Completion;
@@ -68,6 +69,8 @@ pub struct Gateway {
     directory: Directory,
     nonces: Nonces,
     requests: Arc<Semaphore>,
+    /// For parsing and tokenising, which can take a core for a second.
+    reading: Arc<Turns>,
     on_purchase: Observer,
 }
 
@@ -77,10 +80,12 @@ impl Gateway {
         let Config { buyer, tokenizer, users, ceiling, seed, on_purchase } = config;
         let directory = Directory::new(buyer.manifest().root(), ceiling);
         directory.update(client.offers().await);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let gateway = Arc::new(Self {
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
             nonces: Nonces::new(seed),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS)),
+            reading: Turns::new(cores.div_ceil(2), 0, cores),
             buyer,
             tokenizer,
             directory,
@@ -93,7 +98,7 @@ impl Gateway {
     /// The API, under `/v1`.
     pub fn router(self: Arc<Self>) -> Router {
         let completes = |endpoint| {
-            post(move |gateway, headers, body| complete(gateway, endpoint, headers, body))
+            post(move |gateway, tab, headers, body| complete(gateway, endpoint, tab, headers, body))
         };
         Router::new()
             .route("/v1/chat/completions", completes(Endpoint::Chat))
@@ -142,10 +147,14 @@ impl Gateway {
 async fn complete(
     State(gateway): State<Arc<Gateway>>,
     endpoint: Endpoint,
+    tab: Option<Extension<Tab>>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, ApiError> {
     let user = gateway.user(&headers)?.clone();
+    // From here on, no number of strangers can evict this connection.
+    let owner = Owner::Party(user.key());
+    tab.inspect(|tab| tab.identify(owner));
     let full = |_| ApiError::unavailable("overloaded", "the gateway is full; try again shortly");
     let permit = gateway.requests.clone().try_acquire_owned().map_err(full)?;
     let body = tokio::time::timeout(UPLOAD, axum::body::to_bytes(body, MAX_BODY_BYTES)).await;
@@ -154,7 +163,10 @@ async fn complete(
         return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message));
     };
     let (reader, text) = (gateway.clone(), body.clone());
+    let turn = gateway.reading.take(owner).await;
     let read = tokio::task::spawn_blocking(move || {
+        // The work goes on if the client hangs up, so it keeps its turn.
+        let _turn = turn;
         let request = Request::parse(endpoint, &text)?;
         reader.describe(&request.model)?;
         completion::prompt_tokens(&reader, &request.prompt).map(|prompt| (request, prompt))

@@ -7,14 +7,17 @@ use anyhow::{Context, Result};
 use tokio::net::TcpListener;
 use tollgate_adversary::{Cheat, Forger};
 use tollgate_advocate::Advocate;
+use tollgate_listener::Listener;
 use tollgate_protocol::Credits;
 use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
-use tonic::transport::server::TcpIncoming;
 
 use super::dam::Dam;
 use super::{ShareOptions, Stage, Troupe};
 use crate::control::{Filed, Note, Stub};
 use crate::plan::{Member, Share, TARIFF};
+
+/// One port takes the orders of all the share's servers.
+const ROOM_BYTES: usize = 2 << 30;
 
 pub async fn start(
     stage: &Stage,
@@ -69,8 +72,7 @@ pub async fn start(
     };
     let server =
         Server::open(config, stage.members.iter().enumerate().map(provider).collect()).await?;
-    let service = tollgate_wire::market::service(Arc::new(server));
-    let orders = TcpIncoming::from(orders).with_nodelay(Some(true));
-    tokio::spawn(tollgate_wire::server().serve_with_incoming(service, orders));
+    let orders = Listener::for_many(orders, ROOM_BYTES);
+    tokio::spawn(tollgate_wire::market::serve(orders, Arc::new(server), std::future::pending()));
     Ok(Box::new(move || advocate.stats().replays))
 }

@@ -18,7 +18,6 @@ use tollgate_node::{Probes, Stop, in_bulkhead};
 use tollgate_protocol::Manifest;
 use tollgate_server::{Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
 use tollgate_wire::Directory;
-use tonic::transport::server::TcpIncoming;
 
 use crate::account::Account;
 use crate::obligations::Obligations;
@@ -96,7 +95,7 @@ impl Sales {
     }
 
     async fn sell(self: Arc<Self>, stop: Stop) -> anyhow::Result<()> {
-        let orders = tollgate_node::listen(self.listen).await?;
+        let orders = tollgate_node::listen(self.listen)?;
         let outbox = FileOutbox::open(self.data.join("outbox"))
             .with_context(|| format!("cannot write in {}", self.data.display()))?;
         let config = Config {
@@ -114,9 +113,7 @@ impl Sales {
         self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
         let key = self.provider.identity.key();
         tracing::info!(%key, model = self.manifest.name, address = %self.listen, "selling");
-        let service = tollgate_wire::market::service(Arc::new(server.clone()));
-        let orders = TcpIncoming::from(orders).with_nodelay(Some(true));
-        tollgate_wire::server().serve_with_incoming_shutdown(service, orders, stop).await?;
+        tollgate_wire::market::serve(orders, Arc::new(server.clone()), stop).await;
         server.drained().await;
         Ok(())
     }

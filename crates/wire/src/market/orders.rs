@@ -1,0 +1,96 @@
+//! The server's end: the port at which anyone may send orders.
+//!
+//! A signature, and a query for the signer's balance, are all that tell a customer from a flood. So
+//! orders take turns at those checks, and a connection that has brought a funded order belongs to
+//! that user from then on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use tokio::time::timeout;
+use tollgate_listener::{Listener, Owner, Tab, Turns, http2};
+use tollgate_protocol::{Decline, Delivery, Order, Signed, Token};
+use tonic::{Request, Response, Status};
+
+use crate::convert::Convert;
+use crate::proto::seller_server::{self, SellerServer};
+use crate::proto::{self, SellRequest};
+
+/// Room for the longest prompt.
+const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// The most orders that are being checked at once. Strangers have a third of these places.
+pub const MAX_CHECKS: usize = 384;
+/// The most of them for one user, or for one stranger's address.
+const CHECKS_PER_OWNER: usize = 64;
+/// How long an order may wait for its turn.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
+const BUSY: Decline = Decline::Busy { retry_after_ms: 1000 };
+
+/// A server, as its port sees it.
+pub trait OrderTaker: Send + Sync {
+    /// Starts on `order`.
+    fn take(&self, order: Signed<Order>, prompt: Vec<Token>) -> TakenOrder;
+}
+
+/// An order that a server has started on.
+pub struct TakenOrder {
+    /// Resolves when the checks are over, with whether the order is new and its user can pay.
+    pub is_funded: BoxFuture<'static, bool>,
+    /// What the buyer is sent.
+    pub deliveries: BoxStream<'static, Delivery>,
+}
+
+/// Takes orders until `stop` resolves, and then until their buyers have been answered.
+pub async fn serve(
+    listener: Listener,
+    server: Arc<dyn OrderTaker>,
+    stop: impl Future<Output = ()>,
+) {
+    let turns = Turns::new(CHECKS_PER_OWNER, MAX_CHECKS / 3, MAX_CHECKS / 3 * 2);
+    let service =
+        SellerServer::new(Edge { server, turns }).max_decoding_message_size(MAX_REQUEST_BYTES);
+    http2::serve(listener, service, MAX_REQUEST_BYTES, stop).await;
+}
+
+/// Translates between protobuf and an [`OrderTaker`].
+struct Edge {
+    server: Arc<dyn OrderTaker>,
+    turns: Arc<Turns>,
+}
+
+#[tonic::async_trait]
+impl seller_server::Seller for Edge {
+    type SellStream = BoxStream<'static, Result<proto::Delivery, Status>>;
+
+    async fn sell(
+        &self,
+        request: Request<SellRequest>,
+    ) -> Result<Response<Self::SellStream>, Status> {
+        let tab = Tab::of(request.extensions()).clone();
+        let SellRequest { order, prompt } = request.into_inner();
+        let order: Signed<Order> = borsh::from_slice(&order)
+            .map_err(|_| Status::invalid_argument("`order` is not a signed order in Borsh"))?;
+        let _waiting = tab.charge(prompt.capacity() * size_of::<Token>());
+        let owner = tab.owner().ok_or_else(|| Status::cancelled("the connection has ended"))?;
+
+        let deliveries = match timeout(QUEUE_TIMEOUT, self.turns.take(owner)).await {
+            Err(_) => stream::iter([Delivery::Declined(BUSY)]).boxed(),
+            Ok(turn) => {
+                let user = Owner::Party(order.signer);
+                let TakenOrder { is_funded, deliveries } = self.server.take(order, prompt);
+                // The checks go on if the caller hangs up, so they keep their turn.
+                tokio::spawn(async move {
+                    if is_funded.await {
+                        tab.identify(user);
+                    }
+                    drop(turn);
+                });
+                deliveries
+            }
+        };
+        Ok(Response::new(deliveries.map(|delivery| Ok(delivery.to_proto())).boxed()))
+    }
+}

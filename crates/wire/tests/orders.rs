@@ -1,0 +1,68 @@
+//! A server's port under a flood of orders.
+
+use std::future::{pending, ready};
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, stream};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tollgate_listener::Listener;
+use tollgate_protocol::{
+    ClusterId, Credits, Decline, Delivery, Identity, LogTime, Order, PartyKey, Sampling, Signed,
+    Tariff, Task, Token,
+};
+use tollgate_vm::tokens_root;
+use tollgate_wire::market::{
+    Connections, MAX_CHECKS, OrderTaker, Reach, Sellers, TakenOrder, serve,
+};
+use tollgate_wire::new_identity;
+
+/// A server whose judge knows one customer, and never answers about anyone else.
+struct Doubter {
+    customer: PartyKey,
+    in_doubt: watch::Sender<usize>,
+}
+
+impl OrderTaker for Doubter {
+    fn take(&self, order: Signed<Order>, _: Vec<Token>) -> TakenOrder {
+        if order.signer == self.customer {
+            let deliveries = stream::iter([Delivery::Declined(Decline::NotOffered)]).boxed();
+            return TakenOrder { is_funded: ready(true).boxed(), deliveries };
+        }
+        self.in_doubt.send_modify(|count| *count += 1);
+        TakenOrder { is_funded: pending().boxed(), deliveries: stream::empty().boxed() }
+    }
+}
+
+fn order(user: &Identity) -> Signed<Order> {
+    let (prompt_root, sampling) = (tokens_root(&[1]), Sampling::GREEDY);
+    let order = Order {
+        nonce: [0; 16],
+        server: user.key(),
+        model: prompt_root,
+        task: Task { prompt_len: 1, prompt_root, sampling, stop: vec![], max_tokens: 1 },
+        tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
+        expires_at: LogTime(0),
+    };
+    user.sign(ClusterId([0; 32]), order)
+}
+
+#[tokio::test]
+async fn strangers_orders_wait_for_each_other_and_a_customers_do_not_wait_for_them() {
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", socket.local_addr().unwrap());
+    let (customer, stranger) = (new_identity(), new_identity());
+    let server = Arc::new(Doubter { customer: customer.key(), in_doubt: <_>::default() });
+    tokio::spawn(serve(Listener::for_many(socket, 64 << 20), server.clone(), pending()));
+    let [known, unknown] = [(); 2].map(|()| Connections::new(Reach::anywhere()).at(&endpoint));
+    let buy = async || known.sell(order(&customer), vec![1]).next().await;
+    assert_eq!(buy().await, Some(Delivery::Declined(Decline::NotOffered)));
+
+    let flood = stream::select_all((0..1000).map(|_| unknown.sell(order(&stranger), vec![1])));
+    let declined: Vec<_> = flood.collect().await;
+    let in_doubt = *server.in_doubt.borrow();
+    assert!(in_doubt > 0 && in_doubt <= MAX_CHECKS / 3);
+    assert_eq!(declined.len(), 1000 - in_doubt);
+    assert!(declined.iter().all(|it| matches!(it, Delivery::Declined(Decline::Busy { .. }))));
+    assert_eq!(buy().await, Some(Delivery::Declined(Decline::NotOffered)));
+}
