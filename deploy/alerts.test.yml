@@ -106,3 +106,22 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="LogTimeSlow"}', value: 1}
+
+  - name: slow checks, on a quiet machine and on a noisy one
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_judge_metered_check_seconds{instance="quiet"}', values: 0.0011+0x10}
+      - {series: 'tollgate_judge_checks_slow_total{instance="quiet"}', values: 0+8x10}
+      - {series: 'tollgate_judge_check_time_seconds{instance="quiet"}', values: 0+8x10}
+      - {series: 'tollgate_judge_controls_slow_total{instance="quiet"}', values: 0+0x10}
+      - {series: 'tollgate_judge_control_time_seconds{instance="quiet"}', values: 0+1x10}
+      - {series: 'tollgate_judge_checks_slow_total{instance="noisy"}', values: 0+8x10}
+      - {series: 'tollgate_judge_check_time_seconds{instance="noisy"}', values: 0+8x10}
+      - {series: 'tollgate_judge_controls_slow_total{instance="noisy"}', values: 0+1x10}
+      - {series: 'tollgate_judge_control_time_seconds{instance="noisy"}', values: 0+1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="CheckOverLimit"}', value: 1}
+          - {labels: '{alertname="ChecksSlow"}', value: 1}

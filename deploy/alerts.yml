@@ -121,6 +121,23 @@ groups:
           summary: Log time runs at less than half speed, so every payment is late
           action: The judge is overloaded, or a disk is slow.
 
+      - alert: CheckOverLimit
+        expr: tollgate_judge_metered_check_seconds > 0.001 or tollgate_judge_disk_reads_in_checks_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A check on {{ $labels.instance }} cost over 1 ms by the work meter, or read the disk"
+          action: Look for an answer with hundreds of thousands of challengers. If there is none, report a bug.
+
+      - alert: ChecksSlow
+        expr: >
+          increase(tollgate_judge_checks_slow_total[1h]) >= 5
+          and rate(tollgate_judge_checks_slow_total[1h]) / rate(tollgate_judge_check_time_seconds[1h])
+          > 2 * rate(tollgate_judge_controls_slow_total[1h]) / rate(tollgate_judge_control_time_seconds[1h])
+        labels: {severity: warning}
+        annotations:
+          summary: "Checks on {{ $labels.instance }} pass 1 ms more often than its machine explains"
+          action: See whether the machine is short of memory. If not, report a bug.
+
   - name: tollgate
     rules:
       - alert: Down

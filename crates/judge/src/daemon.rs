@@ -29,8 +29,6 @@ pub struct Setup {
     pub data: PathBuf,
     /// See [`Config::log_retention_bytes`].
     pub log_retention_bytes: u64,
-    /// See [`Cpu::is_profiled`](crate::host::Cpu::is_profiled).
-    pub is_profiled: bool,
 }
 
 /// A replica's three sockets.
@@ -165,13 +163,13 @@ fn run(
     listeners: Listeners,
     started: &mpsc::Sender<Replica>,
 ) -> Result<Stopped, Stopped> {
-    let Setup { directory, secrets, data, log_retention_bytes, is_profiled } = setup;
+    let Setup { directory, secrets, data, log_retention_bytes } = setup;
     let cluster = directory.cluster();
     if secrets.judge().key() != cluster.genesis.judge {
         return Err(Stopped::Misconfigured("the key file is not one of this cluster's".to_owned()));
     }
     prepare_memory();
-    let threads = Threads::start(is_profiled).map_err(misconfigured)?;
+    let threads = Threads::start().map_err(misconfigured)?;
     // They share the cores with the rules and the signatures. More threads would only wake each other.
     let workers = cores().div_ceil(2);
     let (consensus, parties) =

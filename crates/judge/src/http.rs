@@ -41,6 +41,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
     let status = replica.status();
     let mut body = json!({
         "replica": replica.id,
+        "boot": format!("{:016x}", replica.host.boot.0),
         "role": status.role,
         "waiting_because": status.waiting_because,
         "term": status.term,

@@ -11,6 +11,7 @@
 //! | `reads`, `feed` | telling parties of the state |
 //! | `uplink` | whether a follower is of any use to them |
 //! | `halt`, `meters` | how a replica stops, and what it counts |
+//! | `timing` | what each check costs and takes |
 //! | [`host`] | all that the above need from a machine |
 //! | `os`, `daemon`, `door`, `http` | the real machine, the listeners, and who may stay connected |
 //!
@@ -36,6 +37,7 @@ mod rejoin;
 mod replica;
 mod state;
 mod ticker;
+mod timing;
 mod uplink;
 
 pub use backup::restore;

@@ -104,7 +104,6 @@ impl LocalJudge {
             secrets: self.secrets(id).clone(),
             data: self.data(id),
             log_retention_bytes: self.log_retention_bytes,
-            is_profiled: false,
         };
         let listeners = self.listeners[id as usize].try_clone();
         let listeners = listeners.map_err(|error| Stopped::Misconfigured(error.to_string()))?;

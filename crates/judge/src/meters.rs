@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::timing::Histogram;
+
 #[derive(Default)]
 pub(crate) struct Meter(AtomicU64);
 
@@ -41,10 +43,13 @@ macro_rules! meters {
         #[derive(Default)]
         pub(crate) struct Meters {
             $(pub $name: Meter,)*
+            /// The clock's readings of checks, and of the control loop.
+            pub checks: Histogram,
+            pub control: Histogram,
         }
 
         impl Meters {
-            pub fn read(&self) -> Vec<Reading> {
+            fn read_plain(&self) -> Vec<Reading> {
                 vec![$(Reading {
                     name: stringify!($name),
                     help: $help,
@@ -66,8 +71,38 @@ meters! {
     connection_bytes, false, "What parties' connections are charged for holding";
     dispute_bytes, false, "The memory that disputes take";
     largest_check_bytes, false, "The largest act applied";
-    slowest_check_us, false, "The most processor time that one act has taken, before the log or in the rules; unless checks are profiled, a long reading counts for what the same work took again, here or on most replicas";
-    longest_reading_us, false, "The same by the thread's clock alone, which includes interrupts and stops of a virtual processor";
-    profiled, false, "1 if checks are profiled, and otherwise 0";
-    doubted_readings, true, "Readings so long that the same work was timed again";
+    metered_check_us, false, "The dearest check by the work meter";
+    disk_reads_in_checks, true, "Rows that a check read from the disk because they had not been loaded; any is a bug";
+    rows_loaded, true, "Rows that were asked of the disk, or of its caches, before a check";
+    longest_load_us, false, "The longest that a check was held up by that";
+}
+
+/// The figures of one histogram, whose names begin with `one` or `many` and whose texts end in `what`.
+macro_rules! clock_readings {
+    ($histogram:expr, $one:literal, $many:literal, $what:literal) => {{
+        let summary = $histogram.summary();
+        [
+            (concat!($many, "_timed"), true, concat!("Readings of ", $what), summary.count),
+            (concat!($many, "_slow"), true, concat!("Readings over 1 ms of ", $what), summary.slow),
+            (
+                concat!($one, "_time_us"),
+                true,
+                concat!("Processor time in ", $what),
+                summary.total_us,
+            ),
+            (concat!($one, "_p50_us"), false, concat!("Median of ", $what), summary.p50_us),
+            (concat!($one, "_p9999_us"), false, concat!("p99.99 of ", $what), summary.p9999_us),
+            (concat!($one, "_max_us"), false, concat!("Longest of ", $what), summary.max_us),
+        ]
+        .map(|(name, is_total, help, value)| Reading { name, help, is_total, value })
+    }};
+}
+
+impl Meters {
+    pub fn read(&self) -> Vec<Reading> {
+        let mut readings = self.read_plain();
+        readings.extend(clock_readings!(self.checks, "check", "checks", "checks"));
+        readings.extend(clock_readings!(self.control, "control", "controls", "the control loop"));
+        readings
+    }
 }

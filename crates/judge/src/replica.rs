@@ -128,7 +128,6 @@ impl Replica {
         let sequencer = Sequencer::new(machine.clone());
         halt.spawn(forwarder.clone().run(peers.clone(), leadership.clone()));
         halt.spawn(reading);
-        halt.spawn(machine.clone().resolve_doubts(id, peers.clone()));
         halt.spawn(sequencer.clone().run(id, raft.clone(), leadership.clone()));
 
         let replica = Self(Arc::new(Parts {

@@ -3,6 +3,7 @@
 use blake3::IncrementCounter;
 use blake3::platform::{Platform, words_from_le_bytes_32};
 use bytemuck::Zeroable;
+use tollgate_meter::charge_hashes;
 
 use crate::Root;
 
@@ -29,6 +30,7 @@ impl Domain {
 
     /// The hash of one input.
     pub fn hash(&self, input: &[u8]) -> Root {
+        charge_hashes(1, input.len());
         Root::from(*blake3::keyed_hash(&self.0, input).as_bytes())
     }
 
@@ -38,6 +40,7 @@ impl Domain {
     /// to a tree with short leaves. A step proof is checked without it.
     pub fn hash_each<const N: usize>(&self, inputs: &[[u8; N]]) -> Vec<Root> {
         const { assert!(N.is_multiple_of(blake3::BLOCK_LEN) && N <= blake3::CHUNK_LEN) };
+        charge_hashes(inputs.len(), N);
         let (platform, key) = (Platform::detect(), words_from_le_bytes_32(&self.0));
         let mut roots = Vec::with_capacity(inputs.len());
         for inputs in inputs.chunks(BATCH) {

@@ -51,8 +51,12 @@ impl AnswerId {
         model: Root,
         task: &Task,
     ) -> Self {
-        let purchase = blake3::derive_key("tollgate 1 purchase", &encode(&(cluster, user, nonce)));
-        let mut id = blake3::derive_key("tollgate 1 answer", &encode(&(purchase, model, task)));
+        let hash = |context, bytes: Vec<u8>| {
+            tollgate_meter::charge_hashes(1, bytes.len());
+            blake3::derive_key(context, &bytes)
+        };
+        let purchase = hash("tollgate 1 purchase", encode(&(cluster, user, nonce)));
+        let mut id = hash("tollgate 1 answer", encode(&(purchase, model, task)));
         id[..Self::PURCHASE_BYTES].copy_from_slice(&purchase[..Self::PURCHASE_BYTES]);
         Self(id)
     }

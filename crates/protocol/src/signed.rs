@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
+use tollgate_meter::{Unit, charge, charge_hashes};
 
 use crate::{ClusterId, PartyKey, Refusal};
 
@@ -34,6 +35,7 @@ pub struct Signed<T> {
 impl<T: Signable> Signed<T> {
     /// Checks that `signer` signed `body` for `cluster`.
     pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
+        charge(Unit::Signature, 1);
         let (signature, digest) = (Signature::from_bytes(&self.signature), self.digest(cluster));
         let key = VerifyingKey::from_bytes(&self.signer.0);
         let is_valid = key.is_ok_and(|key| is_strictly_valid(&key, &digest, &signature));
@@ -61,6 +63,7 @@ fn digest<T: Signable>(cluster: ClusterId, signer: PartyKey, body: &T) -> [u8; 3
     let mut hasher = BufWriter::with_capacity(8 << 10, blake3::Hasher::new_derive_key(T::PURPOSE));
     let hashed = (cluster, signer, body).serialize(&mut hasher).and_then(|()| hasher.flush());
     hashed.expect("hashing cannot fail");
+    charge_hashes(1, hasher.get_ref().count() as usize);
     hasher.get_ref().finalize().into()
 }
 

@@ -1,5 +1,6 @@
 //! Stakes, offers and the operator's acts.
 
+use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{Credits, Fund, Funds, Manifest, Offer, PartyKey, Refusal, Terms};
 
 use crate::court::Court;
@@ -77,6 +78,8 @@ impl<S: Store> Court<S> {
                 Refusal::malformed("this model has another manifest, and games may rest on it")
             });
         }
+        // Each stage is an allocation of its own.
+        charge(Unit::CodedByte, manifest.graph.stages.len() * 128);
         self.head.models.push(manifest.clone());
         Ok(())
     }

@@ -1,22 +1,30 @@
 //! Filing a claim.
 
 use bytes::Bytes;
+use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
     AnswerNo, Done, Fund, Manifest, Piece, Refusal, Side, Status, Stream, Task, Token,
 };
 
-use crate::Quote;
 use crate::answer::Answer;
 use crate::court::Court;
 use crate::ledger::AccountNo;
 use crate::store::{Rows, Store, Table};
+use crate::{Observer, Quote};
 
 impl<S: Store> Court<S> {
-    pub fn claim(&mut self, signer: Option<AccountNo>, piece: &Piece) -> Result<Done, Refusal> {
+    pub fn claim(
+        &mut self,
+        signer: Option<AccountNo>,
+        piece: &Piece,
+        observer: &mut impl Observer,
+    ) -> Result<Done, Refusal> {
         let claim = &piece.claim;
         let (order, id) = (&claim.order.body, claim.order.id(self.genesis.cluster));
+        let earlier = self.purchased(id);
+        observer.loaded();
         // A retry must get its receipt even if the order has expired or the funds have gone since.
-        if let Some(earlier) = self.purchased(id) {
+        if let Some(earlier) = earlier {
             return if (earlier.id, Some(earlier.server), earlier.root) == (id, signer, claim.root) {
                 Ok(Done::Claimed(Box::new(earlier.receipt())))
             } else {
@@ -85,6 +93,8 @@ fn check_against(manifest: &Manifest, Piece { claim, chunks }: &Piece) -> Result
         return Err(Refusal::malformed("the output is empty, or longer than the order allows"));
     }
     for chunk in chunks {
+        // Once against the vocabulary, and once against the stop rule.
+        charge(Unit::CodedByte, 2 * size_of_val(&chunk.tokens[..]));
         manifest.admits_tokens(&chunk.tokens)?;
         let obeys = |(place, token)| stops(task, place, token) == (place + 1 == claim.output_len);
         if chunk.stream == Stream::Output && !chunk.placed().all(obeys) {

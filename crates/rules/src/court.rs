@@ -12,14 +12,14 @@ use crate::dispute::Dispute;
 use crate::drafts::Drafts;
 use crate::ledger::{AccountNo, Ledger};
 use crate::news::News;
-use crate::store::{FIRST_TOKENS, Rows, Store, Table};
+use crate::store::{FIRST_TOKENS, Metered, Rows, Store, Table};
 use crate::{ForeignStore, quote};
 
 /// Changes whenever rows, or what an entry does, change.
 pub const FORMAT: u32 = 13;
 
 pub(crate) struct Court<S> {
-    pub store: S,
+    pub store: Metered<S>,
     pub genesis: Genesis,
     pub head: Head,
     pub ledger: Ledger,
@@ -54,7 +54,8 @@ pub(crate) struct Head {
 pub(crate) struct ModelNo(u32);
 
 impl<S: Store> Court<S> {
-    pub fn open(mut store: S, genesis: &Genesis) -> Result<Self, ForeignStore> {
+    pub fn open(store: S, genesis: &Genesis) -> Result<Self, ForeignStore> {
+        let mut store = Metered(store);
         let identity = encode(&(FORMAT, genesis));
         match store.get(Table::Singles, b"genesis") {
             Some(found) if found != identity => return Err(ForeignStore),

@@ -141,6 +141,18 @@ impl Dispute {
         self.games.len() == 0
     }
 
+    /// Whether one check may read all its pages. It then reads at most eight rows: beside those, the
+    /// dispute's own, the answer's, and a signpost or a dissection.
+    pub fn is_small(&self) -> bool {
+        self.games.pages() + self.spots.pages() <= 5
+    }
+
+    /// About the size of its own row.
+    pub fn row_bytes(&self) -> usize {
+        let lists = size_of_val(&self.wagers[..]) + size_of_val(&self.stirred[..]);
+        size_of::<Self>() + lists + self.games.listed_bytes() + self.spots.listed_bytes()
+    }
+
     pub fn is_live(&self) -> bool {
         self.alarm.is_some()
     }

@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
-use tollgate_protocol::{AnswerNo, Root};
+use tollgate_meter::prepaid;
+use tollgate_protocol::{AnswerNo, MAX_ACT_BYTES, Root};
 
 use crate::spot::SpotNo;
-use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table};
+use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
 
 /// As many as the longest game has at the usual arity.
 const MOST_UNSAVED: usize = 12;
@@ -26,8 +27,9 @@ impl Dissections {
     }
 
     pub fn post(&mut self, store: &mut impl Store, no: AnswerNo, spot: SpotNo, roots: Arc<[Root]>) {
+        charge_cached_row(MAX_ACT_BYTES);
         if self.unsaved.len() == MOST_UNSAVED {
-            self.save_oldest(store, no);
+            prepaid(|| self.save_oldest(store, no));
         }
         self.unsaved_bytes += row_bytes(&roots);
         self.unsaved.push((spot, roots));
@@ -35,16 +37,19 @@ impl Dissections {
 
     /// The roots at a spot that has been dissected.
     pub fn get(&self, store: &impl Store, no: AnswerNo, spot: SpotNo) -> Option<Arc<[Root]>> {
-        match self.place(spot) {
-            Some(place) => Some(self.unsaved[place].1.clone()),
-            None => store.read_kept(Table::Dissections, &spot.key(no)),
-        }
+        let roots = match self.place(spot) {
+            Some(place) => self.unsaved[place].1.clone(),
+            None => prepaid(|| store.read_kept(Table::Dissections, &spot.key(no)))?,
+        };
+        charge_cached_row(row_bytes(&roots));
+        Some(roots)
     }
 
     pub fn remove(&mut self, store: &mut impl Store, no: AnswerNo, spot: SpotNo) {
+        charge_cached_row(0);
         match self.place(spot) {
             Some(place) => _ = self.take(place),
-            None => store.delete(Table::Dissections, &spot.key(no)),
+            None => prepaid(|| store.delete(Table::Dissections, &spot.key(no))),
         }
     }
 

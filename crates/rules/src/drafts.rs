@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AnswerId, CHUNK_TOKENS, Chunk, LogTime, Piece, Refusal, Root, Stream};
 
 use crate::ledger::AccountNo;
-use crate::packed;
+use crate::{Observer, packed};
 
 /// How long pieces wait for the rest of their claim.
 const LIFE_MS: u64 = 60_000;
@@ -64,9 +65,11 @@ impl Drafts {
     }
 
     /// Drops the oldest draft if its time is up, and says whether it did.
-    pub fn lapse_one(&mut self, now: LogTime) -> bool {
+    pub fn lapse_one(&mut self, now: LogTime, observer: &mut impl Observer) -> bool {
         let lapsed = self.lapsing.first().copied().filter(|&(lapses_at, _)| lapses_at <= now);
-        lapsed.is_some_and(|(_, key)| self.remove(key).is_some())
+        let Some((_, key)) = lapsed else { return false };
+        observer.loaded();
+        self.remove(key).is_some()
     }
 
     fn start(&mut self, key: Key, now: LogTime, promised_tokens: u64) -> Result<(), Refusal> {
@@ -85,6 +88,8 @@ impl Drafts {
     fn remove(&mut self, key: Key) -> Option<Chunks> {
         let draft = self.drafts.remove(&key)?;
         self.lapsing.remove(&(draft.lapses_at, key));
+        // Each chunk is an allocation to free.
+        charge(Unit::CodedByte, draft.chunks.len() * size_of::<[Vec<u8>; 2]>());
         self.promised_tokens -= draft.promised_tokens;
         Some(draft.chunks)
     }

@@ -20,21 +20,29 @@ use crate::roll::Item;
 use crate::spot::{Branch, Queue, Spot, SpotNo, SpotState};
 use crate::store::{Rows, Store, Table};
 use crate::tick::Budget;
-use crate::{Quote, Rules, quote};
+use crate::{Observer, Quote, Rules, quote};
 
 impl<S: Store> Rules<S> {
-    /// Makes a move in the dispute over answer `no`.
+    /// Makes a move in the dispute over answer `no`, once `load` has fetched what that needs.
     pub(crate) fn play<T>(
         &mut self,
         no: AnswerNo,
+        observer: &mut impl Observer,
+        load: impl FnOnce(&Court<S>, &Dispute),
         make: impl FnOnce(&mut Court<S>, &mut Dispute) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        self.shelf.change(&mut self.court, no, |court, dispute| {
+        let made = self.shelf.change(&mut self.court, no, |court, dispute| {
             pending(dispute.status(court.head.now))?;
-            let made = make(court, dispute)?;
-            court.attend(dispute, &mut Budget::for_act(dispute));
+            load(court, dispute);
+            observer.loaded();
+            let made = make(court, dispute);
+            if made.is_ok() && !dispute.is_empty() {
+                court.attend(dispute, &mut Budget::for_act(dispute), observer);
+            }
             Ok(made)
-        })
+        });
+        // The answer is unknown or settled, which took only loading to find out.
+        made.inspect_err(|_| observer.loaded())?
     }
 }
 

@@ -5,7 +5,8 @@
 //!
 //! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `verdict` (it is
 //! settled), `unwinding` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`
-//! and `ledger` the money. `shelf`, `roll` and `dissections` only keep disputes, and decide nothing.
+//! and `ledger` the money. `shelf`, `roll`, `dissections` and `loading` only keep and fetch disputes,
+//! and decide nothing.
 //!
 //! Two habits hold throughout. An act is checked in full before anything is changed, so a refusal
 //! changes nothing. And no call does work in proportion to the number of games: what fans out is
@@ -26,6 +27,7 @@ mod drafts;
 mod few;
 mod game;
 mod ledger;
+mod loading;
 mod news;
 mod obligations;
 mod packed;
@@ -45,9 +47,11 @@ use tollgate_protocol::{Act, Done, Event, Genesis, LogTime, PartyKey, Refusal};
 
 use crate::court::Court;
 pub use crate::court::FORMAT;
+use crate::dispute::Dispute;
+pub use crate::loading::Observer;
 pub use crate::quote::Quote;
 use crate::shelf::Shelf;
-pub use crate::store::{FIRST_TOKENS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
+pub use crate::store::{FIRST_TOKENS, LOADED_ROWS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;
@@ -124,22 +128,50 @@ impl<S: Store> Rules<S> {
 
     /// Checks one act and does it. It must have passed [`Act::check`], and `signer`'s signature.
     pub fn act(&mut self, signer: PartyKey, act: &Act) -> Result<Done, Refusal> {
+        self.act_observed(signer, act, &mut ())
+    }
+
+    /// As [`act`](Self::act), and tells `observer` where each check begins and ends.
+    pub fn act_observed(
+        &mut self,
+        signer: PartyKey,
+        act: &Act,
+        observer: &mut impl Observer,
+    ) -> Result<Done, Refusal> {
+        let outcome = self.dispatch(signer, act, observer);
+        observer.checked();
+        outcome
+    }
+
+    fn dispatch(
+        &mut self,
+        signer: PartyKey,
+        act: &Act,
+        observer: &mut impl Observer,
+    ) -> Result<Done, Refusal> {
         let party = self.court.ledger.signer(signer);
+        let load = |court: &Court<S>, dispute: &Dispute| _ = court.load_for(dispute, party, act);
         match act {
-            Act::Claim(piece) => return self.court.claim(party, piece),
+            Act::Claim(piece) => return self.court.claim(party, piece, observer),
             Act::Challenge { answer } => {
-                return self.play(*answer, |court, d| court.challenge(d, party));
+                return self.play(*answer, observer, load, |court, d| court.challenge(d, party));
             }
             Act::Pick { answer, round, segment } => {
-                return self.play(*answer, |court, d| court.pick(d, party, *round, *segment));
+                return self.play(*answer, observer, load, |court, d| {
+                    court.pick(d, party, *round, *segment)
+                });
             }
             Act::Dissect { answer, interval, roots } => {
-                self.play(*answer, |court, d| court.dissect(d, party, *interval, roots))
+                self.play(*answer, observer, load, |court, d| {
+                    court.dissect(d, party, *interval, roots)
+                })
             }
             Act::Prove { answer, node, step, proof } => {
-                self.play(*answer, |court, d| court.prove(d, *node, *step, proof))
+                self.play(*answer, observer, load, |court, d| court.prove(d, *node, *step, proof))
             }
-            Act::Contradict(evidence) => self.contradict(evidence),
+            Act::Contradict(evidence) => {
+                self.play(evidence.answer, observer, load, |court, d| court.contradict(d, evidence))
+            }
             Act::Stake { total } => self.court.stake(party, *total),
             Act::Unstake { total } => self.court.unstake(party, *total),
             Act::Offer { version, offer } => self.court.offer(party, *version, offer.as_deref()),
@@ -172,11 +204,11 @@ impl<S: Store> Rules<S> {
 
     /// The store, as it is between saves: answers are up to date, accounts and games are not.
     pub fn store(&self) -> &S {
-        &self.court.store
+        &self.court.store.0
     }
 
     /// The store, for making what it has buffered durable after a [`save`](Self::save).
     pub fn store_mut(&mut self) -> &mut S {
-        &mut self.court.store
+        &mut self.court.store.0
     }
 }

@@ -5,11 +5,13 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{CHUNK_TOKENS, Claim, Task, Token, encode};
 
 use crate::answer::Tokens;
 
 pub fn chunk(tokens: &[Token]) -> Vec<u8> {
+    charge(Unit::CodedByte, size_of_val(tokens));
     let largest = tokens.iter().fold(1, |bits, token| bits | token);
     let width = largest.ilog2() as usize / 8 + 1;
     let mut bytes = Vec::with_capacity(1 + width * tokens.len());

@@ -7,10 +7,11 @@ use std::cell::{Cell, OnceCell};
 use std::ops::{Add, Index, IndexMut, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_meter::{Stamp, Unit, charge, prepaid};
 use tollgate_protocol::{AnswerNo, LogTime, Refusal};
 
 use crate::few::Few;
-use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table};
+use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
 
 /// The deadline of whatever has none.
 const NEVER: LogTime = LogTime(u64::MAX);
@@ -56,7 +57,9 @@ struct Page<T> {
     unsaved_bytes: usize,
     /// Where the last search ended.
     #[borsh(skip)]
-    searched: Cell<usize>,
+    searched: Cell<u32>,
+    #[borsh(skip)]
+    charged: Stamp,
 }
 
 /// Roughly what something takes in memory, and what a save would add to the store.
@@ -78,6 +81,11 @@ impl<T: Item> Roll<T> {
 
     pub fn pages(&self) -> usize {
         self.pages.len()
+    }
+
+    /// What the list of its pages takes in the dispute's row.
+    pub fn listed_bytes(&self) -> usize {
+        self.pages() * (size_of::<u32>() + size_of::<LogTime>())
     }
 
     /// No later than any of its deadlines.
@@ -103,6 +111,10 @@ impl<T: Item> Roll<T> {
     /// The page that has `key`, or would have. An act fetches all its pages before it changes any.
     pub fn page_with(&self, store: &impl Store, key: u32) -> Result<&[T], Refusal> {
         self.load(store, self.page_of(key))
+    }
+
+    pub fn fetch_all(&self, store: &impl Store) -> Result<(), Refusal> {
+        (0..self.pages()).try_for_each(|page| self.load(store, page).map(drop))
     }
 
     /// The items from `key` on, in order.
@@ -147,20 +159,20 @@ impl<T: Item> Roll<T> {
         self.touch(page);
     }
 
-    /// The item that is due at [`earliest`](Self::earliest), or else none, and that is now later.
-    pub fn first_due(&mut self, store: &impl Store) -> Result<Option<&T>, Refusal> {
-        let page = self.pages.iter().position(|page| page.earliest == self.earliest);
-        let page = page.expect("the least of the pages' is one of them");
-        let is_due = |item: &T| item.deadline() == Some(self.earliest);
-        if let Some(place) = self.load(store, page)?.iter().position(is_due) {
-            return Ok(Some(&self.pages[page].items()[place]));
-        }
-        self.tighten(self.pages[page].from);
-        Ok(None)
+    /// The item that is due at [`earliest`](Self::earliest), if that bound is exact.
+    pub fn first_due(&self, store: &impl Store) -> Result<Option<&T>, Refusal> {
+        let items = self.load(store, self.earliest_page())?;
+        Ok(items.iter().find(|item| item.deadline() == Some(self.earliest)))
+    }
+
+    /// Moves [`earliest`](Self::earliest) on, after no item was found to be due then.
+    pub fn tighten_earliest(&mut self) {
+        self.tighten(self.pages[self.earliest_page()].from);
     }
 
     /// Makes the bound on deadlines exact for the page that has `key`.
     pub fn tighten(&mut self, key: u32) {
+        charge(Unit::CopiedByte, self.listed_bytes());
         let page = self.page_of(key);
         let exact = earliest(self.pages[page].items());
         if std::mem::replace(&mut self.pages[page].earliest, exact) == self.earliest {
@@ -181,23 +193,39 @@ impl<T: Item> Roll<T> {
         bytes
     }
 
+    fn earliest_page(&self) -> usize {
+        charge(Unit::CopiedByte, self.listed_bytes());
+        let page = self.pages.iter().position(|page| page.earliest == self.earliest);
+        page.expect("the least of the pages' is one of them")
+    }
+
     fn page_of(&self, key: u32) -> usize {
         self.pages.partition_point(|page| page.from <= key) - 1
     }
 
     fn load(&self, store: &impl Store, page: usize) -> Result<&[T], Refusal> {
         let page = &self.pages[page];
-        if let Some(items) = page.items.get() {
-            return Ok(items);
+        let items = match page.items.get() {
+            Some(items) => items,
+            None => self.read(store, page)?,
+        };
+        if page.charged.is_first_use() {
+            charge_cached_row(size_of_val(&items[..]));
         }
-        let items: Option<Vec<T>> = store.read_kept(Table::Pages, &page.key(self.answer));
-        let items = items.ok_or(Refusal::OutOfTurn)?;
+        Ok(items)
+    }
+
+    #[cold]
+    fn read<'a>(&self, store: &impl Store, page: &'a Page<T>) -> Result<&'a Vec<T>, Refusal> {
+        let items = prepaid(|| store.read_kept(Table::Pages, &page.key(self.answer)));
+        let items: Vec<T> = items.ok_or(Refusal::OutOfTurn)?;
         self.held_bytes.update(|bytes| bytes + size_of_val(&items[..]));
         Ok(page.items.get_or_init(|| items))
     }
 
     /// Makes room for `key` at `place` in a full page. Keys that only grow leave full pages behind.
     fn split(&mut self, page: usize, place: usize, key: u32) {
+        charge(Unit::CopiedByte, self.pages() * size_of::<Page<T>>());
         let is_last = page + 1 == self.pages() && place == T::PER_PAGE;
         let kept = if is_last { T::PER_PAGE } else { T::PER_PAGE / 2 };
         let moved = self.pages[page].items_mut().split_off(kept);
@@ -222,6 +250,7 @@ impl<T: Item> Page<T> {
             items: items.into(),
             unsaved_bytes: 0,
             searched: Cell::new(0),
+            charged: Stamp::default(),
         }
     }
 
@@ -243,12 +272,12 @@ impl<T: Item> Page<T> {
     fn search(&self, key: u32) -> Result<usize, usize> {
         let items = self.items();
         // Spots are numbered without holes, and a move asks for the same game several times.
-        let guesses = [(key - self.from) as usize, self.searched.get()];
+        let guesses = [(key - self.from) as usize, self.searched.get() as usize];
         let has_key = |&place: &usize| items.get(place).is_some_and(|item| item.key() == key);
         // Halving would wait for memory at each step. Counting asks for all of it at once.
         let count = || items.iter().filter(|item| item.key() < key).count();
         let place = guesses.into_iter().find(has_key).unwrap_or_else(count);
-        self.searched.set(place);
+        self.searched.set(place as u32);
         if has_key(&place) { Ok(place) } else { Err(place) }
     }
 }

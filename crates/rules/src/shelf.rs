@@ -8,13 +8,15 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
-use tollgate_protocol::{AnswerNo, Refusal, Work};
+use tollgate_meter::prepaid;
+use tollgate_protocol::{AnswerNo, Refusal, Status, Work};
 
+use crate::answer::Answer;
 use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::game::pending;
 use crate::roll::Weight;
-use crate::store::{Rows, Store, Table};
+use crate::store::{Rows, Store, Table, charge_cached_row};
 
 #[derive(Default)]
 pub(crate) struct Shelf {
@@ -60,8 +62,13 @@ impl Shelf {
         no: AnswerNo,
         read: impl FnOnce(&Dispute) -> T,
     ) -> Option<T> {
+        charge_cached_row(0);
+        let read = |dispute: &Dispute| {
+            charge_cached_row(dispute.row_bytes());
+            read(dispute)
+        };
         let Some(dispute) = self.held.get(&no) else {
-            return load(store, no, self.is_live(no)).as_ref().map(read);
+            return prepaid(|| load(store, no, self.is_live(no))).as_ref().map(read);
         };
         let (before, found) = (dispute.weight(), read(dispute));
         self.weight.update(|weight| weight + dispute.weight() - before);
@@ -76,16 +83,20 @@ impl Shelf {
         no: AnswerNo,
         change: impl FnOnce(&mut Court<S>, &mut Dispute) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
+        charge_cached_row(size_of::<Answer>());
         let dispute = match self.held.entry(no) {
             Entry::Occupied(held) => held.into_mut(),
             Entry::Vacant(place) => {
-                let dispute = take_down(court, no, self.live.contains(&no))?;
+                let dispute = prepaid(|| take_down(court, no, self.live.contains(&no)))?;
                 self.weight.update(|weight| weight + dispute.weight());
                 place.insert(Box::new(dispute))
             }
         };
         let (before, was_live, was_unsaved) =
             (dispute.weight(), dispute.is_live(), dispute.unsaved);
+        if was_live || dispute.answer.settled == Status::Pending {
+            charge_cached_row(dispute.row_bytes());
+        }
         court.unclocked_work.0 -= court.unclocked(dispute).0;
         let changed = change(court, dispute);
         court.unclocked_work.0 += court.unclocked(dispute).0;

@@ -4,10 +4,15 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tollgate_meter::{Unit, charge};
 use tollgate_protocol::encode;
 
 /// What a row costs in memory beyond its key and value: two allocations and a place in a tree.
 pub const ROW_OVERHEAD_BYTES: usize = 128;
+
+/// The most rows that are loaded for one check. A store must be able to give the last so many again
+/// without its disk.
+pub const LOADED_ROWS: usize = 8;
 
 /// The row of [`Table::Singles`] that holds the lowest key of [`Table::Tokens`] that will ever be read
 /// again. A store may forget the rows below it a file at a time, where deleting them one by one
@@ -86,6 +91,48 @@ pub trait Store {
     }
 }
 
+/// A store that charges the work meter for every row.
+pub(crate) struct Metered<S>(pub S);
+
+impl<S: Store> Store for Metered<S> {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
+        let row = self.0.get(table, key);
+        charge(Unit::Row, 1);
+        charge(Unit::CopiedByte, row.as_ref().map_or(0, Bytes::len));
+        row
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
+        charge(Unit::Row, 1);
+        charge(Unit::CopiedByte, value.len());
+        self.0.put(table, key, value);
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        charge(Unit::Row, 1);
+        self.0.delete(table, key);
+    }
+
+    fn scan(&self, table: Table, mut visit: impl FnMut(&[u8])) {
+        self.0.scan(table, |row| {
+            charge(Unit::Row, 1);
+            visit(row);
+        });
+    }
+
+    fn has_failed(&self) -> bool {
+        self.0.has_failed()
+    }
+}
+
+/// Charges for a row of about `bytes` that only some replicas have to read or write, since the others
+/// have it in memory. All of them pay, so that a check costs the same on each.
+pub(crate) fn charge_cached_row(bytes: usize) {
+    charge(Unit::Row, 1);
+    charge(Unit::CopiedByte, bytes);
+    charge(Unit::CodedByte, bytes);
+}
+
 /// Rows as the values that they encode.
 pub(crate) trait Rows: Store {
     fn read<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> Option<T> {
@@ -101,7 +148,9 @@ pub(crate) trait Rows: Store {
 
     fn write(&mut self, table: Table, key: &[u8], value: &impl BorshSerialize) {
         // The encoder starts with a kilobyte, which a buffered row must not hold on to.
-        self.put(table, key, Bytes::copy_from_slice(&encode(value)));
+        let row = Bytes::copy_from_slice(&encode(value));
+        charge(Unit::CodedByte, row.len());
+        self.put(table, key, row);
     }
 
     fn each<T: BorshDeserialize>(&self, table: Table, mut visit: impl FnMut(T)) {
@@ -112,6 +161,7 @@ pub(crate) trait Rows: Store {
 impl<S: Store> Rows for S {}
 
 fn decode<T: BorshDeserialize>(row: &[u8]) -> T {
+    charge(Unit::CodedByte, row.len());
     borsh::from_slice(row).expect("a row holds what the rules wrote to it")
 }
 

@@ -1,16 +1,36 @@
 //! What happens because time has passed, in portions of bounded size.
 
-use tollgate_protocol::{By, LogTime, Refusal, Status};
+use tollgate_meter::{Unit, charge};
+use tollgate_protocol::{By, LogTime, Refusal, Side, Status};
 
-use crate::Rules;
 use crate::answer::Answer;
 use crate::court::Court;
 use crate::dispute::Dispute;
+use crate::spot::{Spot, SpotNo};
 use crate::store::{Rows, Store, Table};
 use crate::unwinding::Unwinding;
+use crate::{Observer, Rules};
+
+/// One step of the work that a dispute has deferred.
+#[derive(Clone, Copy)]
+pub(crate) enum Chore {
+    /// Undo the next part of a dispute whose answer is settled.
+    Unwind,
+    /// Tell a game that this spot has changed under it.
+    Tell(SpotNo),
+    /// Pay for the answer, which has become final.
+    Pay,
+    /// End the game in which this side's move is longest overdue.
+    Forfeit(Side),
+}
 
 /// The work left to one call, in units of what one game's chore takes: a few hundred nanoseconds.
-pub(crate) struct Budget(u32);
+pub(crate) struct Budget {
+    units: u32,
+    /// Whether all pages are loaded, so that chores are part of the check that is under way.
+    /// Otherwise each is a check of its own.
+    is_loaded: bool,
+}
 
 impl Budget {
     /// A chore that reads or writes an answer's row.
@@ -18,27 +38,32 @@ impl Budget {
 
     /// Enough that an ordinary dispute never leaves a chore for later. In a large one, each chore
     /// may have to read three pages of its own, whatever this replica happens to have in memory.
-    /// Either way, an act reads at most eight rows: beside its pages, the dispute's own, the
-    /// answer's, and a signpost or a dissection.
     pub fn for_act(dispute: &Dispute) -> Self {
-        Self(if dispute.games.pages() + dispute.spots.pages() <= 5 { 128 } else { 1 })
+        let is_small = dispute.is_small();
+        Self { units: if is_small { 128 } else { 1 }, is_loaded: is_small }
     }
 
     /// A tick has one of these for each of its kinds of work, so that none can starve another.
     fn for_tick() -> Self {
-        Self(256)
+        Self { units: 256, is_loaded: false }
     }
 
     fn spend(&mut self, units: u32) {
-        self.0 = self.0.saturating_sub(units);
+        self.units = self.units.saturating_sub(units);
     }
 
-    /// Repeats a chore of `units` until there is no more of it, and says whether that was reached.
-    fn finish(mut self, units: u32, mut chore: impl FnMut(&mut Self) -> bool) -> bool {
-        while self.0 > 0 {
-            if !chore(&mut self) {
+    /// Repeats a step of `units` until there is no more of it, and says whether that was reached.
+    fn finish<O: Observer>(
+        mut self,
+        units: u32,
+        observer: &mut O,
+        mut step: impl FnMut(&mut Self, &mut O) -> bool,
+    ) -> bool {
+        while self.units > 0 {
+            if !step(&mut self, observer) {
                 return true;
             }
+            observer.checked();
             self.spend(units);
         }
         false
@@ -49,15 +74,25 @@ impl<S: Store> Rules<S> {
     /// Moves log time on by `step_ms`, or by the settings' longest tick if that is less, and does
     /// some of what has fallen due: missed deadlines, payments, pruning.
     pub fn tick(&mut self, step_ms: u64) {
+        self.tick_observed(step_ms, &mut ());
+    }
+
+    /// As [`tick`](Self::tick), and tells `observer` where each step begins and ends.
+    pub fn tick_observed(&mut self, step_ms: u64, observer: &mut impl Observer) {
         let now = self.now().after(step_ms.min(self.court.genesis.settings.max_tick_ms));
         self.court.head.now = now;
+        let (budget, row) = (Budget::for_tick, Budget::ROW);
         let finished = [
-            Budget::for_tick().finish(4, |budget| self.ring_next(budget)),
-            Budget::for_tick().finish(Budget::ROW / 2, |_| self.pay_next()),
-            Budget::for_tick().finish(Budget::ROW / 2, |_| self.court.prune_next()),
-            Budget::for_tick().finish(Budget::ROW, |_| self.court.drafts.lapse_one(now)),
+            budget().finish(4, observer, |budget, observer| self.ring_next(budget, observer)),
+            budget().finish(row / 2, observer, |_, observer| self.pay_next(observer)),
+            budget().finish(row / 2, observer, |_, observer| self.court.prune_next(observer)),
+            budget()
+                .finish(row, observer, |_, observer| self.court.drafts.lapse_one(now, observer)),
         ];
         self.court.head.is_behind = finished.contains(&false);
+        // Finding that nothing more is due reads rows too.
+        observer.loaded();
+        observer.checked();
     }
 
     /// Whether work is due that a tick of no length would get on with.
@@ -67,12 +102,13 @@ impl<S: Store> Rules<S> {
     }
 
     /// Attends to the dispute whose alarm is longest overdue.
-    fn ring_next(&mut self, budget: &mut Budget) -> bool {
+    fn ring_next(&mut self, budget: &mut Budget, observer: &mut impl Observer) -> bool {
         let due = self.court.agenda.first().filter(|(alarm, _)| *alarm <= self.now());
         let Some(&(_, no)) = due else { return false };
         let rung = self.shelf.change(&mut self.court, no, |court, dispute| {
+            observer.loaded();
             court.set_alarm(dispute, None);
-            court.attend(dispute, budget);
+            court.attend(dispute, budget, observer);
             Ok(())
         });
         rung.is_ok()
@@ -80,14 +116,17 @@ impl<S: Store> Rules<S> {
 
     /// Windows close in log order, so payment is a cursor. An answer that it passes with a game
     /// still open is paid when the last one is lost.
-    fn pay_next(&mut self) -> bool {
+    fn pay_next(&mut self, observer: &mut impl Observer) -> bool {
         let court = &mut self.court;
         let (now, no) = (court.head.now, court.head.payment_cursor);
         let answer = court.answer(no).ok().filter(|answer| answer.window_closes_at <= now);
         let Some(mut answer) = answer else { return false };
+        let is_pending = answer.settled == Status::Pending;
+        let is_disputed = is_pending && self.shelf.read(&court.store, no, |_| ()).is_some();
+        observer.loaded();
         court.head.payment_cursor = no.next();
-        if answer.settled == Status::Pending {
-            if self.shelf.read(&court.store, no, |_| ()).is_some() {
+        if is_pending {
+            if is_disputed {
                 answer.is_overdue = true;
                 court.store.write(Table::Answers, &answer.key(), &answer);
                 let ring = |court: &mut Court<S>, dispute: &mut _| {
@@ -104,10 +143,22 @@ impl<S: Store> Rules<S> {
 
 impl<S: Store> Court<S> {
     /// Does what is due in a dispute, as far as `budget` goes, and sets its alarm for the rest.
-    pub fn attend(&mut self, dispute: &mut Dispute, budget: &mut Budget) {
+    pub fn attend(
+        &mut self,
+        dispute: &mut Dispute,
+        budget: &mut Budget,
+        observer: &mut impl Observer,
+    ) {
         dispute.unsaved = true;
-        while budget.0 > 0 {
-            let Ok(Some(units)) = self.do_chore(dispute) else { break };
+        while budget.units > 0
+            && let Some(chore) = self.next_chore(dispute)
+        {
+            if !budget.is_loaded {
+                observer.checked();
+                let _ = self.load_chore(dispute, chore);
+                observer.loaded();
+            }
+            let Ok(units) = self.do_chore(dispute, chore) else { break };
             budget.spend(units);
         }
         let now = self.head.now;
@@ -124,43 +175,66 @@ impl<S: Store> Court<S> {
         }
     }
 
-    /// Does the most pressing chore, if there is one, and gives its cost.
-    fn do_chore(&mut self, dispute: &mut Dispute) -> Result<Option<u32>, Refusal> {
+    /// The most pressing chore, if there is one.
+    fn next_chore(&self, dispute: &Dispute) -> Option<Chore> {
         let now = self.head.now;
         if dispute.is_closed() {
-            return Ok(None);
+            None
         } else if dispute.unwinding.is_some() {
-            self.unwind_one(dispute)?;
+            Some(Chore::Unwind)
         } else if let Some(&spot) = dispute.stirred.last() {
-            let game = dispute.dequeue(&self.store, spot)?;
-            if game.lost().is_none() {
-                self.prompt(dispute, game);
-            }
+            Some(Chore::Tell(spot))
         } else if dispute.status(now) == Status::Final {
-            self.pay(&mut dispute.answer);
-            self.record(&dispute.answer);
-            self.close(dispute, Unwinding::default());
-            return Ok(Some(Budget::ROW));
+            Some(Chore::Pay)
         } else if dispute.earliest() < now {
-            self.forfeit(dispute)?;
-            let pages = dispute.spots.pages() + dispute.games.pages();
-            return Ok(Some(2 + (pages / 256) as u32));
+            let is_servers = dispute.earliest() == dispute.spots.earliest();
+            Some(Chore::Forfeit(if is_servers { Side::Server } else { Side::Challenger }))
         } else {
-            return Ok(None);
+            None
         }
-        Ok(Some(1))
+    }
+
+    /// Does a chore, and gives its cost.
+    fn do_chore(&mut self, dispute: &mut Dispute, chore: Chore) -> Result<u32, Refusal> {
+        charge(Unit::Step, 1);
+        match chore {
+            Chore::Unwind => self.unwind_one(dispute)?,
+            Chore::Tell(spot) => {
+                let game = dispute.dequeue(&self.store, spot)?;
+                if game.lost().is_none() {
+                    self.prompt(dispute, game);
+                }
+            }
+            Chore::Pay => {
+                self.pay(&mut dispute.answer);
+                self.record(&dispute.answer);
+                self.close(dispute, Unwinding::default());
+                return Ok(Budget::ROW);
+            }
+            Chore::Forfeit(side) => {
+                self.forfeit(dispute, side)?;
+                let pages = dispute.spots.pages() + dispute.games.pages();
+                return Ok(2 + (pages / 256) as u32);
+            }
+        }
+        Ok(1)
     }
 
     /// Ends the game whose move is longest overdue, or finds that the move had been made.
-    fn forfeit(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
+    fn forfeit(&mut self, dispute: &mut Dispute, side: Side) -> Result<(), Refusal> {
         let deadline = dispute.earliest();
-        let loser = if deadline == dispute.spots.earliest() {
-            let Some(spot) = dispute.spots.first_due(&self.store)? else { return Ok(()) };
-            let spot = spot.no;
-            self.overturn_at(dispute, spot, By::Timeout);
+        let loser = if side == Side::Server {
+            let Some(&Spot { no, .. }) = dispute.spots.first_due(&self.store)? else {
+                dispute.spots.tighten_earliest();
+                return Ok(());
+            };
+            self.overturn_at(dispute, no, By::Timeout);
             dispute.answer.server
         } else {
-            let Some(&game) = dispute.games.first_due(&self.store)? else { return Ok(()) };
+            let Some(&game) = dispute.games.first_due(&self.store)? else {
+                dispute.games.tighten_earliest();
+                return Ok(());
+            };
             dispute.spots.fetch(&self.store, game.spot.0)?;
             self.dismiss(dispute, game, By::Timeout);
             game.challenger
@@ -179,16 +253,17 @@ impl<S: Store> Court<S> {
     }
 
     /// An answer that this passes while it is still disputed is pruned when it is settled.
-    fn prune_next(&mut self) -> bool {
+    fn prune_next(&mut self, observer: &mut impl Observer) -> bool {
         let (now, no) = (self.head.now, self.head.pruning_cursor);
         let retention_ms = self.genesis.settings.retention_ms;
         let is_due = |answer: &Answer| answer.window_closes_at.after(retention_ms) <= now;
         let answer = (no < self.head.payment_cursor).then(|| self.answer(no).ok()).flatten();
         let Some(answer) = answer.filter(is_due) else { return false };
+        let is_pending = answer.settled == Status::Pending;
+        let tokens = is_pending.then(|| self.store.get(Table::Tokens, &answer.key())).flatten();
+        observer.loaded();
         self.head.pruning_cursor = no.next();
-        if answer.settled == Status::Pending
-            && let Some(tokens) = self.store.get(Table::Tokens, &answer.key())
-        {
+        if let Some(tokens) = tokens {
             self.store.put(Table::KeptTokens, &answer.key(), tokens);
         }
         true

@@ -43,6 +43,18 @@ impl Dispute {
         self.unwinding.as_ref().is_some_and(|left| left.spots_done == self.spots.len())
     }
 
+    /// Fetches the pages for the next [`unwind_one`](Court::unwind_one).
+    pub fn load_unwinding(&self, store: &impl Store) -> Result<(), Refusal> {
+        let Some(left) = &self.unwinding else { return Ok(()) };
+        if let Some(spot) = left.climbing {
+            self.games.fetch(store, self.spots.fetch(store, spot.0)?.first.0)?;
+        } else {
+            let game = self.games.iter_from(store, left.games_from.0).next();
+            self.spots.fetch(store, game.map_or(left.spots_done, |game| game.spot.0))?;
+        }
+        Ok(())
+    }
+
     fn left(&mut self) -> &mut Unwinding {
         self.unwinding.as_mut().expect("the answer is settled")
     }

@@ -2,40 +2,35 @@
 
 use tollgate_protocol::{By, Contradiction, Credits, Event, Refusal, Side, Status};
 
-use crate::Rules;
 use crate::answer::Answer;
 use crate::court::Court;
 use crate::dispute::{Dispute, Game, Standing, Wager};
-use crate::game::pending;
 use crate::spot::SpotNo;
 use crate::store::Store;
-use crate::tick::Budget;
 use crate::unwinding::Unwinding;
 
-impl<S: Store> Rules<S> {
-    /// No game was needed, so the reward goes to the user, who kept the evidence.
-    pub(crate) fn contradict(&mut self, evidence: &Contradiction) -> Result<(), Refusal> {
-        self.shelf.change(&mut self.court, evidence.answer, |court, dispute| {
-            pending(dispute.status(court.head.now))?;
-            let (answer, excerpt) = (&mut dispute.answer, &evidence.excerpt);
-            let is_about_it =
-                (excerpt.signer, excerpt.body.id) == (court.ledger[answer.server].key, answer.id);
-            if !is_about_it || !evidence.holds(answer.output_root, answer.lengths.output) {
-                return Err(Refusal::NoContradiction);
-            }
-
-            let reward = court.overturn(answer, By::Contradiction);
-            court.ledger.award(answer.server, answer.user, reward);
-            if !dispute.is_empty() {
-                court.close(dispute, Unwinding::default());
-                court.attend(dispute, &mut Budget::for_act(dispute));
-            }
-            Ok(())
-        })
-    }
-}
-
 impl<S: Store> Court<S> {
+    /// No game was needed, so the reward goes to the user, who kept the evidence.
+    pub fn contradict(
+        &mut self,
+        dispute: &mut Dispute,
+        evidence: &Contradiction,
+    ) -> Result<(), Refusal> {
+        let (answer, excerpt) = (&mut dispute.answer, &evidence.excerpt);
+        let is_about_it =
+            (excerpt.signer, excerpt.body.id) == (self.ledger[answer.server].key, answer.id);
+        if !is_about_it || !evidence.holds(answer.output_root, answer.lengths.output) {
+            return Err(Refusal::NoContradiction);
+        }
+
+        let reward = self.overturn(answer, By::Contradiction);
+        self.ledger.award(answer.server, answer.user, reward);
+        if !dispute.is_empty() {
+            self.close(dispute, Unwinding::default());
+        }
+        Ok(())
+    }
+
     /// A challenger loses. That shields nothing: other games go on, and new ones may start.
     pub fn dismiss(&mut self, dispute: &mut Dispute, mut game: Game, by: By) {
         let (answer, server, challenger) =

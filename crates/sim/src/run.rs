@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tollgate_judge::Replica;
 
 use crate::cast::{Actor, Milestones};
-use crate::checks::{Promise, Story, Survey, require};
+use crate::checks::{Promise, Story, Survey, check_meters, require};
 use crate::faults::{Fault, Loss, Nemesis, Spell};
 use crate::luck::Luck;
 use crate::scenario::{Attack, Kind, Scenario};
@@ -128,7 +128,9 @@ impl Run {
 
     fn kill(&mut self, node: Node, outage: Outage) {
         if let Some(replica) = self.world.network.service::<Replica>(node) {
-            let mut readings = replica.status().readings.into_iter();
+            let status = replica.status();
+            check_meters(&self.world, node, &status);
+            let mut readings = status.readings.into_iter();
             let installed = readings.find(|reading| reading.name == "snapshots_installed");
             let story = &mut self.world.history.lock().story;
             story.count_many("snapshots installed", installed.map_or(0, |it| it.value));

@@ -29,11 +29,6 @@ pub struct Args {
     #[arg(long, value_name = "MIB", default_value_t = (Config::LOG_RETENTION_BYTES >> 20) as u32,
           value_parser = clap::value_parser!(u32).range(1..))]
     log_retention_mib: u32,
-
-    /// Catch a check that is slow once, on this replica alone. It needs CAP_PERFMON to tell that from
-    /// an interrupt, and slows a storm by about a sixth.
-    #[arg(long)]
-    profile_checks: bool,
 }
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
@@ -49,13 +44,7 @@ async fn serve(args: Args) -> anyhow::Result<()> {
     let listeners = Listeners::bind(addresses, args.bind)?;
     tracing::info!("replica {} serves parties at {}", secrets.replica, addresses.parties);
     let log_retention_bytes = u64::from(args.log_retention_mib) << 20;
-    let setup = Setup {
-        directory,
-        secrets,
-        data: args.data,
-        log_retention_bytes,
-        is_profiled: args.profile_checks,
-    };
+    let setup = Setup { directory, secrets, data: args.data, log_retention_bytes };
     let daemon = Daemon::start(setup, listeners)?;
     tokio::select! {
         why = daemon.stopped() => return Err(why.into()),

@@ -15,7 +15,7 @@ use crate::report::Finding;
 
 type Check = fn(&Evidence, &mut Finding);
 
-pub const ALL: [(&str, Check); 25] = [
+pub const ALL: [(&str, Check); 26] = [
     ("receipts-agree", durability::receipts_agree),
     ("claims-survive", durability::claims_survive),
     ("moves-survive", durability::moves_survive),
@@ -36,6 +36,7 @@ pub const ALL: [(&str, Check); 25] = [
     ("guaranteed-batch", overload::guaranteed_batch),
     ("check-size", limits::check_size),
     ("check-time", limits::check_time),
+    ("check-disk", limits::check_disk),
     ("check-readings", limits::check_readings),
     ("feed", feed::gap_free),
     ("delivery", money::delivery),

@@ -75,11 +75,21 @@ pub struct Probe {
     pub term: u64,
     pub log_time_ms: LogTime,
     pub largest_check_bytes: u32,
-    pub slowest_check_us: u64,
-    #[serde(default)]
-    pub longest_reading_us: u64,
-    #[serde(default)]
-    pub profiled: bool,
+    pub measures: Measures,
+}
+
+/// What one process of a replica has measured of its checks, and of a control loop beside them.
+#[derive(Deserialize)]
+pub struct Measures {
+    pub boot: String,
+    pub metered_check_us: u64,
+    pub disk_reads_in_checks: u64,
+    pub checks_timed: u64,
+    pub checks_slow: u64,
+    pub check_time_us: u64,
+    pub check_p9999_us: u64,
+    pub controls_slow: u64,
+    pub control_time_us: u64,
 }
 
 #[derive(Deserialize)]

@@ -1,6 +1,6 @@
 //! What the judge may refuse, and what it may spend.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::doctor::*;
 
@@ -29,18 +29,32 @@ fn refusing_a_partys_only_batch_is_caught() {
 fn a_check_that_is_too_large_or_too_slow_is_caught() {
     change(act("prove", "accepted"), json!({ "acts": { "bytes": 4097 } })).breaks("check-size");
     change(kind("status"), json!({ "largest_check_bytes": 4097 })).breaks("check-size");
-    change(kind("status"), json!({ "slowest_check_us": 1001 })).breaks("check-time");
+    measured(json!({ "metered_check_us": 1001 })).breaks("check-time");
+    measured(json!({ "disk_reads_in_checks": 1 })).breaks("check-disk");
+    measured(json!({ "check_p9999_us": 1001, "controls_slow": 99 })).breaks("check-readings");
+}
+
+fn measured(measures: Value) -> History {
+    change(kind("status"), json!({ "measures": measures }))
+}
+
+/// A history with more processes, each of which had so many slow checks and slow controls.
+fn with_slow(processes: &[(u64, u64)]) -> History {
+    let add = |history: History, (boot, (checks, controls)): (usize, &(u64, u64))| {
+        let measures = json!({
+            "boot": boot.to_string(), "checks_slow": checks, "controls_slow": controls,
+            "check_time_us": 8_000_000_000u64, "control_time_us": 1_000_000_000,
+        });
+        history.repeat(kind("status"), json!({ "measures": measures }))
+    };
+    processes.iter().enumerate().fold(History::real(), add)
 }
 
 #[test]
-fn long_readings_on_most_replicas_are_caught_unless_a_strobe_explained_them() {
-    let slow = |replicas, profiled: bool| {
-        (0..replicas).fold(History::real(), |history, replica| {
-            let status = json!({ "kind": "status", "replica": replica });
-            history.change(status, json!({ "longest_reading_us": 1001, "profiled": profiled }))
-        })
-    };
-    assert!(slow(2, false).keeps("check-readings"));
-    slow(3, false).breaks("check-readings");
-    assert!(slow(5, true).keeps("check-readings"));
+fn slow_checks_are_caught_from_five_on_if_they_are_over_twice_as_common_as_the_controls() {
+    assert!(with_slow(&[(4, 0)]).keeps("check-readings"));
+    with_slow(&[(5, 0)]).breaks("check-readings");
+    with_slow(&[(3, 0), (2, 0)]).breaks("check-readings");
+    assert!(with_slow(&[(15, 1)]).keeps("check-readings"));
+    with_slow(&[(17, 1)]).breaks("check-readings");
 }

@@ -26,8 +26,7 @@ pub fn be_replica(id: u64, directory: &Path) {
     let secrets = ReplicaSecrets::read(&Founding::replica_path(directory, id)).unwrap();
     let listeners = Listeners::bind(&cluster.replicas[id as usize], None).unwrap();
     let (data, log_retention_bytes) = (directory.join(id.to_string()), Config::LOG_RETENTION_BYTES);
-    let setup =
-        Setup { directory: cluster.into(), secrets, data, log_retention_bytes, is_profiled: false };
+    let setup = Setup { directory: cluster.into(), secrets, data, log_retention_bytes };
     let _daemon = Daemon::start(setup, listeners).unwrap();
     let _ = std::io::stdin().read(&mut [0]);
 }
@@ -178,8 +177,7 @@ impl Replicas {
             let peak = process.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
             let peak_mib = peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10;
             let status = self.status(id).await.unwrap();
-            let shown =
-                ["role", "term", "applied", "batches", "acts", "log_bytes", "slowest_check_us"];
+            let shown = ["role", "term", "applied", "batches", "acts", "log_bytes", "check_max_us"];
             let shown = shown.map(|key| format!("{key} {}", status[key])).join(", ");
             println!("  replica {id}: cpu {cpu:.2?}, peak {peak_mib} MiB, {shown}");
         }

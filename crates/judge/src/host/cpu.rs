@@ -5,8 +5,6 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 
-use super::ThreadTime;
-
 /// A piece of work that may compute or block.
 pub type Job = Box<dyn FnOnce() + Send>;
 
@@ -33,13 +31,9 @@ pub trait Cpu: Send + Sync + 'static {
     /// The work does not depend on what they are.
     fn prepare_for_checks(&self) {}
 
-    /// The processor time that the calling thread has used.
-    fn thread_time(&self) -> ThreadTime;
-
-    /// Whether every reading counts by itself, less what the thread's strobe shows was not its work.
-    /// A strobe takes about a sixth of a storm's time.
-    fn is_profiled(&self) -> bool {
-        false
+    /// The processor time that the calling thread has used. A simulated machine need not say.
+    fn thread_time(&self) -> Duration {
+        Duration::ZERO
     }
 
     /// How much wall time should pass between two readings of that clock.

@@ -5,7 +5,6 @@
 
 mod cpu;
 mod disk;
-mod stopwatch;
 
 use std::io;
 use std::sync::Arc;
@@ -18,8 +17,6 @@ pub use self::disk::{
     Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Staged, StateDisk, TableNo,
     Vote,
 };
-pub(crate) use self::stopwatch::Stopwatch;
-pub use self::stopwatch::{STROBE, ThreadTime};
 use crate::peer::{Request, Response};
 use crate::{Boot, ReplicaId};
 

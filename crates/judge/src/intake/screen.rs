@@ -7,7 +7,6 @@ use tollgate_rules::Entry;
 use super::Checked;
 use super::queue::Flow;
 use crate::Replica;
-use crate::host::Stopwatch;
 use crate::state::{Command, Machine};
 
 /// The acts of a batch that the log need not hear of, by their places in it.
@@ -58,10 +57,7 @@ impl Replica {
 
     /// Parts the acts that the log is to hear of from those that are refused.
     fn check(&self, batch: Signed<Batch>, flow: Flow, cost: u64) -> Result<Screened, Refusal> {
-        let refusals = self.machine.timed(|| {
-            let mut stopwatch = self.machine.stopwatch();
-            (self.sift(&batch, &mut stopwatch), stopwatch.longest())
-        })?;
+        let refusals = self.sift(&batch)?;
         let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
         self.machine.meters.moot_acts.add(moot.count() as u64);
         let Signed { body: Batch { mut acts }, signer, .. } = batch;
@@ -77,12 +73,9 @@ impl Replica {
     }
 
     /// Checks the signature, and then each act.
-    fn sift(
-        &self,
-        batch: &Signed<Batch>,
-        stopwatch: &mut Stopwatch,
-    ) -> Result<Vec<(usize, Refusal)>, Refusal> {
+    fn sift(&self, batch: &Signed<Batch>) -> Result<Vec<(usize, Refusal)>, Refusal> {
         let Machine { hints, genesis, .. } = &*self.machine;
+        let mut stopwatch = self.machine.stopwatch();
         let verified = batch.verify(genesis.cluster);
         stopwatch.lap();
         verified?;
@@ -92,11 +85,11 @@ impl Replica {
                 hints.moot(act).or_else(|| act.check(genesis.cluster, batch.signer).err());
             refusals.extend(refusal.map(|refusal| (place, refusal)));
             // Moves have nothing to check here, and reading the clock would be all their cost.
-            if !matches!(act, Act::Challenge { .. }) && act.lane() != Lane::Moves {
+            let is_trivial = matches!(act, Act::Challenge { .. }) || act.lane() == Lane::Moves;
+            if !is_trivial || place + 1 == batch.body.acts.len() {
                 stopwatch.lap();
             }
         }
-        stopwatch.lap();
         Ok(refusals)
     }
 }

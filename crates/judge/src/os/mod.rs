@@ -5,12 +5,10 @@ mod directory;
 mod footprint;
 mod generation;
 mod gossip;
-mod interrupts;
 mod log;
 mod network;
 mod reserve;
 mod state;
-mod strobe;
 #[cfg(test)]
 mod tests;
 mod threads;

@@ -5,10 +5,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
+use rustix::time::{ClockId, clock_gettime};
 
 use super::reserve::Reserve;
-use super::strobe;
-use crate::host::{Cpu, Job, Pool, ThreadTime};
+use crate::host::{Cpu, Job, Pool};
+use crate::timing::control;
 
 /// The cores that this process may use. Past eight, the one thread that applies entries is the
 /// limit, and more threads would only cost memory.
@@ -31,32 +32,29 @@ pub struct Queues {
     rules: Sender<Job>,
     disk: Sender<Job>,
     log: Sender<Job>,
-    is_profiled: bool,
 }
 
 impl Threads {
-    pub fn start(is_profiled: bool) -> io::Result<Self> {
+    pub fn start() -> io::Result<Self> {
         let (running, stopped) = unbounded();
-        let (mut threads, mut waiting) = (vec![], vec![]);
-        let mut pool =
-            |name: &str, size: usize, reserve: Option<Reserve>| -> io::Result<Sender<Job>> {
-                let (queue, jobs) = unbounded();
-                for _ in 0..size {
-                    let (jobs, stopped) = (jobs.clone(), stopped.clone());
-                    let thread = thread::Builder::new().name(name.to_owned());
-                    threads.push(thread.spawn(move || work(&jobs, &stopped, reserve))?);
-                }
-                waiting.push(jobs);
-                Ok(queue)
-            };
-        let queues = Queues {
-            signatures: pool("signatures", cores(), Some(Reserve::SMALL))?,
-            rules: pool("rules", 1, Some(Reserve::LARGE))?,
+        let (senders, waiting): (Vec<_>, Vec<_>) = (0..4).map(|_| unbounded()).unzip();
+        let [signatures, rules, disk, log] = senders.try_into().expect("there are four");
+        let queues = Queues { signatures, rules, disk, log };
+        let pools = [
+            ("signatures", cores(), Some(Reserve::SMALL)),
+            ("rules", 1, Some(Reserve::LARGE)),
             // Two, so that sending a snapshot never holds up a checkpoint.
-            disk: pool("disk", 2, None)?,
-            log: pool("log", 1, None)?,
-            is_profiled,
-        };
+            ("disk", 2, None),
+            ("log", 1, None),
+        ];
+        let mut threads = vec![];
+        for ((name, size, reserve), jobs) in pools.into_iter().zip(&waiting) {
+            for _ in 0..size {
+                let (cpu, jobs, stopped) = (queues.clone(), jobs.clone(), stopped.clone());
+                let thread = thread::Builder::new().name(name.to_owned());
+                threads.push(thread.spawn(move || work(&cpu, &jobs, &stopped, reserve))?);
+            }
+        }
         Ok(Self { queues, running: Some(running), threads, waiting })
     }
 
@@ -65,7 +63,7 @@ impl Threads {
     }
 }
 
-fn work(jobs: &Receiver<Job>, stopped: &Receiver<()>, reserve: Option<Reserve>) {
+fn work(cpu: &Queues, jobs: &Receiver<Job>, stopped: &Receiver<()>, reserve: Option<Reserve>) {
     if let Some(reserve) = reserve {
         reserve.keep();
     }
@@ -78,6 +76,7 @@ fn work(jobs: &Receiver<Job>, stopped: &Receiver<()>, reserve: Option<Reserve>) 
         // Before any job, since a check may be given the rest of a run of pages that it begins.
         Reserve::refill();
         job();
+        control::run(cpu, || jobs.is_empty());
     }
 }
 
@@ -113,15 +112,8 @@ impl Cpu for Queues {
         Duration::from_micros(50)
     }
 
-    fn is_profiled(&self) -> bool {
-        self.is_profiled
-    }
-
-    fn thread_time(&self) -> ThreadTime {
-        if self.is_profiled {
-            strobe::thread_time()
-        } else {
-            ThreadTime { billed: strobe::billed(), strobes: None }
-        }
+    fn thread_time(&self) -> Duration {
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 }

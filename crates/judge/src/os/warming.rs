@@ -1,7 +1,7 @@
-//! Reading the state's files before a check needs them.
+//! Reading the state's files before their rows are needed.
 //!
-//! After a power cut the kernel has none of them, and a check that waits for the disk several times
-//! can be billed over a millisecond. A restart must stay quick, so a large state is only partly read.
+//! After a power cut the kernel has none of them, and the thread that applies entries would wait for
+//! the disk a row at a time. A restart must stay quick, so a large state is only partly read.
 
 use std::cmp::Reverse;
 use std::fs::File;

@@ -16,7 +16,6 @@ use self::proto::{HandOver, Nothing, request, response};
 pub use self::proto::{Request, Response};
 use crate::host::{Link, Network};
 use crate::os::{AddressBook, GrpcNetwork};
-use crate::state::Timing;
 use crate::{Position, ReplicaId, Report, Vouch, backup};
 
 #[expect(missing_docs, clippy::too_many_lines, reason = "generated from peer.proto")]
@@ -106,17 +105,6 @@ impl Peers {
     pub(crate) async fn read_index(&self, leader: ReplicaId) -> io::Result<u64> {
         match self.ask(leader, request::Kind::ReadIndex(Nothing {})).await? {
             response::Kind::ReadIndex(index) => Ok(index),
-            _ => Err(unexpected()),
-        }
-    }
-
-    pub(crate) async fn timings(
-        &self,
-        peer: ReplicaId,
-        indexes: &[u64],
-    ) -> io::Result<Vec<Timing>> {
-        match self.ask(peer, request::Kind::Timings(encode(&indexes).into())).await? {
-            response::Kind::Timings(timings) => borsh::from_slice(&timings),
             _ => Err(unexpected()),
         }
     }

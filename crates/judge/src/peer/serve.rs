@@ -68,11 +68,6 @@ impl Replica {
                 Answer::Report(encode(&report).into())
             }
             Asked::Progress(_) => Answer::Committed(raft::log_id(self.machine.applied()).encode()),
-            Asked::Timings(indexes) => {
-                let indexes: Vec<u64> = borsh::from_slice(&indexes)?;
-                let timings = indexes.into_iter().map(|index| self.machine.timing(index));
-                Answer::Timings(encode(&Vec::from_iter(timings)).into())
-            }
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
                 self.commit(Commands(encode(&Command::HashState).into())).await?

@@ -1,14 +1,16 @@
 //! The store that the rules see: the last checkpoint, under the writes made since.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollgate_rules::{ROW_OVERHEAD_BYTES, Store, Table};
+use tollgate_rules::{LOADED_ROWS, ROW_OVERHEAD_BYTES, Store, Table};
 
 use super::TABLES;
 use crate::halt::Halt;
 use crate::host::{Changes, Key, StateDisk, TableNo};
+use crate::timing;
 
 pub struct Buffer {
     disk: Arc<dyn StateDisk>,
@@ -16,12 +18,21 @@ pub struct Buffer {
     frozen: VecDeque<Arc<Changes>>,
     fresh: Changes,
     fresh_bytes: usize,
+    /// What the disk last gave, oldest first: the rows that were loaded for the next check.
+    loaded: RefCell<VecDeque<(Table, Key, Option<Bytes>)>>,
     halt: Halt,
 }
 
 impl Buffer {
     pub fn new(disk: Arc<dyn StateDisk>, halt: Halt) -> Self {
-        Self { disk, frozen: VecDeque::new(), fresh: no_changes(), fresh_bytes: 0, halt }
+        Self {
+            disk,
+            frozen: VecDeque::new(),
+            fresh: no_changes(),
+            fresh_bytes: 0,
+            loaded: RefCell::default(),
+            halt,
+        }
     }
 
     /// Roughly the memory taken by the writes since the last freeze.
@@ -45,12 +56,32 @@ impl Buffer {
     /// The oldest frozen writes have reached the disk.
     pub fn release(&mut self) {
         self.frozen.pop_front();
+        // Those writes no longer hide older copies of their rows.
+        self.loaded.get_mut().clear();
     }
 
     /// Newest first.
     fn layers(&self, table: Table) -> impl Iterator<Item = &BTreeMap<Key, Option<Bytes>>> {
         let frozen = self.frozen.iter().rev().map(|changes| &**changes);
         [&self.fresh].into_iter().chain(frozen).map(move |changes| &changes[table as usize])
+    }
+
+    /// A row of the last checkpoint.
+    fn load(&self, table: Table, key: Key) -> Option<Bytes> {
+        let mut loaded = self.loaded.borrow_mut();
+        let place = loaded.iter().position(|row| row.0 == table && row.1 == key);
+        let value = match place.and_then(|place| loaded.remove(place)) {
+            Some((.., value)) => value,
+            None => {
+                timing::note_disk_read();
+                self.halt.disk(self.disk.get(table as TableNo, &key)).ok()?
+            }
+        };
+        if loaded.len() == LOADED_ROWS {
+            loaded.pop_front();
+        }
+        loaded.push_back((table, key, value.clone()));
+        value
     }
 
     fn write(&mut self, table: Table, key: &[u8], value: Option<Bytes>) {
@@ -71,9 +102,10 @@ fn no_changes() -> Changes {
 /// A read that fails finds nothing, and stops the replica before anything can come of that.
 impl Store for Buffer {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
-        match self.layers(table).find_map(|rows| rows.get(&Key::new(key))) {
+        let key = Key::new(key);
+        match self.layers(table).find_map(|rows| rows.get(&key)) {
             Some(written) => written.clone(),
-            None => self.halt.disk(self.disk.get(table as TableNo, key)).ok()?,
+            None => self.load(table, key),
         }
     }
 
@@ -91,6 +123,7 @@ impl Store for Buffer {
 
     fn scan(&self, table: Table, mut visit: impl FnMut(&[u8])) {
         assert!(self.layers(table).all(BTreeMap::is_empty), "a table is scanned before any write");
+        timing::note_disk_read();
         let _ = self.halt.disk(self.disk.scan(table as TableNo, &mut visit));
     }
 }

@@ -8,7 +8,6 @@ mod buffer;
 mod checkpoint;
 mod hints;
 mod schedule;
-mod timings;
 
 use std::io;
 use std::sync::Arc;
@@ -16,9 +15,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
-use tollgate_protocol::{
-    Act, Done, Genesis, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
-};
+use tollgate_protocol::{Done, Genesis, LogTime, PartyKey, Query, Refusal, Reply, encoded_len};
 use tollgate_rules::{Entry, Rules, Table};
 
 pub(crate) use self::buffer::Buffer;
@@ -26,12 +23,11 @@ use self::checkpoint::{Checkpoint, Hashes};
 use self::hints::Hints;
 pub(crate) use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
-pub(crate) use self::timings::Timing;
-use self::timings::Timings;
 use crate::feed::Feed;
 use crate::halt::{Halt, Stopped};
-use crate::host::{LogEntry, Pool, Stopwatch};
+use crate::host::{LogEntry, Pool};
 use crate::meters::Meters;
+use crate::timing::Stopwatch;
 use crate::{Config, Host, Position};
 
 /// How many tables the rules have.
@@ -64,11 +60,10 @@ pub(crate) struct Machine {
     durable: watch::Sender<Position>,
     schedule: Mutex<Schedule>,
     hashes: watch::Sender<Hashes>,
-    timings: Timings,
     pub hints: Hints,
     pub feed: Feed,
     pub genesis: Genesis,
-    pub meters: Meters,
+    pub meters: Arc<Meters>,
     host: Host,
     halt: Halt,
 }
@@ -85,19 +80,17 @@ impl Machine {
             written.map_err(|error| Stopped::disk(&error))?;
             rules.store_mut().release();
         }
-        let (progress, meters) = (Progress::of(&rules, position), Meters::default());
-        meters.profiled.set(host.cpu.is_profiled().into());
+        let progress = Progress::of(&rules, position);
         Ok(Self {
             rules: Mutex::new(rules),
             progress: watch::Sender::new(progress),
             durable: watch::Sender::new(position),
             schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
-            timings: Timings::default(),
             hints: Hints::default(),
             hashes: watch::Sender::default(),
             feed: Feed::new(position.index, progress.now),
             genesis: config.genesis.clone(),
-            meters,
+            meters: Arc::default(),
             host,
             halt,
         })
@@ -170,17 +163,13 @@ impl Machine {
         entry: &LogEntry,
         checkpoints: &mut Vec<Checkpoint>,
     ) -> io::Result<Vec<Effects>> {
-        let mut stopwatch = self.stopwatch();
         let (mut commands, mut effects, mut hash) = (&entry.commands[..], vec![], false);
         while !commands.is_empty() {
             match self.halt.disk(Command::deserialize(&mut commands))? {
-                Command::Rules(command) => {
-                    effects.push(self.apply_command(&command, &mut stopwatch))
-                }
+                Command::Rules(command) => effects.push(self.apply_command(&command)),
                 Command::HashState => hash = true,
             }
         }
-        self.note_timing(entry.position.index, stopwatch.longest());
         self.meters.log_bytes.add(entry.commands.len() as u64);
 
         let mut rules = self.rules();
@@ -194,14 +183,12 @@ impl Machine {
         Ok(effects)
     }
 
-    fn apply_command(&self, command: &Entry, stopwatch: &mut Stopwatch) -> Effects {
+    fn apply_command(&self, command: &Entry) -> Effects {
         self.host.cpu.prepare_for_checks();
         let mut rules = self.rules();
-        stopwatch.skip();
         match command {
             Entry::Tick { step_ms } => {
-                rules.tick(*step_ms);
-                stopwatch.skip();
+                rules.tick_observed(*step_ms, &mut self.stopwatch());
                 vec![]
             }
             Entry::Acts { signer, acts } => {
@@ -209,14 +196,10 @@ impl Machine {
                 self.meters.largest_check_bytes.raise(largest_bytes as u64);
                 self.meters.acts.add(acts.len() as u64);
                 let mut effects = Vec::with_capacity(acts.len());
-                for (place, act) in acts.iter().enumerate() {
-                    effects.push(rules.act(*signer, act));
-                    // Even the wall clock costs a tenth of a pick, so picks are timed by the handful.
-                    if !matches!(act, Act::Pick { .. }) || place % 8 == 0 {
-                        stopwatch.lap();
-                    }
+                let mut stopwatch = self.stopwatch();
+                for act in acts {
+                    effects.push(rules.act_observed(*signer, act, &mut stopwatch));
                 }
-                stopwatch.lap();
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));
                 effects
             }

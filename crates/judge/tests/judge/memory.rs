@@ -1,6 +1,6 @@
 //! A machine made of memory, whose every part can be made to stall or to fail.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_judge::host::{
     Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState, Network, Pool, Row,
-    Staged, StateDisk, TableNo, ThreadTime, Vote,
+    Staged, StateDisk, TableNo, Vote,
 };
 use tollgate_judge::{Position, Replica, Request, Response};
 use tollgate_wire::ReplicaId;
@@ -184,10 +184,9 @@ impl Staged for Incoming {
 #[derive(Default)]
 pub struct Processor {
     stalled: Mutex<Option<(Pool, Vec<Job>)>>,
-    clock: Mutex<ThreadTime>,
-    /// What the next readings of the clock each add to it. The last goes on for ever.
-    pub steps: Mutex<VecDeque<ThreadTime>>,
-    pub is_profiled: Mutex<bool>,
+    clock: Mutex<Duration>,
+    /// What each reading of the clock adds to it.
+    pub step: Mutex<Duration>,
 }
 
 impl Processor {
@@ -215,16 +214,9 @@ impl Cpu for Processor {
         job();
     }
 
-    fn is_profiled(&self) -> bool {
-        *self.is_profiled.lock()
-    }
-
-    fn thread_time(&self) -> ThreadTime {
-        let (mut steps, mut clock) = (self.steps.lock(), self.clock.lock());
-        let step = if steps.len() > 1 { steps.pop_front() } else { steps.front().copied() };
-        let step = step.unwrap_or_default();
-        clock.billed += step.billed;
-        clock.strobes = step.strobes.map(|strobes| clock.strobes.unwrap_or(0) + strobes);
+    fn thread_time(&self) -> Duration {
+        let mut clock = self.clock.lock();
+        *clock += *self.step.lock();
         *clock
     }
 }

@@ -15,6 +15,7 @@ mod report;
 mod sampler;
 mod surge;
 mod tally;
+mod timing;
 mod transfer;
 mod viewer;
 mod violations;

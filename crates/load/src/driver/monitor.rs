@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_wire::ReplicaId;
 
 use super::freeze::ClockRecord;
+use super::timing::{Measures, Timing, TimingReport};
 use super::{Run, http};
 use crate::site::{Host, Usage};
 
@@ -25,9 +26,8 @@ struct Status {
     log_time_ms: u64,
     applied: u64,
     largest_check_bytes: u64,
-    slowest_check_us: u64,
-    longest_reading_us: u64,
-    profiled: u64,
+    #[serde(flatten)]
+    measures: Measures,
     log_bytes: u64,
 }
 
@@ -38,9 +38,8 @@ pub struct JudgeReport {
     pub cpu_s: Option<f64>,
     pub peak_rss_mib: Option<f64>,
     pub largest_check_bytes: u64,
-    pub slowest_check_us: u64,
-    /// The same by the clock alone, which includes interrupts and stops of a virtual processor.
-    pub longest_reading_us: u64,
+    #[serde(flatten)]
+    pub timing: TimingReport,
     pub log_bytes: u64,
     /// The highest term: more than 1 means that the leader changed.
     pub term: u64,
@@ -53,6 +52,7 @@ pub struct Monitor {
     cpu_s: BTreeMap<(ReplicaId, u32), (f64, f64)>,
     rss_mib: BTreeMap<ReplicaId, f64>,
     worst: JudgeReport,
+    timing: Timing,
     pub clock: ClockRecord,
 }
 
@@ -79,16 +79,16 @@ impl Monitor {
         for ((replica, _), (before, lately)) in &self.cpu_s {
             *by_replica.entry(replica).or_insert(0.0) += lately - before;
         }
-        JudgeReport { cpu_s: by_replica.into_values().reduce(f64::max), ..self.worst.clone() }
+        let cpu_s = by_replica.into_values().reduce(f64::max);
+        JudgeReport { cpu_s, timing: self.timing.report(), ..self.worst.clone() }
     }
 
     fn handle_status(&mut self, replica: ReplicaId, status: Status) {
         let worst = &mut self.worst;
         worst.largest_check_bytes = worst.largest_check_bytes.max(status.largest_check_bytes);
-        worst.slowest_check_us = worst.slowest_check_us.max(status.slowest_check_us);
-        worst.longest_reading_us = worst.longest_reading_us.max(status.longest_reading_us);
         worst.log_bytes = worst.log_bytes.max(status.log_bytes);
         worst.term = worst.term.max(status.term);
+        self.timing.handle(replica, status.measures.clone());
         self.latest.insert(replica, (Instant::now(), status));
     }
 
@@ -128,8 +128,7 @@ impl Run {
             "kind": "status", "replica": replica, "sent_us": sent, "returned_us": returned,
             "role": role, "term": term, "log_time_ms": log_time_ms, "applied": applied,
             "largest_check_bytes": status.largest_check_bytes,
-            "slowest_check_us": status.slowest_check_us,
-            "longest_reading_us": status.longest_reading_us, "profiled": status.profiled > 0,
+            "measures": status.measures,
         });
         self.scribe.record(|| line);
     }

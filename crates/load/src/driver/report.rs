@@ -19,8 +19,6 @@ use crate::plan::{Share, Ticket};
 use crate::site::Site;
 use crate::workload::Storm;
 
-const SLOWEST_CHECK_US: u64 = 1000;
-
 /// The outcome of a run.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -179,9 +177,7 @@ fn note_violations(tally: &mut Tally, judge: &JudgeReport, unfinished_purchases:
     if judge.largest_check_bytes > MAX_ACT_BYTES as u64 {
         violations.add(Broken::Check, format!("one took up {} bytes", judge.largest_check_bytes));
     }
-    if judge.slowest_check_us > SLOWEST_CHECK_US {
-        violations.add(Broken::Check, format!("one took {} us", judge.slowest_check_us));
-    }
+    judge.timing.violations().into_iter().for_each(|what| violations.add(Broken::Check, what));
 }
 
 /// A purchase, from falling due until the user had checked the receipt.
@@ -222,8 +218,6 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { games, replays, party_cpu_s: Figure(party_cpu_s), .. } = self;
         let Answers { acknowledged, refused, wrong, overturned, r#final: paid, .. } = self.answers;
-        let JudgeReport { largest_check_bytes, slowest_check_us, longest_reading_us, .. } =
-            self.judge;
         writeln!(
             f,
             "answers            {acknowledged} acknowledged, {refused} refusals, {paid} final"
@@ -242,8 +236,8 @@ impl fmt::Display for Report {
         if let Transfers { tried: tried @ 1.., moved } = self.transfers {
             writeln!(f, "transfers          {moved} of {tried} moved the lead")?;
         }
-        writeln!(f, "worst checks       {largest_check_bytes} bytes, {slowest_check_us} us")?;
-        writeln!(f, "  by the clock     {longest_reading_us} us")?;
+        writeln!(f, "largest check      {} bytes", self.judge.largest_check_bytes)?;
+        write!(f, "{}", self.judge.timing)?;
         if let (Some(cpu_s), Some(mib)) = (self.judge.cpu_s, self.judge.peak_rss_mib) {
             writeln!(f, "worst replica      {cpu_s:.1} s of CPU, {mib:.0} MiB")?;
         }

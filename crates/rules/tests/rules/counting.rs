@@ -1,25 +1,34 @@
-//! A store that counts what is read from it.
+//! A store that counts what is read from it, and an observer that holds each check to its limits.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use bytes::Bytes;
-use tollgate_rules::{MemoryStore, Store, Table};
+use tollgate_meter::{LIMIT_NS, Meter};
+use tollgate_rules::{LOADED_ROWS, MemoryStore, Observer, Store, Table};
 
 /// What one act may read. Each may go to a file, for some 20 us.
 pub const MOST_ROWS: usize = 8;
+const _: () = assert!(MOST_ROWS <= LOADED_ROWS);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Reads {
-    /// Those that were asked for, whether or not they were there.
+    /// Those that were asked for, whether or not they were there. A row that is loaded for a check
+    /// and then used by it counts once.
     pub rows: usize,
     pub bytes: usize,
 }
 
-thread_local!(static READS: Cell<Reads> = Cell::default());
+thread_local! {
+    static READS: Cell<Reads> = Cell::default();
+    /// Digests of the keys that were last asked for, since the last check ended.
+    static LOADED: RefCell<Vec<u64>> = RefCell::default();
+}
 
 /// What `work` gives, and what it read.
 pub fn reads<T>(work: impl FnOnce() -> T) -> (T, Reads) {
     READS.take();
+    LOADED.with_borrow_mut(Vec::clear);
     (work(), READS.take())
 }
 
@@ -28,13 +37,65 @@ fn count(bytes: usize) {
     READS.set(Reads { rows: before.rows + 1, bytes: before.bytes + bytes });
 }
 
+/// Panics at a check that reads a row which was not loaded, loads too many, or costs too much.
+pub struct Inspector {
+    /// Of each check, by the work meter.
+    pub costs_ns: Vec<u64>,
+    /// Is called as each check ends.
+    pub on_checked: fn(),
+    meter: Meter,
+    /// The count of rows when the last check ended, and when this one's loading did.
+    rows_before: usize,
+    rows_loaded: Option<usize>,
+}
+
+impl Inspector {
+    pub fn start() -> Self {
+        LOADED.with_borrow_mut(Vec::clear);
+        Self {
+            costs_ns: Vec::new(),
+            on_checked: || (),
+            meter: Meter::start(),
+            rows_before: READS.get().rows,
+            rows_loaded: None,
+        }
+    }
+}
+
+impl Observer for Inspector {
+    fn loaded(&mut self) {
+        assert_eq!(self.rows_loaded.replace(READS.get().rows), None, "a check is loaded once");
+    }
+
+    fn checked(&mut self) {
+        let (rows, cost_ns) = (READS.get().rows, self.meter.lap());
+        let rows_loaded = self.rows_loaded.take().unwrap_or(self.rows_before);
+        assert_eq!(rows, rows_loaded, "a check read a row that was not loaded");
+        assert!(rows - self.rows_before <= MOST_ROWS, "a check loaded too many rows");
+        assert!(cost_ns <= LIMIT_NS, "a check cost {cost_ns} ns");
+        self.rows_before = rows;
+        self.costs_ns.push(cost_ns);
+        LOADED.with_borrow_mut(Vec::clear);
+        (self.on_checked)();
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Counting(pub MemoryStore);
 
 impl Store for Counting {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
         let row = self.0.get(table, key);
-        count(row.as_ref().map_or(0, Bytes::len));
+        let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one((table, key));
+        LOADED.with_borrow_mut(|loaded| {
+            if !loaded.contains(&digest) {
+                count(row.as_ref().map_or(0, Bytes::len));
+                if loaded.len() == LOADED_ROWS {
+                    loaded.remove(0);
+                }
+                loaded.push(digest);
+            }
+        });
         row
     }
 

@@ -1,7 +1,8 @@
 //! A crowd that plays at random, early, late and out of turn, faster than the judge does its chores.
 //!
 //! Every outcome and every credit is held against the [`Reference`]. A second judge, which is for ever
-//! forgetting and restarting, must say the same. And the honest move only at the last moment.
+//! forgetting and restarting, must say the same, and at the same cost by the work meter. And the honest
+//! move only at the last moment.
 
 use proptest::prelude::*;
 use rand::rngs::ChaCha8Rng;
@@ -11,11 +12,24 @@ use tollgate_protocol::{
     Act, AnswerNo, Contradiction, Course, Credits, Done, Event, Excerpt, Interval, NodeIndex,
     Refusal, SequenceNo, Settings, Status, StepIndex, Terms, Turn,
 };
+use tollgate_rules::Store;
 
-use crate::counting::{Counting, MOST_ROWS, reads};
+use crate::counting::{Counting, Inspector, MOST_ROWS, reads};
 use crate::courtroom::*;
 use crate::reference::{Day, Reference};
 use crate::toy::{NODES, OUTPUT, Run, TOY};
+
+/// The outcome of `act`, and what each of its checks cost.
+fn inspect<S: Store>(
+    room: &mut Courtroom<S>,
+    party: Party,
+    act: &Act,
+) -> (Result<Done, Refusal>, Vec<u64>) {
+    let (key, screened) = (party.key(), act.check(CLUSTER, party.key()));
+    let mut inspector = Inspector::start();
+    let outcome = screened.and_then(|()| room.rules.act_observed(key, act, &mut inspector));
+    (outcome, inspector.costs_ns)
+}
 
 struct Case {
     run: Run,
@@ -213,10 +227,12 @@ impl Riot {
                 duty.turn != Turn::Dissect && duty.deadline.is_some_and(|due| due < day.now)
             });
         let expected = self.cases[no.0 as usize].reference.act(day, party.key(), act, is_late);
-        assert_eq!(self.steady.act(party, act), expected, "{party:?} {act:?}");
+        let (outcome, steady_costs) = inspect(&mut self.steady, party, act);
+        assert_eq!(outcome, expected, "{party:?} {act:?}");
         self.forget();
-        let (outcome, read) = reads(|| self.forgetful.act(party, act));
+        let ((outcome, costs), read) = reads(|| inspect(&mut self.forgetful, party, act));
         assert_eq!(outcome, expected);
+        assert_eq!(costs, steady_costs, "{act:?}");
         assert!(read.rows <= MOST_ROWS, "{read:?} for {act:?}");
         assert!(party != WATCHER || !matches!(outcome, Err(Refusal::GameOver)));
         if let Ok(Done::Arrived { sequence, .. }) = outcome {
@@ -265,8 +281,11 @@ impl Riot {
             }
         }
         self.forget();
-        self.steady.rules.tick(step_ms);
-        self.forgetful.rules.tick(step_ms);
+        let mut steady = Inspector::start();
+        self.steady.rules.tick_observed(step_ms, &mut steady);
+        let mut forgetful = Inspector::start();
+        self.forgetful.rules.tick_observed(step_ms, &mut forgetful);
+        assert_eq!(steady.costs_ns, forgetful.costs_ns);
         self.hear();
     }
 

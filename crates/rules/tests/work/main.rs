@@ -1,4 +1,5 @@
-//! Promise 6 without a clock: what the worst check of each kind allocates, reads and executes.
+//! Promise 6 without a clock: what the worst check of each kind allocates, reads and executes,
+//! and that the work meter charges it no less.
 //!
 //! `cargo test --release -p tollgate-rules --test work -- --nocapture` prints the figures.
 
@@ -17,7 +18,7 @@ use std::collections::BTreeMap;
 
 use tollgate_vm::{MAX_TOKENS, Token};
 
-use crate::counting::{MOST_ROWS, reads};
+use crate::counting::{Inspector, MOST_ROWS, reads};
 use crate::ordeal::Meter;
 
 /// The most that any check of one kind did.
@@ -26,6 +27,7 @@ struct Worst {
     allocated_bytes: u64,
     freed_blocks: u64,
     rows_read: usize,
+    metered_us: u64,
 }
 
 /// 64 pages, which take about a seventh of the budget if none has been touched before.
@@ -53,12 +55,19 @@ fn no_check_reads_much_of_a_cold_and_scattered_dispute_at_arity_32() {
 fn assert_little_work(play: impl FnOnce(Meter)) {
     let mut worst = BTreeMap::<_, Worst>::new();
     play(&mut |kind, check| {
-        let (heap, read) = reads(|| allocation_counter::measure(check));
+        let ((heap, inspector), read) = reads(|| {
+            let mut inspector = Inspector::start();
+            (allocation_counter::measure(|| check(&mut inspector)), inspector)
+        });
         let freed_blocks = heap.count_total.strict_sub_signed(heap.count_current);
+        // The heap can be watched only for a whole call, so a tick's steps are taken at their mean.
+        let steps = if kind.ends_with("tick") { inspector.costs_ns.len() } else { 1 };
         let worst = worst.entry(kind).or_default();
-        worst.allocated_bytes = worst.allocated_bytes.max(heap.bytes_total);
-        worst.freed_blocks = worst.freed_blocks.max(freed_blocks);
-        worst.rows_read = worst.rows_read.max(read.rows);
+        worst.allocated_bytes = worst.allocated_bytes.max(heap.bytes_total / steps as u64);
+        worst.freed_blocks = worst.freed_blocks.max(freed_blocks / steps as u64);
+        worst.rows_read = worst.rows_read.max(read.rows / steps);
+        worst.metered_us =
+            inspector.costs_ns.iter().map(|ns| ns / 1000).fold(worst.metered_us, u64::max);
     });
     worst.iter().for_each(|(kind, worst)| println!("{kind:40} {worst:?}"));
     worst.retain(|&kind, worst| {

@@ -74,7 +74,9 @@ impl Maze<'_> {
         let (key, rules) = (party.key(), &mut self.room.rules);
         rules.shed(0);
         assert_eq!(rules.held_bytes(), 0);
-        (self.meter)(kind, &mut || assert_eq!(rules.act(key, &act).err(), refusal, "{kind}"));
+        (self.meter)(kind, &mut |inspector| {
+            assert_eq!(rules.act_observed(key, &act, inspector).err(), refusal, "{kind}");
+        });
         rules.events();
     }
 
@@ -108,7 +110,11 @@ impl Maze<'_> {
         self.act("cold proof", SERVER, prove([0].into()), Some(Refusal::BadProof));
         self.act("cold proof", SERVER, prove(proof), None);
         assert_eq!(self.room.status(ANSWER), Status::Overturned(By::Step));
-        self.room.wait(0);
+        let rules = &mut self.room.rules;
+        while rules.has_chores() {
+            rules.shed(0);
+            (self.meter)("cold tick", &mut |inspector| rules.tick_observed(0, inspector));
+        }
         self.room.assert_at_rest();
     }
 }

@@ -3,23 +3,24 @@
 use std::ops::Range;
 
 use tollgate_protocol::{
-    Act, AnswerNo, Claim, Contradiction, Course, Credits, Excerpt, Manifest, Offer, Order, Root,
-    Settings, Status, Task, Terms, encoded_len,
+    Act, AnswerNo, Batch, Claim, Contradiction, Course, Credits, Excerpt, Manifest, Offer, Order,
+    Root, Settings, Status, Task, Terms, encoded_len,
 };
-use tollgate_rules::Rules;
+use tollgate_rules::{Observer, Rules};
 use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
 
-use crate::counting::Counting;
+use crate::counting::{Counting, Inspector};
 use crate::courtroom::{
     CLUSTER, Courtroom, OPERATOR, Party, SERVER, SETTINGS, STAKE, USER, WATCHER,
 };
 use crate::toy::{OUTPUT, Run, TOY, task};
 
-/// Makes a check of the named kind, once, and measures it.
-pub type Meter<'a> = &'a mut dyn FnMut(&'static str, &mut dyn FnMut());
+/// Makes an act or a tick of the named kind, once, and measures its checks.
+pub type Meter<'a> = &'a mut dyn FnMut(&'static str, &mut dyn FnMut(&mut Inspector));
 
 /// The most that a replica puts in one entry, and so does before it takes the events.
 const ENTRY_BYTES: usize = 384 << 10;
+const DRAFT_LIFE_MS: u64 = 60_000;
 const WATCHERS: Range<u32> = 3..53;
 
 struct Ordeal<'a> {
@@ -43,12 +44,16 @@ pub fn run(games: u32, meter: Meter) {
     ordeal.contradiction();
     let longest = ordeal.longest_claim();
     ordeal.scatter(longest);
+    ordeal.batches();
+    ordeal.time_passes();
 }
 
 impl Ordeal<'_> {
     fn act(&mut self, kind: &'static str, party: Party, act: Act) {
         let (key, rules) = (party.key(), &mut self.room.rules);
-        (self.meter)(kind, &mut || assert_eq!(rules.act(key, &act).err(), None, "{kind}"));
+        (self.meter)(kind, &mut |inspector| {
+            assert_eq!(rules.act_observed(key, &act, inspector).err(), None, "{kind}");
+        });
         self.entry_bytes += encoded_len(&act);
         if self.entry_bytes >= ENTRY_BYTES {
             self.entry_bytes = 0;
@@ -59,15 +64,47 @@ impl Ordeal<'_> {
     /// The stateless checks too, which another thread makes before the log.
     fn screen_and_act(&mut self, kind: &'static str, party: Party, act: Act) {
         let key = party.key();
-        (self.meter)("before the log", &mut || act.check(CLUSTER, key).unwrap());
+        (self.meter)("before the log", &mut |inspector| {
+            act.check(CLUSTER, key).unwrap();
+            inspector.checked();
+        });
         self.act(kind, party, act);
     }
 
-    /// Whatever the rules keep in memory is gone, and may have to be read inside a check.
+    /// The signature of a full batch, of the acts that are quickest and slowest to encode.
+    fn batches(&mut self) {
+        let answer = AnswerNo(0);
+        for act in [Act::Challenge { answer }, Act::Pick { answer, round: 0, segment: 0 }] {
+            let acts = vec![act.clone(); Batch::ROOM / encoded_len(&act)];
+            let batch = WATCHER.identity().sign(CLUSTER, Batch { acts });
+            (self.meter)("signature of a batch", &mut |inspector| {
+                batch.verify(CLUSTER).unwrap();
+                inspector.checked();
+            });
+        }
+    }
+
+    /// Every kind of deferred work falls due: crowds are told and unwound, deadlines are missed,
+    /// answers are paid for and pruned, and the draft of a long claim lapses.
+    fn time_passes(&mut self) {
+        self.restart();
+        let Settings { challenge_window_ms, retention_ms, .. } = self.room.genesis.settings;
+        let rules = &mut self.room.rules;
+        let end = rules.now().after(challenge_window_ms + retention_ms + DRAFT_LIFE_MS);
+        while rules.now() < end || rules.has_chores() {
+            let step_ms = if rules.has_chores() { 0 } else { u64::MAX };
+            (self.meter)("tick", &mut |inspector| rules.tick_observed(step_ms, inspector));
+            rules.events();
+        }
+    }
+
+    /// Whatever the rules keep in memory is gone, and may have to be loaded for a check.
     fn restart(&mut self) {
         self.room.rules.save();
         let store = std::mem::take(self.room.rules.store_mut());
-        self.room.rules = Rules::open(store, &self.room.genesis).unwrap();
+        let restarted = Rules::open(store, &self.room.genesis).unwrap();
+        // A process that ends frees nothing. The next check would pay for the allocator to sort it all.
+        std::mem::forget(std::mem::replace(&mut self.room.rules, restarted));
     }
 
     fn accounts(&mut self) {
@@ -178,6 +215,13 @@ impl Ordeal<'_> {
         let (last, answer) = (pieces.remove(0), AnswerNo(self.room.overview().counts.claimed));
         pieces.into_iter().rev().for_each(|piece| self.screen_and_act("piece", SERVER, piece));
         self.screen_and_act("last piece", SERVER, last);
+
+        let task = claim.order.body.task.clone();
+        let order = Order { model: manifest.root(), ..self.room.order(task) };
+        let unfinished = Claim { order: USER.identity().sign(CLUSTER, order), ..claim };
+        for piece in unfinished.pieces(&tokens, &tokens).into_iter().skip(1) {
+            self.act("piece", SERVER, piece);
+        }
         (answer, manifest)
     }
 

@@ -18,7 +18,7 @@ use serde::Serialize;
 pub use self::history::History;
 pub use self::settlement::check_books;
 pub use self::story::{Story, Tally};
-pub use self::survey::Survey;
+pub use self::survey::{Survey, check_meters};
 pub use self::tap::Tap;
 
 /// Something that the system is held to.
@@ -55,6 +55,8 @@ pub enum Promise {
     Agreement,
     /// Once the faults are over, everything settles.
     Progress,
+    /// No check costs over 1 ms by the work meter, or reads the disk.
+    CheckTime,
     /// No process panics, and none stops unless its disk has failed.
     Survival,
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use tollgate_judge::{Replica, Role, Status};
+use tollgate_meter::LIMIT_NS;
 use tollgate_protocol::LogTime;
 
 use super::require;
@@ -45,6 +46,7 @@ impl Survey {
         let serving = statuses.iter().filter(|(_, status)| status.role != Role::Rejoining);
         self.serving = serving.map(|(node, _)| *node).collect();
         self.follow_leader(world, &statuses);
+        statuses.iter().for_each(|(node, status)| check_meters(world, *node, status));
 
         let now = statuses.iter().map(|(_, status)| status.now).fold(self.now, LogTime::max);
         let passed_ms = now.since(std::mem::replace(&mut self.now, now));
@@ -121,4 +123,17 @@ impl Survey {
         };
         self.serving.iter().any(leads_on)
     }
+}
+
+/// Holds a replica to the measures of a check that need no clock.
+pub fn check_meters(world: &World, node: Node, status: &Status) {
+    let read = |name| {
+        let found = status.readings.iter().find(|reading| reading.name == name);
+        found.expect("a replica has this meter").value
+    };
+    let story = &mut world.history.lock().story;
+    let cost_us = read("metered_check_us");
+    require!(story, CheckTime, cost_us * 1000 <= LIMIT_NS, "a check cost {node} {cost_us} us");
+    let reads = read("disk_reads_in_checks");
+    require!(story, CheckTime, reads == 0, "{node} read its disk {reads} times inside checks");
 }

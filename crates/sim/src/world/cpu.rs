@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tollgate_advocate::Workers;
-use tollgate_judge::host::{Cpu, Job, Pool, ThreadTime};
+use tollgate_judge::host::{Cpu, Job, Pool};
 
 use super::{Node, World};
 
@@ -52,10 +52,6 @@ impl Cpu for Processor {
             Pool::Signatures => drop(tokio::spawn(run_after(delay_ms / 64, job))),
             Pool::Disk | Pool::Log => drop(tokio::spawn(run_after(world.flush_ms(self.node), job))),
         }
-    }
-
-    fn thread_time(&self) -> ThreadTime {
-        ThreadTime::default()
     }
 }
 

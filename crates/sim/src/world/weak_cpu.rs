@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tollgate_advocate::Workers;
 use tollgate_judge::Replica;
-use tollgate_judge::host::{Cpu, Job, Pool, ThreadTime};
+use tollgate_judge::host::{Cpu, Job, Pool};
 
 use super::{Cores, Node, Processor, World};
 use crate::scenario::JudgeMachine;
@@ -62,9 +62,5 @@ impl Cpu for WeakProcessor {
             let ns = flat_ns + used_ns(&world, node) - before;
             cores.occupy(Duration::from_nanos(ns) * slowness).await;
         });
-    }
-
-    fn thread_time(&self) -> ThreadTime {
-        ThreadTime::default()
     }
 }

@@ -1,0 +1,103 @@
+//! The three measures of a check, which may take 1 ms.
+//!
+//! 1. Its cost by the [work meter](tollgate_meter), which is the same on every replica.
+//! 2. Whether it read the disk. It must not: its rows are loaded before it begins.
+//! 3. Its thread's clock. That sees what the meter cannot, such as page faults and the allocator. It
+//!    also bills for interrupts, and for a host that stops the processor. So the same thread times a
+//!    [`control`] loop too, which shows how often the machine does that to code that is not slow.
+//!
+//! A replica only reports. No reading is left out or taken again.
+
+pub mod control;
+mod histogram;
+mod laps;
+#[cfg(test)]
+mod tests;
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_meter::Meter;
+use tollgate_rules::Observer;
+
+pub use self::histogram::Histogram;
+use self::laps::Laps;
+use crate::host::Cpu;
+use crate::meters::Meters;
+
+thread_local! {
+    static DISK_READS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// The calling thread is about to ask the disk for a row, which may or may not be in a cache there.
+pub fn note_disk_read() {
+    DISK_READS.set(DISK_READS.get() + 1);
+}
+
+/// Measures a series of checks on one thread. Each begins where the one before ended.
+pub struct Stopwatch<'a> {
+    meters: &'a Arc<Meters>,
+    laps: Laps<'a>,
+    work: Meter,
+    /// This thread's count of them when the check began.
+    disk_reads: u64,
+    is_loaded: bool,
+    dearest_ns: u64,
+    total: Duration,
+}
+
+impl<'a> Stopwatch<'a> {
+    pub fn start(cpu: &'a dyn Cpu, meters: &'a Arc<Meters>) -> Self {
+        Self {
+            meters,
+            laps: Laps::start(cpu),
+            work: Meter::start(),
+            disk_reads: DISK_READS.get(),
+            is_loaded: false,
+            dearest_ns: 0,
+            total: Duration::ZERO,
+        }
+    }
+
+    /// A check has ended.
+    pub fn lap(&mut self) {
+        let reading = self.laps.lap();
+        self.meters.checks.record(reading);
+        self.total += reading;
+        self.dearest_ns = self.dearest_ns.max(self.work.lap());
+        self.is_loaded = false;
+        if let reads @ 1.. = self.take_disk_reads() {
+            self.meters.disk_reads_in_checks.add(reads);
+        }
+    }
+
+    fn take_disk_reads(&mut self) -> u64 {
+        DISK_READS.get() - std::mem::replace(&mut self.disk_reads, DISK_READS.get())
+    }
+}
+
+impl Observer for Stopwatch<'_> {
+    /// Loading is timed apart only if it went to the disk. Otherwise it counts towards the check, as it
+    /// always does for the work meter.
+    fn loaded(&mut self) {
+        if !std::mem::replace(&mut self.is_loaded, true)
+            && let reads @ 1.. = self.take_disk_reads()
+        {
+            self.meters.rows_loaded.add(reads);
+            self.meters.longest_load_us.raise(self.laps.skip().as_micros() as u64);
+        }
+    }
+
+    fn checked(&mut self) {
+        self.lap();
+    }
+}
+
+impl Drop for Stopwatch<'_> {
+    fn drop(&mut self) {
+        self.meters.metered_check_us.raise(self.dearest_ns.div_ceil(1000));
+        self.meters.checks.add_time(self.total);
+        control::owe(self.meters, self.total);
+    }
+}

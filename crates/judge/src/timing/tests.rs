@@ -1,0 +1,105 @@
+use parking_lot::Mutex;
+use tokio::time::advance;
+use tollgate_meter::{Unit, charge};
+
+use super::*;
+use crate::host::{Job, Pool};
+
+const US: Duration = Duration::from_micros(1);
+
+/// A thread's clock that moves only when it is told to.
+#[derive(Default)]
+struct Clock(Mutex<Duration>);
+
+impl Cpu for Clock {
+    fn spawn(&self, _: Pool, job: Job) {
+        job();
+    }
+
+    fn thread_time(&self) -> Duration {
+        *self.0.lock()
+    }
+
+    fn resolution(&self) -> Duration {
+        50 * US
+    }
+}
+
+impl Clock {
+    async fn work(&self, us: u32) {
+        *self.0.lock() += us * US;
+        advance(us * US).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reading_is_never_too_low_and_leaves_out_only_time_off_the_processor() {
+    let clock = Clock::default();
+    let mut laps = Laps::start(&clock);
+    for us in [1, 20, 49, 2, 50, 3, 3, 1200, 1, 48, 990] {
+        for preempted_us in [0, 5000] {
+            clock.work(us).await;
+            advance(preempted_us * US).await;
+            let reading = laps.lap();
+            assert!((us * US..(us + 50) * US).contains(&reading), "{reading:?} for {us} us");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_disk_may_be_read_before_a_check_and_not_in_it() {
+    let (clock, meters) = (Clock::default(), Arc::default());
+    let mut stopwatch = Stopwatch::start(&clock, &meters);
+    note_disk_read();
+    clock.work(3000).await;
+    stopwatch.loaded();
+    clock.work(7).await;
+    stopwatch.checked();
+    assert_eq!((meters.checks.summary().max_us, meters.longest_load_us.get()), (7, 3000));
+    assert_eq!(meters.disk_reads_in_checks.get(), 0);
+
+    stopwatch.loaded();
+    note_disk_read();
+    clock.work(2000).await;
+    stopwatch.loaded();
+    stopwatch.checked();
+    assert_eq!((meters.checks.summary().slow, meters.disk_reads_in_checks.get()), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_loading_counts_against_a_check_unless_it_read_the_disk() {
+    let (clock, meters) = (Clock::default(), Arc::default());
+    let mut stopwatch = Stopwatch::start(&clock, &meters);
+    clock.work(3000).await;
+    stopwatch.loaded();
+    stopwatch.checked();
+    assert_eq!(meters.checks.summary().slow, 1);
+}
+
+#[test]
+fn the_work_meter_counts_loading_too() {
+    let (clock, meters) = (Clock::default(), Arc::default());
+    let mut stopwatch = Stopwatch::start(&clock, &meters);
+    note_disk_read();
+    charge(Unit::Row, 1000);
+    stopwatch.loaded();
+    stopwatch.checked();
+    drop(stopwatch);
+    assert!(meters.metered_check_us.get() > 1000);
+}
+
+#[test]
+fn the_control_waits_for_an_idle_thread_but_not_for_ever() {
+    let threads = crate::os::Threads::start().unwrap();
+    let (cpu, meters) = (threads.cpu(), Arc::<Meters>::default());
+    let run_us = |is_idle| {
+        control::run(&cpu, || is_idle);
+        meters.control.summary().total_us
+    };
+    control::owe(&meters, 8000 * US);
+    assert_eq!(run_us(false), 0);
+    let idle_us = run_us(true);
+    assert!(idle_us >= 1000);
+    control::owe(&meters, Duration::from_secs(1));
+    assert!(run_us(false) > idle_us);
+}

@@ -1,0 +1,1 @@
+# Measuring the 1 ms
