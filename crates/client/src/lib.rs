@@ -25,7 +25,7 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tollgate_protocol::{Batch, ClusterId, Genesis, Lane, LogTime, Outcome, Refusal};
+use tollgate_protocol::{Batch, ClusterId, Genesis, Identity, Lane, LogTime, Outcome, Refusal};
 use tollgate_wire::{Cluster, Dial, Directory, MAX_QUERIES, MAX_REQUEST_BYTES, Response};
 
 use crate::credit::Slot;
@@ -72,6 +72,14 @@ impl Client {
         Self::new(directory.cluster().genesis, directory.clone(), seed)
     }
 
+    /// A client whose connections [belong to](Directory::as_party) `owner`.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn connect_as(cluster: &Cluster, owner: &Identity) -> Self {
+        Self::follow(&cluster.as_party(owner))
+    }
+
     /// A client over any network. Clients with different seeds start on different followers.
     ///
     /// # Panics
@@ -81,7 +89,9 @@ impl Client {
         let router = Arc::new(Router::new(network.replicas(), &genesis.settings, seed));
         let patience_ms = genesis.settings.response_window_ms;
         let lines = (0..network.replicas())
-            .map(|replica| line::maintain(replica, network.clone(), router.clone(), patience_ms))
+            .map(|replica| {
+                line::maintain(replica, network.clone(), router.clone(), patience_ms, seed)
+            })
             .collect();
         let (counters, runtime) = (Counters::default(), Handle::current());
         let queries = Semaphore::new(MAX_QUERIES);

@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::channel::mpsc;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tollgate_protocol::{Lane, LogTime};
@@ -128,8 +130,10 @@ pub(crate) async fn maintain(
     network: Arc<dyn Dial>,
     router: Arc<Router>,
     patience_ms: u64,
+    seed: u64,
 ) {
     let mut pause = FIRST_REDIAL;
+    let mut jitter = ChaCha8Rng::seed_from_u64(seed ^ replica.rotate_right(8));
     loop {
         let dialled = timeout(DIAL_TIMEOUT, network.dial(replica)).await;
         match dialled.unwrap_or_else(|_| Err(Unavailable("it does not answer".into()))) {
@@ -144,7 +148,8 @@ pub(crate) async fn maintain(
             }
             Err(_) => {}
         }
-        sleep(pause).await;
+        // Or all who lost a replica together would come back together, again and again.
+        sleep(jitter.random_range(pause / 2..pause * 3 / 2)).await;
         pause = SLOWEST_REDIAL.min(2 * pause);
     }
 }

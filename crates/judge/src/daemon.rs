@@ -11,7 +11,7 @@ use tokio::runtime::{Builder, Runtime};
 use tollgate_listener::Listener;
 use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 
-use crate::door::{PARTIES_ROOM_BYTES, serve_parties};
+use crate::door::{Door, PARTIES_ROOM_BYTES};
 use crate::os::{
     AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores,
     report_footprint, serve_peers, touch_program,
@@ -174,7 +174,8 @@ fn run(
     let workers = cores().div_ceil(2);
     let (consensus, parties) =
         (runtime("consensus", workers.min(2))?, runtime("parties", workers)?);
-    let operators = runtime("http", 1)?;
+    // A flood at either of these ports must not take the time of the task that ticks.
+    let (lobby, operators) = (runtime("lobby", 1)?, runtime("http", 1)?);
     let book = consensus.block_on(async { AddressBook::new(&cluster, &secrets) });
     let book = Arc::new(book.map_err(misconfigured)?);
     let (state, log) = (data.join("state"), data.join("log"));
@@ -193,9 +194,13 @@ fn run(
     let replica = parties.block_on(Replica::start(config, host))?;
 
     let for_peers = Listener::for_few(register(&consensus, listeners.peers)?);
-    let for_parties =
-        Listener::for_many(register(&parties, listeners.parties)?, PARTIES_ROOM_BYTES);
+    let for_parties = register(&lobby, listeners.parties)?;
     let for_http = Listener::for_few(register(&operators, listeners.http)?);
+    let open_door = async {
+        let door = Door::new(&replica, directory.clone(), &secrets, PARTIES_ROOM_BYTES)?;
+        door.open(for_parties, lobby.handle())
+    };
+    parties.block_on(open_door).map_err(misconfigured)?;
     let peers = consensus.spawn(serve_peers(
         replica.clone(),
         book.clone(),
@@ -209,8 +214,6 @@ fn run(
     let probes = http::probes(&replica, book);
     report_footprint(&probes, &state, &log);
     let _ = started.send(replica.clone());
-    let serving_parties =
-        serve_parties(replica.clone(), directory, secrets.party_tls(), for_parties);
     let routes = http::routes(replica.clone(), &probes);
     operators.spawn(tollgate_listener::http::serve(for_http, routes, std::future::pending()));
     let why = parties.block_on(async {
@@ -218,7 +221,6 @@ fn run(
             biased;
             why = replica.stopped() => why,
             Ok(Err(error)) = peers => misconfigured(error),
-            Err(error) = serving_parties => misconfigured(error),
         }
     });
     replica.halt.stop(why.clone());

@@ -12,6 +12,7 @@ use tollgate_node::Probes;
 use tollgate_protocol::{AnswerRef, AnswerView, GameView, Query, Reply};
 
 use crate::os::AddressBook;
+use crate::reads::Asker;
 use crate::{Reading, Replica, Role, Status};
 
 /// The most games listed with an answer. `more_games` says whether some were left out.
@@ -34,7 +35,10 @@ fn failure(status: StatusCode, why: impl ToString) -> Failure {
 }
 
 async fn read(replica: &Replica, query: Query) -> Result<Reply, Failure> {
-    replica.read(query).await.map_err(|why| failure(StatusCode::SERVICE_UNAVAILABLE, why))
+    replica
+        .read(query, Asker::Stranger)
+        .await
+        .map_err(|why| failure(StatusCode::SERVICE_UNAVAILABLE, why))
 }
 
 async fn status(State(replica): State<Replica>) -> Json<Value> {

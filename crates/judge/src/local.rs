@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tollgate_protocol::{Identity, Query, Settings, Terms};
-use tollgate_wire::{Addresses, Cluster, Founding, REPLICAS, ReplicaSecrets};
+use tollgate_wire::{Addresses, Cluster, Founding, Judge, REPLICAS, ReplicaSecrets};
 
 use crate::{Config, Daemon, Listeners, Replica, ReplicaId, Role, Setup, Stopped};
 
@@ -116,7 +116,7 @@ impl LocalJudge {
         loop {
             let (mut leader, mut ready) = (None, true);
             for replica in self.daemons.iter().flatten().map(Daemon::replica) {
-                ready = ready && replica.read(Query::Overview).await.is_ok();
+                ready = ready && replica.query(Query::Overview).await.is_ok();
                 leader = leader.or((replica.status().role == Role::Leader).then_some(replica.id));
             }
             match leader {

@@ -4,6 +4,7 @@
 //! began. Asking the leader costs a round of heartbeats, so reads that arrive together share one.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::ReadPolicy;
@@ -18,14 +19,21 @@ use crate::{Replica, ReplicaId};
 /// A replica that takes longer is cut off or far behind, and another will do better.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Queries share the rules' thread, and an entry waits behind no more than this many.
-const RUNNING_QUERIES: usize = 4;
-/// Any more are turned away.
-const WAITING_QUERIES: usize = 4096;
+const RUNNING_FOR_PARTIES: usize = 4;
+/// The same for strangers, who wait in a line of their own.
+const RUNNING_FOR_STRANGERS: usize = 2;
+
+/// Which line a query waits in. How long the lines get is bounded by the ports.
+#[derive(Clone, Copy)]
+pub(crate) enum Asker {
+    Party,
+    Stranger,
+}
 
 pub(crate) struct Reads {
-    asking: mpsc::Sender<oneshot::Sender<u64>>,
-    waiting: Semaphore,
-    running: Semaphore,
+    asking: mpsc::UnboundedSender<oneshot::Sender<u64>>,
+    parties: Arc<Semaphore>,
+    strangers: Arc<Semaphore>,
 }
 
 impl Reads {
@@ -36,10 +44,10 @@ impl Reads {
         peers: Peers,
         mut leadership: watch::Receiver<Leadership>,
     ) -> (Self, impl Future<Output = ()>) {
-        let (asking, mut asked) = mpsc::channel::<oneshot::Sender<u64>>(WAITING_QUERIES);
+        let (asking, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<u64>>();
         let task = async move {
             let mut readers = vec![];
-            while asked.recv_many(&mut readers, WAITING_QUERIES).await > 0 {
+            while asked.recv_many(&mut readers, usize::MAX).await > 0 {
                 let leader = leadership.borrow_and_update().leader;
                 let asking = async {
                     match leader? {
@@ -60,8 +68,9 @@ impl Reads {
                 }
             }
         };
-        let (waiting, running) = (Semaphore::new(WAITING_QUERIES), Semaphore::new(RUNNING_QUERIES));
-        (Self { asking, waiting, running }, task)
+        let parties = Semaphore::new(RUNNING_FOR_PARTIES).into();
+        let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
+        (Self { asking, parties, strangers }, task)
     }
 }
 
@@ -74,25 +83,39 @@ pub(crate) async fn lead_read(raft: &Raft) -> io::Result<u64> {
 
 impl Replica {
     /// The reply that the leader would have given at some moment during this call.
-    pub(crate) async fn read(&self, query: Query) -> Result<Reply, Unavailable> {
-        let unavailable =
-            |why: &str| Unavailable(format!("replica {} {why}; ask another replica", self.id));
+    pub(crate) async fn read(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
+        self.become_current().await?;
+        self.ask_rules(query, asker).await
+    }
+
+    /// The first half of a read: waits until all that was committed before this call has been applied.
+    pub(crate) async fn become_current(&self) -> Result<(), Unavailable> {
         if !self.rejoin.is_serving() {
-            return Err(unavailable("is rejoining"));
+            return Err(self.unavailable("is rejoining"));
         }
-        let _waiting =
-            self.reads.waiting.try_acquire().map_err(|_| unavailable("is overloaded"))?;
         let current = tokio::time::timeout(PATIENCE, self.catch_up()).await;
         current
-            .map_err(|_| unavailable("is behind"))?
-            .ok_or_else(|| unavailable("cannot reach a leader"))?;
-        let _running = self.reads.running.acquire().await;
-        self.machine.query(query).await.map_err(|_| unavailable("has stopped"))
+            .map_err(|_| self.unavailable("is behind"))?
+            .ok_or_else(|| self.unavailable("cannot reach a leader"))
+    }
+
+    /// The second half. A query keeps its place until it has run, even if its asker has given up.
+    pub(crate) async fn ask_rules(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
+        let line = match asker {
+            Asker::Party => &self.reads.parties,
+            Asker::Stranger => &self.reads.strangers,
+        };
+        let place = line.clone().acquire_owned().await.expect("it is never closed");
+        self.machine.query(query, place).await.map_err(|_| self.unavailable("has stopped"))
+    }
+
+    fn unavailable(&self, why: &str) -> Unavailable {
+        Unavailable(format!("replica {} {why}; ask another replica", self.id))
     }
 
     async fn catch_up(&self) -> Option<()> {
         let (reader, index) = oneshot::channel();
-        self.reads.asking.send(reader).await.ok()?;
+        self.reads.asking.send(reader).ok()?;
         let index = index.await.ok()?;
         self.machine
             .progress()
@@ -101,4 +124,19 @@ impl Replica {
             .ok()
             .map(drop)
     }
+}
+
+#[tokio::test]
+async fn a_party_s_query_does_not_wait_behind_strangers() {
+    use futures::FutureExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let judge = crate::LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
+    let replica = judge.replica(judge.ready().await).unwrap();
+    let _running = replica.reads.strangers.acquire_many(RUNNING_FOR_STRANGERS as u32).await;
+    let mut crowd = Vec::from_iter(
+        (0..5000).map(|_| replica.ask_rules(Query::Models, Asker::Stranger).boxed()),
+    );
+    assert!(crowd.iter_mut().all(|query| query.now_or_never().is_none()));
+    assert_eq!(replica.ask_rules(Query::Models, Asker::Party).await, Ok(Reply::Models(vec![])));
 }

@@ -16,7 +16,7 @@ use crate::halt::{Halt, Stopped};
 use crate::host::Pool;
 use crate::intake::{Forwarder, Intake, Sequencer, Session};
 use crate::raft::{self, Leadership, Raft};
-use crate::reads::Reads;
+use crate::reads::{Asker, Reads};
 use crate::rejoin::Rejoin;
 use crate::state::Machine;
 use crate::uplink::Uplink;
@@ -248,7 +248,7 @@ impl Judge for Replica {
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
         let replica = self.clone();
-        async move { replica.read(query).await }.boxed()
+        async move { replica.read(query, Asker::Party).await }.boxed()
     }
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {

@@ -1,8 +1,7 @@
 //! What one connection is charged.
 
-use std::any::Any;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::task::AtomicWaker;
@@ -20,14 +19,13 @@ pub(crate) type SharedBooks = Arc<Mutex<Books<Arc<Eviction>>>>;
 pub struct Tab {
     books: SharedBooks,
     number: TabNo,
-    state: Arc<OnceLock<Arc<dyn Any + Send + Sync>>>,
 }
 
 impl Tab {
     pub(crate) fn open(books: &SharedBooks, owner: Owner) -> (Self, Arc<Eviction>) {
         let eviction = Arc::<Eviction>::default();
         let number = books.lock().open(owner, eviction.clone());
-        (Self { books: books.clone(), number, state: Arc::default() }, eviction)
+        (Self { books: books.clone(), number }, eviction)
     }
 
     pub(crate) fn close(&self) {
@@ -48,11 +46,6 @@ impl Tab {
     /// The connection has proved whose it is.
     pub fn identify(&self, owner: Owner) {
         self.books.lock().transfer(self.number, owner);
-    }
-
-    /// What the service keeps for all the calls of this connection, made by `make` for the first.
-    pub fn state<T: Any + Send + Sync>(&self, make: impl FnOnce() -> Arc<T>) -> Arc<T> {
-        self.state.get_or_init(|| make()).clone().downcast().expect("a service keeps one type")
     }
 
     /// Puts `bytes` on the tab. That may evict any connection, this one included.

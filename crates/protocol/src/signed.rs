@@ -93,6 +93,13 @@ impl Identity {
         let signature = self.0.sign(&digest(cluster, signer, &body)).to_bytes();
         Signed { body, signer, signature }
     }
+
+    /// A secret that only this identity and the holder of `other` can work out: X25519 on their
+    /// keys. Hash it before use. None if `other` is no sound key.
+    pub fn shared_secret(&self, other: PartyKey) -> Option<[u8; 32]> {
+        let other = VerifyingKey::from_bytes(&other.0).ok().filter(|key| !key.is_weak())?;
+        Some(other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+    }
 }
 
 impl fmt::Debug for Identity {

@@ -98,6 +98,10 @@ impl Ledger {
         }
     }
 
+    pub fn keys(&self) -> impl Iterator<Item = PartyKey> {
+        self.by_key.keys().copied()
+    }
+
     pub fn find(&self, key: PartyKey) -> Option<AccountNo> {
         self.by_key.get(&key).copied()
     }

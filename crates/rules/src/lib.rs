@@ -197,6 +197,11 @@ impl<S: Store> Rules<S> {
         })
     }
 
+    /// Every party that [is bonded](Self::is_bonded). It looks at every account.
+    pub fn bonded_parties(&self) -> impl Iterator<Item = PartyKey> {
+        self.court.ledger.keys().filter(|&party| self.is_bonded(party))
+    }
+
     /// Log time.
     pub fn now(&self) -> LogTime {
         self.court.head.now

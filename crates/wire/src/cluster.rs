@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_protocol::Genesis;
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
-use crate::{BadCluster, FileError, Relocation, ReplicaId, ReplicaSecrets, file};
+use crate::{BadCluster, FileError, Relocation, ReplicaId, ReplicaSecrets, file, tls};
 
 /// How many replicas a cluster has. Any two can be lost.
 pub const REPLICAS: usize = 5;
@@ -81,6 +81,7 @@ impl Cluster {
 
     /// For a party, to know `replica` from an impostor.
     pub fn party_tls(&self, replica: ReplicaId) -> ClientTlsConfig {
+        tls::prefer_cheap_key_exchange();
         ClientTlsConfig::new().ca_certificate(self.certificate()).domain_name(tls_name(replica))
     }
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use tollgate_protocol::{ClusterId, Genesis, Identity, Settings, Terms};
 
@@ -52,7 +52,7 @@ pub fn found(
     cluster.check().map_err(BadCluster)?;
 
     let secrets = |(replica, at): (ReplicaId, &Addresses)| {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = replica_params(replica, at)?.signed_by(&key, &authority)?.pem();
         let (judge_secret, tls_key) = (judge.secret(), key.serialize_pem());
         Ok(ReplicaSecrets { replica, judge_secret, certificate, tls_key })
@@ -61,12 +61,17 @@ pub fn found(
     Ok(Founding { cluster, operator, replicas })
 }
 
+/// Every handshake costs a replica one signature. P-256 is the cheapest that all gRPC libraries accept.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
+
 fn authority(cluster: ClusterId) -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, format!("Tollgate cluster {cluster:.16}"));
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    CertifiedIssuer::self_signed(params, KeyPair::generate()?)
+    CertifiedIssuer::self_signed(params, new_key()?)
 }
 
 fn replica_params(replica: ReplicaId, at: &Addresses) -> Result<CertificateParams, rcgen::Error> {

@@ -18,6 +18,9 @@ mod relocation;
 mod remote;
 mod secrets;
 mod service;
+mod socket;
+mod ticket;
+mod tls;
 
 pub use cluster::{Addresses, Cluster, REPLICAS};
 pub use directory::Directory;
@@ -30,7 +33,8 @@ pub use judge::{
 pub use relocation::Relocation;
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};
-pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, server, service};
+pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, http2_server, server, service};
+pub use ticket::{Opening, Ticket, TicketKey};
 
 #[expect(clippy::too_many_lines, reason = "generated")]
 mod proto {

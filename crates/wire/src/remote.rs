@@ -7,15 +7,16 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
-use tollgate_protocol::{Query, Reply, Topics};
+use tollgate_protocol::{Identity, Query, Reply, Topics};
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Response, Status};
 
 use crate::convert::Convert;
 use crate::proto::judge_client::JudgeClient;
+use crate::socket::channel;
 use crate::{
     Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, Pulse, ReplicaId, STREAM_WINDOW_BYTES,
-    Submission, Unavailable, proto,
+    Submission, TicketKey, Unavailable, proto,
 };
 
 /// Replicas do not lie, so this only stops a corrupt length from exhausting memory.
@@ -26,11 +27,14 @@ const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
 /// The way to a gRPC server at `host:port`, set up for long streams of small messages.
 pub fn endpoint(address: &str, tls: ClientTlsConfig) -> Result<Endpoint, tonic::transport::Error> {
-    Ok(Endpoint::from_shared(format!("https://{address}"))?
-        .tls_config(tls)?
+    Ok(tuned(Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?))
+}
+
+pub(crate) fn tuned(endpoint: Endpoint) -> Endpoint {
+    endpoint
         .tcp_nodelay(true)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(CONNECTION_WINDOW_BYTES))
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
 }
 
 impl Dial for Cluster {
@@ -39,9 +43,24 @@ impl Dial for Cluster {
     }
 
     fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
-        let address = self.replicas[replica as usize].parties.clone();
-        let tls = self.party_tls(replica);
-        async move { Ok(Arc::new(Remote::connect(&address, tls).await?) as _) }.boxed()
+        self.dial_at(replica, &self.replicas[replica as usize].parties, None)
+    }
+}
+
+impl Cluster {
+    /// Dials `replica` at any `address`, and shows a ticket if there is a `key` to make one with.
+    pub fn dial_at(
+        &self,
+        replica: ReplicaId,
+        address: &str,
+        key: Option<TicketKey>,
+    ) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        Remote::connect(self, replica, address, key).map_ok(|remote| Arc::new(remote) as _).boxed()
+    }
+
+    /// Short for [`Directory::as_party`].
+    pub fn as_party(&self, owner: &Identity) -> Directory {
+        Directory::from(self.clone()).as_party(owner)
     }
 }
 
@@ -60,12 +79,21 @@ pub(crate) struct Remote {
 }
 
 impl Remote {
-    pub(crate) async fn connect(address: &str, tls: ClientTlsConfig) -> Result<Self, Unavailable> {
-        let channel = async { endpoint(address, tls)?.connect().await }.await.map_err(|error| {
-            Unavailable(format!("cannot reach {address}: {}", first_cause(&error)))
-        })?;
-        let client = JudgeClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
-        Ok(Self { client, directory: None, superseded: pending().boxed().shared() })
+    pub(crate) fn connect(
+        cluster: &Cluster,
+        replica: ReplicaId,
+        address: &str,
+        key: Option<TicketKey>,
+    ) -> impl Future<Output = Result<Self, Unavailable>> + use<> {
+        let (tls, address) = (cluster.connector(), address.to_owned());
+        async move {
+            let channel = async { channel(&address, tls?, replica, key).await };
+            let channel = channel.await.map_err(|error| {
+                Unavailable(format!("cannot reach {address}: {}", first_cause(&*error)))
+            })?;
+            let client = JudgeClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
+            Ok(Self { client, directory: None, superseded: pending().boxed().shared() })
+        }
     }
 
     /// The same connection, which tells `directory` what it hears until it is `superseded`.

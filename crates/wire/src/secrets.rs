@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Identity, PartyKey};
 use tonic::transport::ServerTlsConfig;
 
-use crate::{Cluster, FileError, ReplicaId, file};
+use crate::{Cluster, FileError, ReplicaId, file, tls};
 
 /// Bytes from the operating system that nobody can guess.
 pub fn random<const N: usize>() -> [u8; N] {
@@ -72,14 +72,10 @@ impl ReplicaSecrets {
         Identity::from_secret(self.judge_secret)
     }
 
-    /// For the port that parties call. Anyone may connect.
-    pub fn party_tls(&self) -> ServerTlsConfig {
-        let identity = tonic::transport::Identity::from_pem(&self.certificate, &self.tls_key);
-        ServerTlsConfig::new().identity(identity)
-    }
-
     /// For the port that replicas call. Only those of `cluster` may connect.
     pub fn peer_tls(&self, cluster: &Cluster) -> ServerTlsConfig {
-        self.party_tls().client_ca_root(cluster.certificate())
+        tls::prefer_cheap_key_exchange();
+        let identity = tonic::transport::Identity::from_pem(&self.certificate, &self.tls_key);
+        ServerTlsConfig::new().identity(identity).client_ca_root(cluster.certificate())
     }
 }

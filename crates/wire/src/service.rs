@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use hyper::server::conn::http2;
+use hyper_util::rt::TokioTimer;
 use tonic::transport::Server;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -35,6 +37,21 @@ pub fn server() -> Server {
         .initial_connection_window_size(2 * STREAM_WINDOW_BYTES)
         .http2_keepalive_interval(Some(PING_INTERVAL))
         .http2_keepalive_timeout(Some(PING_INTERVAL))
+}
+
+/// The same for one connection, whose calls `executor` runs.
+pub fn http2_server<E>(executor: E) -> http2::Builder<E> {
+    let mut server = http2::Builder::new(executor);
+    server
+        .timer(TokioTimer::new())
+        // What a connection may hold bounds its streams.
+        .max_concurrent_streams(None)
+        .max_pending_accept_reset_streams(2 * MAX_QUERIES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(2 * STREAM_WINDOW_BYTES)
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(PING_INTERVAL);
+    server
 }
 
 /// `judge` as a service to add to a [`server`]. Its pulses pass on what `directory` knows.

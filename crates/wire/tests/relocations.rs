@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tollgate_protocol::{LogTime, Query, Reply, Settings, Terms, Topics};
 use tollgate_wire::*;
 use tonic::transport::server::TcpIncoming;
@@ -155,9 +155,10 @@ fn listen() -> (TcpIncoming, String) {
 
 /// Serves as replica 0, and passes on what `knows` knows.
 fn serve(founding: &Founding, incoming: TcpIncoming, beacon: Beacon, knows: Directory) {
-    let mut server = server().tls_config(founding.replicas[0].party_tls()).unwrap();
+    let tls = founding.replicas[0].party_tls().unwrap();
+    let incoming = incoming.and_then(move |stream| tls.accept(stream));
     tokio::spawn(
-        server.add_service(service(Arc::new(beacon), knows)).serve_with_incoming(incoming),
+        server().add_service(service(Arc::new(beacon), knows)).serve_with_incoming(incoming),
     );
 }
 

@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use tollgate_protocol::{Query, Reply, Settings, Terms, Topics};
 use tollgate_wire::*;
-use tonic::transport::ServerTlsConfig;
 use tonic::transport::server::TcpIncoming;
 
 /// Knows of no models, and nothing else at all.
@@ -39,25 +38,39 @@ fn founding() -> Founding {
     found(addresses, Settings::default(), Terms::default()).unwrap()
 }
 
-/// Asks replica 0 of `cluster`, as a party, when what listens there has `tls`.
-async fn ask(cluster: &Cluster, tls: ServerTlsConfig) -> Result<Reply, Unavailable> {
+/// Asks replica 0 of `cluster`, as a party, when `serve` has the socket at its address.
+async fn ask<F>(
+    cluster: &Cluster,
+    serve: impl FnOnce(TcpIncoming) -> F,
+) -> Result<Reply, Unavailable>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
     let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let mut cluster = cluster.clone();
     cluster.replicas[0].parties = incoming.local_addr().unwrap().to_string();
-    let routes = server()
-        .tls_config(tls)
-        .unwrap()
-        .add_service(service(Arc::new(Blank), cluster.clone().into()));
-    tokio::spawn(routes.serve_with_incoming(incoming));
+    tokio::spawn(serve(incoming));
     cluster.dial(0).await?.query(Query::Models).await
+}
+
+async fn ask_at_parties_port(cluster: &Cluster, of: &ReplicaSecrets) -> Result<Reply, Unavailable> {
+    let (tls, routes) = (
+        of.party_tls().unwrap(),
+        server().add_service(service(Arc::new(Blank), cluster.clone().into())),
+    );
+    ask(cluster, |incoming| routes.serve_with_incoming(incoming.and_then(move |it| tls.accept(it))))
+        .await
 }
 
 #[tokio::test]
 async fn a_party_believes_only_the_replica_that_it_dialled() {
     let (ours, theirs) = (founding(), founding());
-    assert_eq!(ask(&ours.cluster, ours.replicas[0].party_tls()).await, Ok(Reply::Models(vec![])));
+    assert_eq!(
+        ask_at_parties_port(&ours.cluster, &ours.replicas[0]).await,
+        Ok(Reply::Models(vec![]))
+    );
     for impostor in [&ours.replicas[1], &theirs.replicas[0]] {
-        let error = ask(&ours.cluster, impostor.party_tls()).await.unwrap_err();
+        let error = ask_at_parties_port(&ours.cluster, impostor).await.unwrap_err();
         assert!(error.0.contains("certificate"), "{error}");
     }
 }
@@ -65,7 +78,9 @@ async fn a_party_believes_only_the_replica_that_it_dialled() {
 #[tokio::test]
 async fn a_party_is_not_let_in_at_the_peers_port() {
     let Founding { cluster, replicas, .. } = founding();
-    assert!(ask(&cluster, replicas[0].peer_tls(&cluster)).await.is_err());
+    let mut server = server().tls_config(replicas[0].peer_tls(&cluster)).unwrap();
+    let routes = server.add_service(service(Arc::new(Blank), cluster.clone().into()));
+    assert!(ask(&cluster, |incoming| routes.serve_with_incoming(incoming)).await.is_err());
 }
 
 #[test]

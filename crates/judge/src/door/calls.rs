@@ -1,63 +1,56 @@
 //! What a party's calls are charged. Each figure stands for a buffer that the caller can fill.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
-use axum::http::Request;
+use axum::http::{Request, Response};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
+use futures::{FutureExt, Stream, StreamExt};
 use http_body_util::BodyExt;
+use hyper::body::Incoming;
 use tokio::sync::{Semaphore, mpsc};
+use tollgate_listener::Tab;
 use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_response};
-use tollgate_listener::{Listener, Owner, Tab};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Directory, Judge, MAX_REQUEST_BYTES, Pulse, Submission, Unavailable,
+    Ack, Bulletin, Cursor, Judge, MAX_REQUEST_BYTES, Pulse, Submission, Unavailable,
 };
 use tonic::Status;
 use tonic::body::Body;
-use tonic::transport::ServerTlsConfig;
 use tower::ServiceExt;
 
-use super::report;
+use super::connection::Caller;
 use crate::Replica;
 use crate::intake::Session;
+use crate::reads::Asker;
 
 /// All that one party has in flight.
 const BACKLOG_BYTES: usize = 2 << 20;
 /// What HTTP/2 holds for a stream that is not read: its window, and as much again if the frames
 /// are tiny.
 const UNREAD_BYTES: usize = 8 << 20;
+/// A full page, from when the rules have made it until it is encoded.
+const REPLY_BYTES: usize = 256 << 10;
 
-/// Serves whoever comes to `listener`.
-pub async fn serve_parties(
-    replica: Replica,
-    directory: Directory,
-    tls: ServerTlsConfig,
-    listener: Listener,
-) -> Result<(), tonic::transport::Error> {
-    report(&listener, &replica);
-    let service = tower::service_fn(move |request: Request<Body>| {
-        let tab = Tab::of(request.extensions()).clone();
-        let decoder = Arc::new(tab.charge(CALL_BYTES));
-        let is_streamed = request.uri().path().ends_with("/Submit");
-        let request = request.map(|body| {
-            let frames = body.into_data_stream();
-            let frames =
-                if is_streamed { drain(frames, tab.clone()).boxed() } else { frames.boxed() };
-            axum::body::Body::from_stream(charge_messages(
-                frames,
-                decoder.clone(),
-                MAX_REQUEST_BYTES,
-            ))
-        });
-        let reception = Reception { replica: replica.clone(), tab: tab.clone() };
-        let response =
-            tollgate_wire::service(Arc::new(reception), directory.clone()).oneshot(request);
-        response.map_ok(move |response| charge_response(response, tab, decoder))
+/// Answers one gRPC call.
+pub(super) async fn answer(
+    request: Request<Incoming>,
+    caller: Arc<Caller>,
+) -> Result<Response<Body>, Infallible> {
+    let tab = caller.tab.clone();
+    let decoder = Arc::new(tab.charge(CALL_BYTES));
+    let is_streamed = request.uri().path().ends_with("/Submit");
+    let request = request.map(|body| {
+        let frames = Body::new(body).into_data_stream();
+        let frames = if is_streamed { drain(frames, tab.clone()).boxed() } else { frames.boxed() };
+        axum::body::Body::from_stream(charge_messages(frames, decoder.clone(), MAX_REQUEST_BYTES))
     });
-    tollgate_wire::server().tls_config(tls)?.serve_with_incoming(service, listener.incoming()).await
+    let directory = caller.door.directory.clone();
+    let reception = Reception { replica: caller.replica().clone(), caller };
+    let response = tollgate_wire::service(Arc::new(reception), directory).oneshot(request).await?;
+    Ok(charge_response(response, tab, decoder))
 }
 
 /// Takes frames from HTTP/2 as they come, since nobody can tell how much it holds back. Only a
@@ -99,7 +92,7 @@ fn drain(
 /// The replica, as one connection sees it.
 struct Reception {
     replica: Replica,
-    tab: Tab,
+    caller: Arc<Caller>,
 }
 
 impl Judge for Reception {
@@ -108,28 +101,37 @@ impl Judge for Reception {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let origin = self.tab.state(|| self.replica.intake.origin());
-        let session = Session::new(self.replica.clone(), origin.clone(), submissions);
+        let session = Session::new(self.replica.clone(), self.caller.origin.clone(), submissions);
         let (held_bytes, mut acks) = (session.held_bytes(), session.acks().boxed());
-        let (held, mut stranger) = (self.tab.charge(0), Some(self.tab.clone()));
+        let held = self.caller.tab.charge(0);
         // A session takes in batches, and lets go of them, only while it is polled.
         self.replica.until_stopped(stream::poll_fn(move |context| {
             let ack = acks.poll_next_unpin(context);
             held.set(held_bytes());
-            if let Some(party) = origin.owner()
-                && let Some(tab) = stranger.take()
-            {
-                tab.identify(Owner::Party(party));
-            }
             ack
         }))
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
-        self.replica.query(query)
+        ask(self.caller.clone(), query).boxed()
     }
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
         self.replica.feed(after, topics)
     }
+}
+
+async fn ask(caller: Arc<Caller>, query: Query) -> Result<Reply, Unavailable> {
+    caller.replica().become_current().await?;
+    let share = caller.share();
+    let _in_line = share.queries.acquire().await;
+    let asker = if share.is_strangers() { Asker::Stranger } else { Asker::Party };
+    // In a task of its own, since the line for the rules must not wait for this owner's turn.
+    let (asking, reply) = async move {
+        let reply = caller.replica().ask_rules(query, asker).await;
+        (reply, caller.tab.charge(REPLY_BYTES))
+    }
+    .remote_handle();
+    tokio::spawn(asking);
+    reply.await.0
 }

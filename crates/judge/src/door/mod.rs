@@ -1,28 +1,97 @@
-//! The parties' port: how much its connections may hold, and what each call is charged.
+//! The parties' port. Anyone may call, bonded parties come first, and log time waits for them.
+//!
+//! ```text
+//! lobby (a thread of its own) -> connection (TLS, HTTP/2) -> calls -> the replica
+//! ```
+//!
+//! | Module | Its part |
+//! |---|---|
+//! | `lobby` | accepts every connection, and learns from its first bytes whose it is |
+//! | `tickets` | checks those bytes |
+//! | `shares` | divides handshakes, queries and the processor among owners |
+//! | `connection`, `calls` | serve one connection, and charge it for the memory that it holds |
+//! | `probe` | holds the leader's clock while a bonded party could not get in |
 
 mod calls;
+mod connection;
+mod lobby;
+mod probe;
+mod shares;
 #[cfg(test)]
 mod tests;
+mod tickets;
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_listener::Listener;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio_rustls::TlsAcceptor;
+use tollgate_listener::Room;
+use tollgate_wire::{Directory, ReplicaSecrets};
 
-pub(crate) use self::calls::serve_parties;
+use self::shares::Shares;
+use self::tickets::Tickets;
 use crate::Replica;
 
 /// Half of a replica's gibibyte: some 3,300 parties that each have a connection of their own.
 pub(crate) const PARTIES_ROOM_BYTES: usize = 512 << 20;
+/// Strangers can count on one part in so many, and may use whatever bonded parties leave.
+const STRANGERS_PART: usize = 8;
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
-/// Keeps `replica` told of what the connections hold.
-fn report(listener: &Listener, replica: &Replica) {
-    let held_bytes = listener.held_bytes();
-    let machine = replica.machine.clone();
-    replica.halt.spawn(async move {
+/// What all of the port's connections share.
+pub(crate) struct Door {
+    replica: Replica,
+    directory: Directory,
+    tls: TlsAcceptor,
+    room: Room,
+    shares: Shares,
+    tickets: Tickets,
+    /// Where connections are served.
+    runtime: Handle,
+}
+
+impl Door {
+    /// A door whose connections hold at most `room_bytes`, and are served on the calling runtime.
+    pub fn new(
+        replica: &Replica,
+        directory: Directory,
+        secrets: &ReplicaSecrets,
+        room_bytes: usize,
+    ) -> io::Result<Arc<Self>> {
+        let room = Room::new(room_bytes, room_bytes / STRANGERS_PART);
+        Ok(Arc::new(Self {
+            replica: replica.clone(),
+            directory,
+            tls: secrets.party_tls()?,
+            shares: Shares::new(room.capacity()),
+            room,
+            tickets: Tickets::new(replica),
+            runtime: Handle::current(),
+        }))
+    }
+
+    /// Serves whoever comes to `socket`, until the replica stops. The socket belongs to the runtime
+    /// `lobby`, which should have nothing else to do.
+    pub fn open(self: &Arc<Self>, socket: TcpListener, lobby: &Handle) -> io::Result<()> {
+        let halt = &self.replica.halt;
+        halt.spawn(self.clone().report());
+        halt.spawn(self.clone().probe(socket.local_addr()?));
+        halt.spawn(self.clone().hold_clock_while_crowded());
+        let _lobby = lobby.enter();
+        halt.spawn(self.clone().accept_all(socket));
+        Ok(())
+    }
+
+    /// Keeps the replica told of what the connections hold.
+    async fn report(self: Arc<Self>) {
+        let meters = &self.replica.machine.meters;
         loop {
-            machine.meters.connection_bytes.set(held_bytes() as u64);
+            meters.connection_bytes.set(self.room.held_bytes() as u64);
+            meters.parties_crowded_out.set(self.room.parties_crowded_out());
             tokio::time::sleep(REPORT_PAUSE).await;
         }
-    });
+    }
 }

@@ -1,45 +1,89 @@
-//! A real replica behind a door with little room.
+//! Real replicas behind doors with little room.
 
-use std::sync::Arc;
-
-use futures::future::select_all;
+use futures::future::{join_all, select_all};
 use futures::{FutureExt, StreamExt, stream};
 use tempfile::TempDir;
-use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpStream};
-use tollgate_listener::CONNECTION_BYTES;
-use tollgate_protocol::{Act, Batch, Credits, PartyKey, Settings, Terms, Topics, encode};
-use tollgate_wire::{Cluster, Dial, Judge, Pulse, Response, Submission};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tollgate_client::Client;
+use tollgate_listener::{CONNECTION_BYTES, Owner};
+use tollgate_protocol::{
+    Act, Batch, Credits, Identity, LogTime, PartyKey, Settings, Terms, Topics, encode,
+};
+use tollgate_wire::{
+    Cluster, Dial, Judge, Opening, Pulse, REPLICAS, ReplicaId, Response, Submission, TicketKey,
+    new_identity,
+};
 
 use super::*;
 use crate::LocalJudge;
 
 const ROOM_BYTES: usize = 8 << 20;
+/// How a TLS hello begins.
+const HELLO: &[u8] = &[0x16, 3, 1];
 
 struct Bench {
     judge: LocalJudge,
-    /// Names the small door as replica 0's.
+    /// Names the small doors as the replicas' own.
     cluster: Cluster,
+    doors: Vec<Arc<Door>>,
     _directory: TempDir,
 }
 
 impl Bench {
     async fn new() -> Self {
+        Self::with_lobby(&Handle::current()).await
+    }
+
+    async fn with_lobby(lobby: &Handle) -> Self {
         let directory = TempDir::new().unwrap();
         let judge =
             LocalJudge::start(directory.path(), Settings::default(), Terms::default()).unwrap();
         judge.ready().await;
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut cluster = judge.cluster().clone();
-        cluster.replicas[0].parties = listener.local_addr().unwrap().to_string();
-        let door = Listener::for_many(listener, ROOM_BYTES);
-        let (replica, tls) = (judge.replica(0).unwrap().clone(), judge.secrets(0).party_tls());
-        tokio::spawn(serve_parties(replica, cluster.clone().into(), tls, door));
-        Self { judge, cluster, _directory: directory }
+        let (mut cluster, mut doors) = (judge.cluster().clone(), vec![]);
+        for id in 0..REPLICAS as ReplicaId {
+            let socket = TcpListener::bind("127.0.0.1:0").await.unwrap().into_std().unwrap();
+            cluster.replicas[id as usize].parties = socket.local_addr().unwrap().to_string();
+            let socket = {
+                let _lobby = lobby.enter();
+                socket.try_into().unwrap()
+            };
+            let door = Door::new(
+                judge.replica(id).unwrap(),
+                cluster.clone().into(),
+                judge.secrets(id),
+                ROOM_BYTES,
+            )
+            .unwrap();
+            door.open(socket, lobby).unwrap();
+            doors.push(door);
+        }
+        Self { judge, cluster, doors, _directory: directory }
     }
 
     async fn dial(&self) -> Arc<dyn Judge> {
         self.cluster.dial(0).await.unwrap()
+    }
+
+    /// The pulses of a new connection of `party`'s, after the first.
+    async fn listen(
+        &self,
+        party: &Identity,
+        replica: ReplicaId,
+    ) -> stream::BoxStream<'static, Pulse> {
+        let mut pulses = self.cluster.as_party(party).dial(replica).await.unwrap().pulses();
+        pulses.next().await.unwrap();
+        pulses
+    }
+
+    /// Begins a handshake that is never finished.
+    async fn begin_handshake(&self, party: Option<&Identity>, replica: ReplicaId) -> TcpStream {
+        let key = party.and_then(|party| TicketKey::of_party(party, self.cluster.genesis.judge));
+        let opening = key.map_or(HELLO.to_vec(), |key| key.open_with(replica, HELLO));
+        let address = &self.cluster.replicas[replica as usize].parties;
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(&opening).await.unwrap();
+        stream
     }
 
     /// Has a batch of the operator's applied, through as many elections as it takes.
@@ -54,6 +98,52 @@ impl Bench {
             }
         }
     }
+
+    /// Stakes by way of the large doors, and waits until every replica knows.
+    async fn bond(&self, parties: &[Identity]) {
+        let (client, stake) = (Client::connect(self.judge.cluster()), Terms::default().min_stake);
+        let operator = client.party(self.judge.operator().clone());
+        let bond = async |party: &Identity| {
+            operator.issue(party.key(), stake).await.unwrap();
+            client.party(party.clone()).stake(stake).await.unwrap();
+        };
+        join_all(parties.iter().map(bond)).await;
+        self.judge.ready().await;
+    }
+
+    fn now(&self) -> LogTime {
+        self.doors.iter().map(|door| door.replica.machine.now()).max().unwrap()
+    }
+
+    fn held_clock_ms(&self) -> u64 {
+        self.doors.iter().map(|door| door.replica.machine.meters.door_held_clock_ms.get()).sum()
+    }
+
+    /// Waits until a door has held the clock for a while, and sees that it stood still.
+    async fn assert_clock_stands_still(&self) {
+        let held_for = async |ms: u64| {
+            let before = self.held_clock_ms();
+            until(|| self.held_clock_ms() >= before + ms).await;
+            // A tick that was on its way has landed once a read has.
+            self.judge.ready().await;
+            self.now()
+        };
+        assert_eq!(held_for(500).await, held_for(500).await);
+    }
+
+    async fn wait_for_clock(&self) {
+        let before = self.now();
+        until(|| self.now().since(before) > 1000).await;
+    }
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let waiting = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it never came about");
 }
 
 /// Waits until the replica hangs up on the line that `calls` are made on.
@@ -62,7 +152,7 @@ async fn hung_up<T>(calls: impl Iterator<Item = stream::BoxStream<'static, T>>) 
 }
 
 /// Reads past the pulses that have arrived, and waits for one more.
-async fn assert_beating(mut pulses: stream::BoxStream<'static, Pulse>) {
+async fn assert_beating(pulses: &mut stream::BoxStream<'static, Pulse>) {
     while let Some(pulse) = pulses.next().now_or_never() {
         pulse.expect("the line is open");
     }
@@ -72,7 +162,7 @@ async fn assert_beating(mut pulses: stream::BoxStream<'static, Pulse>) {
 #[tokio::test]
 async fn a_crowd_of_idle_connections_evicts_no_bonded_party_and_keeps_nobody_out() {
     let bench = Bench::new().await;
-    let bonded = bench.dial().await;
+    let bonded = bench.cluster.as_party(bench.judge.operator()).dial(0).await.unwrap();
     bench.issue(&*bonded).await;
     let mut pulses = bonded.pulses();
     pulses.next().await.unwrap();
@@ -85,7 +175,7 @@ async fn a_crowd_of_idle_connections_evicts_no_bonded_party_and_keeps_nobody_out
         assert_eq!(oldest.read(&mut [0]).await.unwrap(), 0);
     }
     bench.issue(&*bench.dial().await).await;
-    assert_beating(pulses).await;
+    assert_beating(&mut pulses).await;
 }
 
 #[tokio::test]
@@ -109,5 +199,129 @@ async fn whoever_holds_too_much_is_hung_up_on_and_nobody_else() {
     unread.next().await;
     hung_up([deaf.pulses()].into_iter()).await;
 
-    assert_beating(pulses).await;
+    assert_beating(&mut pulses).await;
+}
+
+#[tokio::test]
+async fn a_party_that_stakes_after_it_has_dialled_outlasts_strangers_handshakes() {
+    let (bench, party) = (Bench::new().await, new_identity());
+    let mut pulses = bench.listen(&party, 0).await;
+    let unbonded = bench.listen(&new_identity(), 0).await;
+    bench.bond(std::slice::from_ref(&party)).await;
+    assert_beating(&mut pulses).await;
+
+    let flood = async {
+        let mut crowd = vec![];
+        loop {
+            crowd.push(bench.begin_handshake(None, 0).await);
+        }
+    };
+    tokio::select! {
+        _ = unbonded.count() => {}
+        () = flood => {}
+    }
+    assert_beating(&mut pulses).await;
+}
+
+#[tokio::test]
+async fn a_bonded_party_gets_in_while_strangers_fill_the_line_for_handshakes() {
+    let (bench, party) = (Bench::new().await, new_identity());
+    bench.bond(std::slice::from_ref(&party)).await;
+    let stranger = |number| Owner::at(std::net::Ipv4Addr::from_bits(number).into());
+    let _line =
+        Vec::from_iter((0..).map_while(|it| bench.doors[0].shares.place_in_line(stranger(it))));
+
+    assert!(bench.cluster.dial(0).await.is_err());
+    assert!(bench.cluster.as_party(&new_identity()).dial(0).await.is_err());
+    bench.listen(&party, 0).await.next().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_replica_that_starts_from_a_checkpoint_knows_who_is_bonded() {
+    let (bench, party) = (Bench::new().await, new_identity());
+    bench.bond(std::slice::from_ref(&party)).await;
+    let Bench { mut judge, doors, _directory, .. } = bench;
+    let (leader, peers) = (judge.ready().await, doors[0].replica.peers.clone());
+    peers.state_hash(0, peers.hash_state(leader).await.unwrap()).await.unwrap();
+    drop((peers, doors));
+    judge.stop(0);
+    // The small door's tasks hold the replica's files until they have seen it stop.
+    while judge.restart(0).is_err() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(Tickets::new(judge.replica(0).unwrap()).has_priority(party.key()));
+}
+
+#[tokio::test]
+async fn a_copy_of_a_ticket_is_not_admitted_and_a_clock_that_is_set_back_is_forgiven() {
+    let bench = Bench::new().await;
+    let (tickets, operator) = (&bench.doors[0].tickets, bench.judge.operator());
+    let key = TicketKey::of_party(operator, bench.cluster.genesis.judge).unwrap();
+    let ticket = |_| Opening::parse(&key.open_with(0, HELLO)).unwrap().ticket.unwrap();
+    let [unseen, next, later @ ..] = std::array::from_fn::<_, 50, _>(ticket);
+
+    assert!(later.iter().all(|ticket| tickets.admit(ticket) == Some(operator.key())));
+    assert!(later.iter().chain([&unseen]).all(|ticket| tickets.admit(ticket).is_none()));
+    assert_eq!(tickets.confirm(&unseen), Some(operator.key()));
+    assert_eq!(tickets.admit(&next), Some(operator.key()));
+}
+
+#[tokio::test]
+async fn log_time_stands_still_while_the_leader_accepts_no_connection() {
+    let lobby = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (handle, (resume, resumed)) = (lobby.handle().clone(), std::sync::mpsc::channel());
+    let (_running, ended) = tokio::sync::oneshot::channel::<()>();
+    std::thread::spawn(move || resumed.recv().map(|()| lobby.block_on(ended)));
+    let bench = Bench::with_lobby(&handle).await;
+
+    bench.assert_clock_stands_still().await;
+    resume.send(()).unwrap();
+    bench.wait_for_clock().await;
+}
+
+#[tokio::test]
+async fn log_time_stands_still_while_there_is_no_room_for_all_bonded_parties() {
+    let bench = Bench::new().await;
+    let parties = Vec::from_iter((0..ROOM_BYTES / CONNECTION_BYTES).map(|_| new_identity()));
+    bench.bond(&parties).await;
+    let stay_connected = async |party, replica| loop {
+        if let Ok(line) = bench.cluster.as_party(party).dial(replica).await {
+            line.pulses().count().await;
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    };
+    let everywhere = |party| (0..REPLICAS as ReplicaId).map(move |replica| (party, replica));
+    let crowd = parties.iter().flat_map(everywhere).map(|(party, id)| stay_connected(party, id));
+    tokio::select! {
+        _ = join_all(crowd) => {}
+        () = bench.assert_clock_stands_still() => {}
+    }
+    bench.wait_for_clock().await;
+}
+
+#[tokio::test]
+async fn endless_handshakes_by_strangers_and_by_one_party_hold_no_clock_and_evict_no_other_party() {
+    let (bench, [hostile, honest]) = (Bench::new().await, [(); 2].map(|()| new_identity()));
+    bench.bond(&[hostile.clone(), honest.clone()]).await;
+    let leader = bench.judge.ready().await;
+    let mut pulses = bench.listen(&honest, leader).await;
+
+    let flood = async |party| {
+        let mut crowd = std::collections::VecDeque::new();
+        loop {
+            crowd.push_front(bench.begin_handshake(party, leader).await);
+            crowd.truncate(2 * ROOM_BYTES / CONNECTION_BYTES);
+        }
+    };
+    let room = &bench.doors[leader as usize].room;
+    let watch = async {
+        until(|| room.held_bytes() > ROOM_BYTES - 2 * CONNECTION_BYTES).await;
+        bench.wait_for_clock().await;
+    };
+    tokio::select! {
+        _ = join_all([flood(None), flood(Some(&hostile))]) => {}
+        () = watch => {}
+    }
+    assert_eq!(room.parties_crowded_out(), 0);
+    assert_beating(&mut pulses).await;
 }

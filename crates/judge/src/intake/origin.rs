@@ -1,8 +1,8 @@
 //! Whose a connection is.
 //!
 //! Until its signature has been checked a batch could be anyone's, so the name on it cannot decide
-//! its place in a queue. Its connection does. A connection belongs to the first bonded party that
-//! has signed on it, and all that it carries comes out of that party's share.
+//! its place in a queue. Its connection does. A connection belongs to the bonded party whose ticket
+//! it has shown, or else to the first that has signed on it. All that it carries comes out of that party's share.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -33,6 +33,12 @@ impl Origin {
     pub fn identify(&self, party: PartyKey) {
         self.is_new.store(false, Ordering::Relaxed);
         self.owner.lock().get_or_insert(party);
+    }
+
+    /// The same, by a ticket. Unlike a batch, that cannot have been copied, and so has the last word.
+    pub fn assign(&self, party: PartyKey) {
+        self.is_new.store(false, Ordering::Relaxed);
+        *self.owner.lock() = Some(party);
     }
 
     /// Where it may have one signature checked ahead of strangers. That is given only once.

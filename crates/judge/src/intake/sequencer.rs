@@ -10,7 +10,7 @@ use openraft::type_config::alias::CommittedLeaderIdOf;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::encode;
+use tollgate_protocol::{Lane, encode};
 use tollgate_rules::Entry;
 
 use super::guarantee::{Guarantees, Hold};
@@ -69,6 +69,11 @@ impl Sequencer {
     /// Makes log time wait for `cost` of service to `flow`, as far as that is guaranteed.
     pub(super) fn hold(&self, flow: Flow, cost: u64) -> Option<Hold> {
         self.0.guarantees.hold(flow, cost)
+    }
+
+    /// Stops log time until the result is dropped, on the judge's own account. That is never paid up.
+    pub fn stop_clock(&self) -> impl Send + use<> {
+        self.hold(Flow::Bonded(self.0.machine.genesis.judge, Lane::Moves), 0)
     }
 
     /// Queues `batch` at once. Dropping the future withdraws it, if it has yet to be proposed.

@@ -103,6 +103,7 @@ impl Machine {
                 io::Error::other(why)
             })?;
             machine.schedule.lock().handle_checkpoint();
+            machine.hints.reset_bonds(rules.bonded_parties());
             machine.feed.restart(position.index, rules.now());
             machine.progress.send_replace(Progress::of(&rules, position));
             machine.durable.send_replace(position);

@@ -16,7 +16,7 @@ const WAYS: [By; 3] = [By::Step, By::Timeout, By::Contradiction];
 pub struct Hints {
     /// An overturned answer's number, above two bits for its place in [`WAYS`]. All ones if empty.
     overturned: Box<[AtomicU64]>,
-    /// Parties that were bonded when last looked at.
+    /// Every bonded party, since only its own act bonds one; and some that have lost their stake since.
     bonded: RwLock<BTreeSet<PartyKey>>,
 }
 
@@ -47,6 +47,10 @@ impl Hints {
         {
             self.slot(*answer).store(answer.0 << 2 | way as u64, Ordering::Release);
         }
+    }
+
+    pub(super) fn reset_bonds(&self, bonded: impl Iterator<Item = PartyKey>) {
+        *self.bonded.write() = bonded.collect();
     }
 
     pub(super) fn note_bond(&self, party: PartyKey, is_bonded: bool) {

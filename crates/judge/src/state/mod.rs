@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tollgate_protocol::{Done, Genesis, LogTime, PartyKey, Query, Refusal, Reply, encoded_len};
 use tollgate_rules::{Entry, Rules, Table};
 
@@ -81,12 +81,14 @@ impl Machine {
             rules.store_mut().release();
         }
         let progress = Progress::of(&rules, position);
+        let hints = Hints::default();
+        hints.reset_bonds(rules.bonded_parties());
         Ok(Self {
             rules: Mutex::new(rules),
             progress: watch::Sender::new(progress),
             durable: watch::Sender::new(position),
             schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
-            hints: Hints::default(),
+            hints,
             hashes: watch::Sender::default(),
             feed: Feed::new(position.index, progress.now),
             genesis: config.genesis.clone(),
@@ -135,10 +137,18 @@ impl Machine {
         Ok(self.was_bonded(party))
     }
 
-    /// Answers from the state as it is, between two entries.
-    pub async fn query(self: &Arc<Self>, query: Query) -> io::Result<Reply> {
+    /// Answers from the state as it is, between two entries. The job holds `place` until it has run.
+    pub async fn query(
+        self: &Arc<Self>,
+        query: Query,
+        place: OwnedSemaphorePermit,
+    ) -> io::Result<Reply> {
         let machine = self.clone();
-        let reply = self.host.cpu.run(Pool::Rules, move || machine.rules().query(&query)).await?;
+        let answer = move || {
+            let _place = place;
+            machine.rules().query(&query)
+        };
+        let reply = self.host.cpu.run(Pool::Rules, answer).await?;
         self.halt.check().map(|()| reply)
     }
 

@@ -69,8 +69,10 @@ impl Run {
     }
 
     fn sellers(&self, taps: &[Tap]) -> Vec<Arc<Seller>> {
-        let connect =
-            |(tap, seed): (&Tap, _)| Client::new(self.cluster.genesis.clone(), tap.clone(), seed);
+        let connect = |(tap, number): (&Tap, u32)| {
+            let owner = self.cast.identity(Member::Server(number % self.plan.workload.servers));
+            Client::new(self.cluster.genesis.clone(), tap.as_party(&owner), number.into())
+        };
         let (clients, workload) =
             (Vec::from_iter(taps.iter().zip(0..).map(connect)), &self.plan.workload);
         let seller = |(server, client): (u32, &Client)| {

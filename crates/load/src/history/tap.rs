@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use tollgate_protocol::{ClusterId, Query, Reply, Topics};
+use tollgate_protocol::{ClusterId, Identity, Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pulse, ReplicaId, Submission, Unavailable,
 };
@@ -28,6 +28,7 @@ const POLL: Duration = Duration::from_millis(20);
 #[derive(Clone)]
 pub struct Tap {
     cluster: Arc<Cluster>,
+    network: Arc<dyn Dial>,
     clerk: Clerk,
     streams: Arc<Mutex<Vec<Weak<Unanswered>>>>,
     is_closed: Arc<AtomicBool>,
@@ -46,12 +47,19 @@ impl Tap {
     pub fn new(cluster: Cluster, client: &str, scribe: Scribe, clock: Clock) -> Self {
         let clerk =
             Clerk { client: client.into(), cluster: cluster.genesis.cluster, scribe, clock };
+        let cluster = Arc::new(cluster);
         Self {
-            cluster: Arc::new(cluster),
+            network: cluster.clone(),
+            cluster,
             clerk,
             streams: Arc::default(),
             is_closed: Arc::default(),
         }
+    }
+
+    /// The same tap, on connections that belong to `owner`.
+    pub fn as_party(&self, owner: &Identity) -> Self {
+        Self { network: Arc::new(self.cluster.as_party(owner)), ..self.clone() }
     }
 
     /// Lets no more batches out, and waits until those in flight are answered or [overdue](Flight).
@@ -82,7 +90,7 @@ impl Dial for Tap {
     }
 
     fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
-        let (judge, tap) = (self.cluster.dial(replica), self.clone());
+        let (judge, tap) = (self.network.dial(replica), self.clone());
         if !tap.clerk.scribe.keeps_history() {
             return judge;
         }

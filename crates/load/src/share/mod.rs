@@ -79,9 +79,12 @@ pub async fn play(options: ShareOptions) -> Result<()> {
         scribe.clone(),
         clock.clone(),
     );
-    let connect = |_| {
+    // A connection belongs to the first of the members that share it.
+    let connect = |number: u32| {
+        let owner = members.get(number as usize).map(|member| briefing.cast.identity(*member));
+        let tap = owner.map_or_else(|| tap.clone(), |owner| tap.as_party(&owner));
         let seed = u64::from_le_bytes(tollgate_wire::random());
-        Client::new(briefing.cluster.genesis.clone(), tap.clone(), seed)
+        Client::new(briefing.cluster.genesis.clone(), tap, seed)
     };
     let is_mob = matches!(options.share, Share::Challengers(_));
     let connections = if is_mob { briefing.conduct.mob_connections.get() } else { 1 };

@@ -35,8 +35,18 @@ impl Place {
         &self,
         command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
+        self.visit_as(None, command)
+    }
+
+    /// The same, on connections that belong to `owner` if there is one.
+    fn visit_as<T>(
+        &self,
+        owner: Option<Identity>,
+        command: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         let directory = link::directory(&Founding::cluster_path(&self.dir), None)
             .context("no cluster here; start one with `tollgate up`, or name its --dir")?;
+        let directory = owner.map(|owner| directory.as_party(&owner)).unwrap_or(directory);
         tokio::runtime::Runtime::new()?
             .block_on(async { command(&Client::follow(&directory)).await })
     }

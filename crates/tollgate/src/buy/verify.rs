@@ -54,7 +54,10 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         ensure!(!args.challenge, "--challenge takes an answer's id, and not a file");
         return output.print(&evidence::check(&args.subject, &args.place)?);
     };
-    output.print(&args.place.visit(async |client| verify(client, id, &args, output).await)?)
+    // A key is needed only to challenge, and its absence is reported then.
+    let challenger = args.place.identity(args.key.clone()).ok();
+    let command = async |client: &Client| verify(client, id, &args, output).await;
+    output.print(&args.place.visit_as(challenger, command)?)
 }
 
 async fn verify(

@@ -96,7 +96,8 @@ impl Office {
     }
 
     fn party(&self) -> anyhow::Result<Party> {
-        Ok(Client::connect(&self.cluster).party(self.operator()?))
+        let operator = self.operator()?;
+        Ok(Client::connect_as(&self.cluster, &operator).party(operator))
     }
 
     /// The replicas' own port, which lets in whoever holds any one of their certificates.

@@ -88,6 +88,7 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
 pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> anyhow::Result<()> {
     let directory = link::directory(&args.cluster, Some(&args.data))?;
     let (provider, endpoint) = (args.provider()?, args.endpoint()?);
+    let directory = directory.as_party(&provider.identity);
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::follow(&directory);
         link::publish(probes, &client, &directory);

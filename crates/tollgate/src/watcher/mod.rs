@@ -86,9 +86,10 @@ async fn start(
     probes: &Probes,
 ) -> anyhow::Result<(Obligations, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let directory = link::directory(&args.cluster, args.data.as_deref())?;
-    let client = Client::follow(&directory);
+    let identity = read_key(&args.key)?;
+    let client = Client::follow(&directory.as_party(&identity));
     link::publish(probes, &client, &directory);
-    let party = client.party(read_key(&args.key)?);
+    let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key());
     let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), client.cluster())?);
     let (model, manifest) = load(&client, args.model).await?;

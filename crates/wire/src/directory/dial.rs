@@ -44,8 +44,9 @@ impl Directory {
     }
 
     fn connect(&self, replica: ReplicaId, address: String) -> BoxFuture<'static, Connected> {
-        let tls = self.known.borrow().listed.party_tls(replica);
-        async move { Remote::connect(&address, tls).await.map(|remote| (address, remote)) }.boxed()
+        let key = self.ticket_key.clone();
+        let remote = Remote::connect(&self.known.borrow().listed, replica, &address, key);
+        async move { Ok((address, remote.await?)) }.boxed()
     }
 
     async fn connect_anywhere(&self, replica: ReplicaId) -> Connected {

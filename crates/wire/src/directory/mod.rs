@@ -12,9 +12,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::watch;
+use tollgate_protocol::Identity;
 
 use self::memory::Memory;
-use crate::{Addresses, Cluster, FileError, Relocation, ReplicaId};
+use crate::{Addresses, Cluster, FileError, Relocation, ReplicaId, TicketKey};
 
 /// A cluster whose addresses are kept up to date. Clones share what they learn.
 #[derive(Clone)]
@@ -22,6 +23,7 @@ pub struct Directory {
     known: watch::Sender<Known>,
     file: Option<Arc<Path>>,
     memory: Arc<Memory>,
+    ticket_key: Option<TicketKey>,
 }
 
 struct Known {
@@ -48,7 +50,7 @@ impl From<Cluster> for Directory {
     fn from(listed: Cluster) -> Self {
         let newest = listed.relocations.iter().map(|it| (it.replica, it.clone())).collect();
         let known = watch::Sender::new(Known { listed, newest });
-        Self { known, file: None, memory: Arc::default() }
+        Self { known, file: None, memory: Arc::default(), ticket_key: None }
     }
 }
 
@@ -76,6 +78,13 @@ impl Directory {
     pub fn open_as(replica: ReplicaId, file: &Path, data: &Path) -> Result<Self, FileError> {
         let directory = Self::open(file, [data.to_owned()])?;
         Ok(Self { memory: directory.memory.except(replica).into(), ..directory })
+    }
+
+    /// A clone whose connections belong to `owner`. While that is bonded, replicas serve them ahead
+    /// of strangers', and log time waits if they cannot.
+    pub fn as_party(&self, owner: &Identity) -> Self {
+        let judge = self.known.borrow().listed.genesis.judge;
+        Self { ticket_key: TicketKey::of_party(owner, judge), ..self.clone() }
     }
 
     /// The cluster, with each replica at its newest address.

@@ -1,0 +1,94 @@
+//! Log time stands still while a bonded party could not get in.
+//!
+//! A port can fail in ways that it cannot see: the kernel drops what its queue has no room for, or
+//! the process is out of files. So the leader keeps dialling its own port as a bonded party does,
+//! and holds the clock whenever that takes too long. Nothing that a caller does holds the clock by
+//! itself. To stop it, one must really keep bonded parties out.
+//!
+//! Followers' ports do not matter. The leader serves all that they do, and a client leaves a follower
+//! whose pulses are late, which travel with its feeds and replies.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::time::{sleep, timeout};
+use tollgate_wire::TicketKey;
+
+use super::Door;
+
+const PROBE_PAUSE: Duration = Duration::from_millis(200);
+/// The clock runs for this long into a probe. With the pause, it is the most that a jam can cost.
+const PATIENCE: Duration = Duration::from_millis(300);
+/// A probe gives up, and tries again, about when a client does.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+/// How long a party that was evicted through no fault of its own has to come back.
+const RETURN: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_millis(50);
+
+impl Door {
+    /// Keeps dialling `address` whenever this replica leads.
+    pub(super) async fn probe(self: Arc<Self>, address: SocketAddr) {
+        let (replica, address) = (&self.replica, dialable(address).to_string());
+        let cluster = self.directory.cluster();
+        let key = TicketKey::of_party(&replica.judge, cluster.genesis.judge);
+        let dial = || async {
+            let judge = cluster.dial_at(replica.id, &address, key.clone());
+            judge.await.ok()?.pulses().next().await
+        };
+        let leads = || replica.leadership.borrow().leader == Some(replica.id);
+        loop {
+            let mut gets_in = pin!(async {
+                while leads() && !matches!(timeout(DIAL_TIMEOUT, dial()).await, Ok(Some(_))) {
+                    sleep(REDIAL_PAUSE).await;
+                }
+            });
+            if timeout(PATIENCE, &mut gets_in).await.is_err() {
+                self.hold_clock_during(gets_in).await;
+            }
+            sleep(PROBE_PAUSE).await;
+        }
+    }
+
+    /// A probe gets in even when the room is full of parties, at the cost of one of them.
+    pub(super) async fn hold_clock_while_crowded(self: Arc<Self>) {
+        let mut seen = 0;
+        let mut is_crowded = || {
+            let count = self.room.parties_crowded_out();
+            std::mem::replace(&mut seen, count) < count
+        };
+        loop {
+            sleep(POLL).await;
+            if is_crowded() {
+                self.hold_clock_during(async {
+                    sleep(RETURN).await;
+                    while is_crowded() {
+                        sleep(RETURN).await;
+                    }
+                })
+                .await;
+            }
+        }
+    }
+
+    async fn hold_clock_during(&self, wait: impl Future<Output = ()>) {
+        let (_hold, mut wait) = (self.replica.sequencer.stop_clock(), pin!(wait));
+        while timeout(POLL, &mut wait).await.is_err() {
+            if self.replica.leader() == Some(self.replica.id) {
+                self.replica.machine.meters.door_held_clock_ms.add(POLL.as_millis() as u64);
+            }
+        }
+    }
+}
+
+/// A socket that listens on every interface is reached by loopback.
+fn dialable(mut address: SocketAddr) -> SocketAddr {
+    if address.ip().is_unspecified() {
+        let is_v4 = address.is_ipv4();
+        address.set_ip(if is_v4 { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+    }
+    address
+}

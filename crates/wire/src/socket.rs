@@ -1,0 +1,125 @@
+//! A party's connection to a replica: TCP, a ticket, TLS and HTTP/2.
+
+use std::error::Error;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::pki_types::ServerName;
+use tonic::transport::{Channel, Endpoint};
+
+use crate::cluster::tls_name;
+use crate::remote::tuned;
+use crate::{ReplicaId, TicketKey};
+
+/// A flooded port drops some requests to connect, and the kernel would repeat one only after a
+/// second. So further attempts are started beside the first, this far apart.
+const ATTEMPT_SPACING: Duration = Duration::from_millis(150);
+const ATTEMPTS: u32 = 6;
+
+/// Connects to `replica` at `address`, and shows a ticket if there is a `key` to make one with.
+pub(crate) async fn channel(
+    address: &str,
+    tls: TlsConnector,
+    replica: ReplicaId,
+    key: Option<TicketKey>,
+) -> Result<Channel, Box<dyn Error + Send + Sync>> {
+    // With `https` here, tonic would add TLS of its own.
+    let endpoint = tuned(Endpoint::from_shared(format!("http://{address}"))?);
+    let endpoint = endpoint.origin(format!("https://{address}").parse()?);
+    let (name, address) = (ServerName::try_from(tls_name(replica))?, Arc::<str>::from(address));
+    let connector = tower::service_fn(move |_| {
+        let socket = Socket::open(address.clone(), replica, key.clone());
+        let (tls, name) = (tls.clone(), name.clone());
+        async move { tls.connect(name, socket.await?).await.map(TokioIo::new) }
+    });
+    Ok(endpoint.connect_with_connector(connector).await?)
+}
+
+/// Puts a ticket in front of the first thing written, which is the TLS hello.
+struct Socket {
+    stream: TcpStream,
+    replica: ReplicaId,
+    /// Until it has been used.
+    key: Option<TicketKey>,
+    /// What is left to send of the ticket and the hello.
+    opening: Bytes,
+}
+
+type Polled<T> = Poll<io::Result<T>>;
+
+impl Socket {
+    async fn open(
+        address: Arc<str>,
+        replica: ReplicaId,
+        key: Option<TicketKey>,
+    ) -> io::Result<Self> {
+        let address = &*address;
+        let attempt = |number| async move {
+            if number > 0 {
+                sleep(number * ATTEMPT_SPACING).await;
+            }
+            TcpStream::connect(address).await
+        };
+        let mut attempts: FuturesUnordered<_> = (0..ATTEMPTS).map(attempt).collect();
+        let stream = attempts.next().await.expect("there is at least one attempt")?;
+        stream.set_nodelay(true)?;
+        Ok(Self { stream, replica, key, opening: Bytes::new() })
+    }
+
+    /// The stream, once the opening has gone.
+    fn poll_opened(&mut self, cx: &mut Context) -> Polled<Pin<&mut TcpStream>> {
+        while !self.opening.is_empty() {
+            let written = ready!(Pin::new(&mut self.stream).poll_write(cx, &self.opening))?;
+            self.opening.advance(written);
+        }
+        Poll::Ready(Ok(Pin::new(&mut self.stream)))
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Polled<()> {
+        ready!(self.poll_opened(cx))?.poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Polled<usize> {
+        let Some(key) = self.key.take() else {
+            return ready!(self.poll_opened(cx))?.poll_write_vectored(cx, slices);
+        };
+        let hello: Vec<u8> = slices.iter().flat_map(|slice| slice.iter().copied()).collect();
+        self.opening = key.open_with(self.replica, &hello).into();
+        Poll::Ready(Ok(hello.len()))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        ready!(self.poll_opened(cx))?.poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
+        ready!(self.poll_opened(cx))?.poll_shutdown(cx)
+    }
+}

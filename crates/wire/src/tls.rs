@@ -1,0 +1,64 @@
+//! TLS at the parties' port, set up so that a handshake is cheap.
+
+use std::io;
+use std::sync::Arc;
+
+use tokio_rustls::rustls::crypto::CryptoProvider;
+use tokio_rustls::rustls::crypto::ring::{self, kx_group};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{Cluster, ReplicaSecrets};
+
+const HTTP2: &[u8] = b"h2";
+
+/// By default a client begins with P-384, which costs a replica some twenty times as much as X25519.
+fn provider() -> CryptoProvider {
+    #[expect(deprecated, reason = "it has no post-quantum key exchange, and is what tonic uses")]
+    let provider = ring::default_provider();
+    CryptoProvider { kx_groups: vec![kx_group::X25519, kx_group::SECP256R1], ..provider }
+}
+
+/// Has tonic use the same key exchanges, unless the process has made a choice of its own.
+pub(crate) fn prefer_cheap_key_exchange() {
+    let _ = provider().install_default();
+}
+
+fn certificate(pem: &str) -> io::Result<CertificateDer<'static>> {
+    CertificateDer::from_pem_slice(pem.as_bytes()).map_err(io::Error::other)
+}
+
+impl Cluster {
+    /// For a party, to know a replica from an impostor.
+    pub(crate) fn connector(&self) -> io::Result<TlsConnector> {
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate(&self.authority)?).map_err(io::Error::other)?;
+        let mut config = ClientConfig::builder_with_provider(provider().into())
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        config.alpn_protocols = vec![HTTP2.to_vec()];
+        Ok(Arc::new(config).into())
+    }
+}
+
+impl ReplicaSecrets {
+    /// For the port that parties call. Anyone may connect.
+    pub fn party_tls(&self) -> io::Result<TlsAcceptor> {
+        let key =
+            PrivateKeyDer::from_pem_slice(self.tls_key.as_bytes()).map_err(io::Error::other)?;
+        let mut config = ServerConfig::builder_with_provider(provider().into())
+            .with_safe_default_protocol_versions()
+            .map_err(io::Error::other)?
+            .with_no_client_auth()
+            .with_single_cert(vec![certificate(&self.certificate)?], key)
+            .map_err(io::Error::other)?;
+        config.alpn_protocols = vec![HTTP2.to_vec()];
+        // No client resumes a session.
+        config.send_tls13_tickets = 0;
+        Ok(Arc::new(config).into())
+    }
+}
