@@ -20,6 +20,9 @@ use tollgate_wire::{check_secret, read_key};
 
 use crate::{account, link};
 
+const NO_SERVER: &str =
+    "no server offers the model and answers; one at a private address needs --allow-network";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster file
@@ -74,11 +77,14 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
         )
         .await;
 
-        let (busy, known) = (gateway.clone(), gateway.clone());
+        let (busy, counted, known) = (gateway.clone(), gateway.clone(), gateway.clone());
+        probes.gauge("servers", "Servers that offer the model and answer", move || {
+            counted.servers() as f64
+        });
         probes.gauge("requests", "Requests under way", move || busy.requests() as f64);
         probes.ready_when(move || {
             account::readiness(&client)?;
-            (known.servers() > 0).then_some(()).ok_or("no server offers the model".to_owned())
+            (known.servers() > 0).then_some(()).ok_or(NO_SERVER.to_owned())
         });
         tracing::info!(model = title, address = %args.listen, "serving the OpenAI API");
         Ok(tollgate_node::serve(api, gateway.router(), stop).map(Ok))

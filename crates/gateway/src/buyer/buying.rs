@@ -12,7 +12,7 @@ use tollgate_protocol::{
 
 use super::evidence::Evidence;
 use super::received::Received;
-use super::{Bought, Buyer, Failure, Listing, Purchase};
+use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service};
 
 /// How long an order stays good, beyond the time that running it may take.
 const LIFETIME_MS: u64 = 60_000;
@@ -23,9 +23,9 @@ const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
 /// How long to wait for a server that has not said how long.
 const PAUSE: Duration = Duration::from_millis(250);
 
-pub struct Buying<'a> {
+pub struct Buying<'a, R> {
     buyer: &'a Buyer,
-    purchase: Purchase,
+    purchase: Purchase<R>,
     task: Task,
     evidence: Evidence,
     /// What has gone down the purchase's stream, and cannot be taken back.
@@ -43,8 +43,8 @@ enum Attempt {
     Broken,
 }
 
-impl<'a> Buying<'a> {
-    pub fn new(buyer: &'a Buyer, purchase: Purchase) -> Result<Self, Failure> {
+impl<'a, R: Route> Buying<'a, R> {
+    pub fn new(buyer: &'a Buyer, purchase: Purchase<R>) -> Result<Self, Failure> {
         let task = purchase.task();
         let admitted =
             buyer.manifest.admits(&task).and(buyer.manifest.admits_tokens(&purchase.prompt));
@@ -67,11 +67,12 @@ impl<'a> Buying<'a> {
 
     async fn go_round(&mut self) -> Result<Bought, Failure> {
         let started = Instant::now();
-        let servers = std::mem::take(&mut self.purchase.servers);
         loop {
+            let mut tried = vec![];
             let mut failures = vec![];
-            for listing in &servers {
-                match self.try_server(listing).await {
+            while let Some(listing) = self.purchase.servers.next(&tried) {
+                tried.push(listing.server);
+                match self.try_server(&listing).await {
                     Err(failure @ (Failure::Declined(_) | Failure::Unserved)) => {
                         failures.push(failure)
                     }
@@ -98,14 +99,33 @@ impl<'a> Buying<'a> {
         }
     }
 
-    /// Orders from one server, and believes nothing that it says without the judge.
+    /// Orders from one server, and tells the route how that server did.
     async fn try_server(&mut self, listing: &Listing) -> Result<Bought, Failure> {
+        let started = Instant::now();
         let excerpts_before = self.evidence.excerpts.len();
-        let failure = match self.order_from(listing).await? {
+        let result = self.order_and_verify(listing).await;
+        let has_streamed = self.evidence.excerpts.len() > excerpts_before;
+        let service = service(&result, has_streamed);
+        self.purchase.servers.ended(listing.server, service, started.elapsed());
+
+        let failure = match result {
+            Ok(_) | Err(Failure::JudgeAway) => return result,
+            Err(Failure::Declined(_)) if service == Service::Declined => return result,
+            Err(failure) => failure,
+        };
+        // Whatever the server said, it may have claimed.
+        self.is_in_doubt = true;
+        self.ask_judge().await?.ok_or(failure)
+    }
+
+    /// Believes nothing that the server says without the judge.
+    async fn order_and_verify(&mut self, listing: &Listing) -> Result<Bought, Failure> {
+        Err(match self.order_from(listing).await? {
             Attempt::Confirmed(signed, output) if output.starts_with(&self.streamed) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
                 return Ok(Bought { server, output, receipt, signed: Some(*signed) });
             }
+            Attempt::Confirmed(..) => Failure::Diverged,
             Attempt::Declined(Decline::Refused(Refusal::Superseded { by })) => {
                 self.spent_on(by).await?
             }
@@ -113,15 +133,9 @@ impl<'a> Buying<'a> {
                 Decline::Unfunded { .. }
                 | Decline::Refused(Refusal::Unfunded { fund: Fund::Balance, .. }),
             ) => self.shortfall(listing).await?,
-            Attempt::Declined(decline) if self.evidence.excerpts.len() == excerpts_before => {
-                return Err(Failure::Declined(decline));
-            }
             Attempt::Declined(decline) => Failure::Declined(decline),
-            Attempt::Confirmed(..) | Attempt::Broken => Failure::Unserved,
-        };
-        // Whatever the server said, it may have claimed.
-        self.is_in_doubt = true;
-        self.ask_judge().await?.ok_or(failure)
+            Attempt::Broken => Failure::Unserved,
+        })
     }
 
     /// A server's word that the purchase is spent would end it, so the judge must bear that out.
@@ -238,6 +252,24 @@ impl<'a> Buying<'a> {
 
 async fn patiently<T>(from_judge: impl Future<Output = T>) -> Result<T, Failure> {
     timeout(JUDGE_PATIENCE, from_judge).await.map_err(|_| Failure::JudgeAway)
+}
+
+/// Which of two servers lied, when their tokens diverge, is for a watcher to find. The one that broke
+/// off has been blamed for that already.
+fn service(result: &Result<Bought, Failure>, has_streamed: bool) -> Service {
+    match result {
+        Ok(_) => Service::Sold,
+        Err(
+            Failure::JudgeAway
+            | Failure::Spent { .. }
+            | Failure::Diverged
+            | Failure::Declined(Decline::Unfunded { .. }),
+        ) => Service::Excused,
+        Err(Failure::Declined(
+            Decline::Busy { .. } | Decline::Capped { .. } | Decline::Expiring { .. },
+        )) if !has_streamed => Service::Declined,
+        Err(_) => Service::Failed,
+    }
 }
 
 fn retry_after(failure: &Failure) -> Option<Duration> {

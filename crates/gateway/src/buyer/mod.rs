@@ -6,7 +6,9 @@
 
 mod buying;
 mod evidence;
+mod probe;
 mod received;
+mod route;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +16,13 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, Decline, Identity, Manifest, PartyKey, Receipt, Sampling, Signed, Tariff, Task, Token,
+    AnswerId, Decline, Identity, Manifest, PartyKey, Receipt, Sampling, Signed, Task, Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Sellers;
 
 use self::buying::Buying;
+pub use self::route::{Listing, Route, Service};
 
 /// Buys one model's answers for any number of users. Clones share their connections.
 #[derive(Clone)]
@@ -31,7 +34,7 @@ pub struct Buyer {
 
 /// What a user wants, and from whom.
 #[derive(Clone, Debug)]
-pub struct Purchase {
+pub struct Purchase<R = Vec<Listing>> {
     /// Who signs and pays.
     pub user: Identity,
     /// However often it is used, the user pays once.
@@ -44,23 +47,12 @@ pub struct Purchase {
     pub stop: Vec<Token>,
     /// The length at which it ends in any case.
     pub max_tokens: u32,
-    /// The servers to try, in this order.
-    pub servers: Vec<Listing>,
+    /// The servers to try: a [`Route`].
+    pub servers: R,
     /// How long to go round them again while they are busy or away.
     pub retry_for: Duration,
     /// Gets each token once, as soon as a server has signed it and so before there is a receipt.
     pub stream: Option<mpsc::UnboundedSender<Vec<Token>>>,
-}
-
-/// How to order from one server.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Listing {
-    /// Its key.
-    pub server: PartyKey,
-    /// The URL in its offer.
-    pub endpoint: String,
-    /// What to pay it.
-    pub tariff: Tariff,
 }
 
 /// An answer whose claim the judge holds, and whose claimed tokens are the ones delivered.
@@ -106,7 +98,7 @@ pub enum Failure {
     },
 }
 
-impl Purchase {
+impl<R> Purchase<R> {
     fn task(&self) -> Task {
         Task {
             prompt_len: self.prompt.len() as u32,
@@ -133,20 +125,20 @@ impl Buyer {
     ///
     /// # Panics
     /// If the prompt is longer than any model's context, as do the other methods.
-    pub fn id(&self, purchase: &Purchase) -> AnswerId {
+    pub fn id(&self, purchase: &Purchase<impl Route>) -> AnswerId {
         let (user, model) = (purchase.user.key(), self.manifest.root());
         AnswerId::of(self.client.cluster(), user, purchase.nonce, model, &purchase.task())
     }
 
     /// Makes a new purchase. Once signed, an order may be claimed whether or not anyone waits for
     /// it, so the caller should drive this to its end.
-    pub async fn buy(&self, purchase: Purchase) -> Result<Bought, Failure> {
+    pub async fn buy(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {
         Buying::new(self, purchase)?.run().await
     }
 
     /// Like [`buy`](Self::buy) for a purchase that may have been made before. If it was, the judge
     /// has the answer, and no server need run it again unpaid.
-    pub async fn buy_again(&self, purchase: Purchase) -> Result<Bought, Failure> {
+    pub async fn buy_again(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {
         let mut buying = Buying::new(self, purchase)?;
         match buying.ask_judge().await? {
             Some(bought) => Ok(bought),

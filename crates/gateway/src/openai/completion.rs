@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinHandle;
 use tollgate_catalog::Decoder;
-use tollgate_protocol::{Decline, Identity, Lengths, Sampling, Token};
+use tollgate_protocol::{Identity, Lengths, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::Gateway;
@@ -21,6 +21,7 @@ use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::Stopper;
 use crate::buyer::{Bought, Failure, Purchase};
+use crate::directory::Lottery;
 
 /// OpenAI's length limit for a text completion that names none. A chat's is the context.
 const DEFAULT_TEXT_TOKENS: u32 = 16;
@@ -70,7 +71,7 @@ impl Completion {
             },
             stop: stop_tokens(&gateway, &request.stop),
             max_tokens: lengths.output,
-            servers: gateway.directory.choose(request.only.as_deref(), lengths)?,
+            servers: gateway.directory.route(request.only.as_deref(), lengths)?,
             retry_for: RETRY_FOR,
             stream: sender,
             user,
@@ -163,23 +164,12 @@ impl Completion {
 
 async fn buy(
     gateway: Arc<Gateway>,
-    purchase: Purchase,
+    purchase: Purchase<Lottery>,
     is_retry: bool,
     _permit: OwnedSemaphorePermit,
 ) -> Result<Bought, Failure> {
-    let Gateway { buyer, directory, .. } = &*gateway;
-    let servers: Vec<_> = purchase.servers.iter().map(|listing| listing.server).collect();
-    directory.begin(servers[0]);
+    let buyer = &gateway.buyer;
     let result = if is_retry { buyer.buy_again(purchase).await } else { buyer.buy(purchase).await };
-    // How many of the servers, from the first on, let the purchase down.
-    let failed = match &result {
-        Ok(bought) => servers.iter().position(|&server| server == bought.server).unwrap_or(0),
-        Err(Failure::Declined(Decline::Unfunded { .. })) => 0,
-        Err(Failure::Unserved | Failure::Declined(_)) => servers.len(),
-        Err(Failure::Contradicted | Failure::Diverged) => 1,
-        Err(_) => 0,
-    };
-    directory.end(servers[0], &servers[..failed]);
     (gateway.on_purchase)(&result);
     result
 }

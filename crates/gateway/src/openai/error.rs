@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use tollgate_protocol::{AnswerId, Decline};
 
 use crate::buyer::Failure;
+use crate::directory::NoRoute;
 
 /// An order that has gone out may still be claimed.
 const PAY_ONCE: &str = "to pay only once, retry with the same Idempotency-Key, or if it had none, \
@@ -91,6 +92,17 @@ impl ApiError {
         };
         let Self { message, param, code, .. } = self;
         json!({"error": {"message": message, "type": kind, "param": param, "code": code}})
+    }
+}
+
+impl From<NoRoute> for ApiError {
+    fn from(why: NoRoute) -> Self {
+        match why {
+            NoRoute::NoOffers | NoRoute::AllShunned => Self::unavailable("no_servers", why),
+            NoRoute::NoneNamed | NoRoute::Unknown(_) | NoRoute::Ambiguous(_) => {
+                Self::bad("provider.only", "unknown_provider", why)
+            }
+        }
     }
 }
 

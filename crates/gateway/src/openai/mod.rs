@@ -1,7 +1,6 @@
 //! The OpenAI API in front of a [`Buyer`].
 
 mod completion;
-mod directory;
 mod error;
 mod nonces;
 mod reply;
@@ -9,7 +8,7 @@ mod request;
 mod stop;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -27,11 +26,11 @@ use tollgate_listener::{Owner, Tab, Turns};
 use tollgate_protocol::{Identity, Tariff};
 
 use self::completion::Completion;
-use self::directory::Directory;
 use self::error::ApiError;
 use self::nonces::Nonces;
 use self::request::{Endpoint, Request};
 use crate::buyer::{Bought, Buyer, Failure};
+use crate::directory::Directory;
 
 /// Room for the longest context in text.
 const MAX_BODY_BYTES: usize = 2 << 20;
@@ -39,7 +38,6 @@ const MAX_BODY_BYTES: usize = 2 << 20;
 const MAX_REQUESTS: usize = 1024;
 /// How long a client may hold one of those places before its body is in.
 const UPLOAD: Duration = Duration::from_secs(30);
-const DIRECTORY_REFRESH: Duration = Duration::from_secs(2);
 
 /// Hears how each purchase ended. It must not block.
 pub type Observer = Box<dyn Fn(&Result<Bought, Failure>) + Send + Sync>;
@@ -78,10 +76,9 @@ impl Gateway {
     /// Reads the servers' offers, and goes on reading them for as long as it lives.
     pub async fn open(client: Client, config: Config) -> Arc<Self> {
         let Config { buyer, tokenizer, users, ceiling, seed, on_purchase } = config;
-        let directory = Directory::new(buyer.manifest().root(), ceiling);
-        directory.update(client.offers().await);
+        let directory = Directory::open(client, buyer.clone(), ceiling, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let gateway = Arc::new(Self {
+        Arc::new(Self {
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
             nonces: Nonces::new(seed),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS)),
@@ -90,9 +87,7 @@ impl Gateway {
             tokenizer,
             directory,
             on_purchase,
-        });
-        tokio::spawn(follow_offers(client, Arc::downgrade(&gateway)));
-        gateway
+        })
     }
 
     /// The API, under `/v1`.
@@ -112,9 +107,9 @@ impl Gateway {
             .with_state(self)
     }
 
-    /// How many servers offer its model.
+    /// How many servers offer its model, and answer.
     pub fn servers(&self) -> usize {
-        self.directory.len()
+        self.directory.answering()
     }
 
     /// How many requests are under way.
@@ -207,13 +202,4 @@ fn no_route(status: StatusCode, method: &Method, uri: &Uri) -> ApiError {
 
 fn key_hash(api_key: &str) -> [u8; 32] {
     blake3::hash(api_key.as_bytes()).into()
-}
-
-async fn follow_offers(client: Client, gateway: Weak<Gateway>) {
-    loop {
-        tokio::time::sleep(DIRECTORY_REFRESH).await;
-        let offers = client.offers().await;
-        let Some(gateway) = gateway.upgrade() else { return };
-        gateway.directory.update(offers);
-    }
 }

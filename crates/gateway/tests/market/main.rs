@@ -6,5 +6,6 @@ mod dawdling;
 mod freeloading;
 mod memory;
 mod rogue;
+mod routing;
 mod selling;
 mod square;

@@ -7,7 +7,9 @@ use futures::{FutureExt, StreamExt};
 use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
-use tollgate_protocol::{Claim, Delivery, Excerpt, Offer, Order, Receipt, Refusal, Signed, Token};
+use tollgate_protocol::{
+    Claim, Decline, Delivery, Excerpt, LogTime, Offer, Order, Receipt, Refusal, Signed, Token,
+};
 use tollgate_wire::market::Seller;
 
 use crate::square::{PLENTY, Square, TARIFF, run};
@@ -51,6 +53,10 @@ where
     Sent: Future<Output = Vec<Delivery>> + Send + 'static,
 {
     fn sell(&self, order: Signed<Order>, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        if order.body.expires_at == LogTime(0) {
+            // It answers probes as an honest server would.
+            return stream::iter([Delivery::Declined(Decline::Expiring { needed_ms: 1 })]).boxed();
+        }
         let truth = run(&self.model, &order.body.task, &prompt).1.output().to_vec();
         let deal =
             Deal { party: self.party.clone(), order, prompt, truth, model: self.model.clone() };

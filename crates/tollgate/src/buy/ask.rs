@@ -28,7 +28,7 @@ pub struct Args {
 pub struct Question {
     /// What to ask
     pub prompt: String,
-    /// The server to buy from, by name or key [default: the best by price, load and record]
+    /// The server to buy from, by name or key [default: drawn by stake, price, load and record]
     #[arg(long, value_name = "NAME")]
     pub server: Option<String>,
     /// The most tokens to pay for

@@ -23,6 +23,8 @@ const USER_CREDITS: Credits = Credits(1_000_000_000);
 /// What each server and watcher is issued and stakes: enough never to be what an experiment runs
 /// out of.
 const STAKE: Credits = Credits(1_000_000_000_000);
+/// A server's share follows its stake, so a request that names no server hardly ever meets a cheater.
+const CHEATER_STAKE: Credits = Credits(STAKE.0 / 1000);
 /// Long enough to read a large model from a slow disk. A node that fails ends the wait at once.
 const PATIENCE: Duration = Duration::from_secs(600);
 /// More threads than this make a small model no faster.
@@ -139,14 +141,13 @@ fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Ve
         let node = (layout.party(role, &name, ports.take()?))
             .flag("key", Layout::key_path(layout.dir(), &name).display())
             .flag("model", &plan.model)
-            .flag("stake", STAKE)
+            .flag("stake", if role == Role::Cheater { CHEATER_STAKE } else { STAKE })
             .flag("threads", threads);
         Ok(match role {
             Role::Watcher => {
                 let data = node.data.clone();
                 node.flag("data", data.display())
             }
-            // Dearer, so that a request that names no server finds an honest one first.
             Role::Cheater => {
                 selling(node, ports.take()?).flag("prompt-price", 2).flag("output-price", 8)
             }

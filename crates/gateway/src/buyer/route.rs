@@ -1,0 +1,47 @@
+//! Which servers a purchase goes to.
+
+use std::time::Duration;
+
+use tollgate_protocol::{PartyKey, Tariff};
+
+/// How to order from one server.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listing {
+    /// Its key.
+    pub server: PartyKey,
+    /// The URL in its offer.
+    pub endpoint: String,
+    /// What to pay it.
+    pub tariff: Tariff,
+}
+
+/// Chooses the servers of one purchase, one at a time, and hears how each did.
+pub trait Route: Send + Sync {
+    /// The server to order from after those that this round has `tried`. None ends the round.
+    fn next(&self, tried: &[PartyKey]) -> Option<Listing>;
+
+    /// The order to a server that [`next`](Self::next) gave is over, and it `took` this long.
+    fn ended(&self, server: PartyKey, service: Service, took: Duration);
+}
+
+/// What one server made of one order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// It delivered the answer and the receipt.
+    Sold,
+    /// It turned the order away before any token, as an honest server that is busy does.
+    Declined,
+    /// It was out of reach, fell silent, broke off, or said something untrue.
+    Failed,
+    /// The user, the judge or another server was the reason that it sold nothing.
+    Excused,
+}
+
+/// These servers, in this order, however they do.
+impl Route for Vec<Listing> {
+    fn next(&self, tried: &[PartyKey]) -> Option<Listing> {
+        self.get(tried.len()).cloned()
+    }
+
+    fn ended(&self, _: PartyKey, _: Service, _: Duration) {}
+}

@@ -1,0 +1,263 @@
+//! Choosing servers, in a market where anyone with a stake can post any offer.
+//!
+//! The judge says what each server offers, what it has staked, and how its answers have fared. A
+//! `reputation` holds what this gateway has found for itself. A `draw` turns both into a choice.
+
+mod draw;
+mod reputation;
+#[cfg(test)]
+mod tests;
+mod upkeep;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::rngs::ChaCha8Rng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tokio::time::Instant;
+use tollgate_protocol::{
+    AccountView, Credits, Lengths, Offer, PartyKey, RecentSales, Root, Tariff,
+};
+
+use self::draw::{Draw, Standing};
+use self::reputation::Reputation;
+use crate::buyer::{Listing, Route, Service};
+
+/// How many servers one round of a purchase may try.
+const CHOICES: usize = 8;
+/// How much the latest order to an unproven server counts in the doubt about all of them.
+const LATEST_TRIAL: f64 = 0.25;
+
+/// The servers that offer one model within a price limit. Clones are the same directory.
+#[derive(Clone, Debug)]
+pub struct Directory {
+    model: Root,
+    /// Without it, whoever is asked when the others are busy could name any price.
+    ceiling: Tariff,
+    state: Arc<Mutex<State>>,
+}
+
+#[derive(Debug)]
+struct State {
+    entries: BTreeMap<PartyKey, Entry>,
+    /// See [`Draw::newcomer_doubt`]. A fresh key wipes out a server's own failures, but not these.
+    newcomer_doubt: f64,
+    random: ChaCha8Rng,
+}
+
+#[derive(Debug)]
+struct Entry {
+    name: String,
+    listing: Listing,
+    is_listed: bool,
+    offer_version: u64,
+    staked: Credits,
+    recent: RecentSales,
+    /// A timeout counts as a step proof does, since a cheater can always choose to go silent.
+    has_been_overturned: bool,
+    reputation: Reputation,
+}
+
+/// Why a purchase has no server to go to.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoRoute {
+    /// The judge lists none.
+    #[error("no server offers this model within the gateway's price limit")]
+    NoOffers,
+    /// All that it lists are shunned.
+    #[error("every server of this model has had an answer overturned; name one to use it anyway")]
+    AllShunned,
+    /// The list of names is empty.
+    #[error("name at least one server, or leave `only` out")]
+    NoneNamed,
+    /// No listed server has that name or key.
+    #[error("no server called {0:?} offers this model within the price limit")]
+    Unknown(String),
+    /// More than one has that name.
+    #[error("several servers call themselves {0:?}; give the key instead")]
+    Ambiguous(String),
+}
+
+/// One purchase's [`Route`]. Each server is drawn when it is needed, on what is known by then.
+#[derive(Debug)]
+pub struct Lottery {
+    directory: Directory,
+    named: Option<Vec<PartyKey>>,
+    lengths: Lengths,
+    tolerance: f64,
+}
+
+impl Directory {
+    fn new(model: Root, ceiling: Tariff, seed: [u8; 32]) -> Self {
+        let random = ChaCha8Rng::from_seed(blake3::derive_key("tollgate 1 routing", &seed));
+        let state = State { entries: BTreeMap::new(), newcomer_doubt: 0.0, random };
+        Self { model, ceiling, state: Arc::new(state.into()) }
+    }
+
+    /// The route for an answer of these lengths: among the servers that `only` names, or else among
+    /// all that have had no answer overturned.
+    pub fn route(&self, only: Option<&[String]>, lengths: Lengths) -> Result<Lottery, NoRoute> {
+        let mut state = self.state.lock();
+        let named = match only {
+            Some([]) => return Err(NoRoute::NoneNamed),
+            Some(names) => Some(names.iter().map(|it| state.find(it)).collect::<Result<_, _>>()?),
+            None if state.listed().next().is_none() => return Err(NoRoute::NoOffers),
+            None if state.candidates(None).next().is_none() => return Err(NoRoute::AllShunned),
+            None => None,
+        };
+        Ok(Lottery { directory: self.clone(), named, lengths, tolerance: state.random.random() })
+    }
+
+    /// What `server` calls itself, or else its key.
+    pub fn name(&self, server: PartyKey) -> String {
+        let state = self.state.lock();
+        state.entries.get(&server).map_or_else(|| server.to_string(), |entry| entry.name.clone())
+    }
+
+    /// How many of the listed servers answered when they were last called.
+    pub fn answering(&self) -> usize {
+        self.state.lock().listed().filter(|entry| entry.reputation.answers()).count()
+    }
+
+    /// Replaces the offers with those among `accounts`.
+    fn update(&self, accounts: Vec<AccountView>) {
+        let now = Instant::now();
+        let is_wanted =
+            |offer: &Offer| offer.model == self.model && self.ceiling.covers(offer.tariff);
+        let entries = &mut self.state.lock().entries;
+        entries.values_mut().for_each(|entry| entry.is_listed = false);
+        for AccountView { key, funds, record, offer, offer_version, recent, .. } in accounts {
+            let Some(offer) = offer.filter(is_wanted) else { continue };
+            let listing = Listing { server: key, endpoint: offer.endpoint, tariff: offer.tariff };
+            let old = entries.remove(&key);
+            let entry = Entry {
+                reputation: match old {
+                    Some(old) => old.into_reputation(&listing, offer_version, now),
+                    None => Reputation::new(now),
+                },
+                name: offer.name,
+                listing,
+                is_listed: true,
+                offer_version,
+                staked: funds.stake + funds.locked,
+                recent,
+                has_been_overturned: record.overturned > 0,
+            };
+            entries.insert(key, entry);
+        }
+        entries.retain(|_, entry| entry.is_listed || entry.reputation.is_worth_keeping(now));
+    }
+
+    /// Up to `most` servers that are due for a probe. Dead offers cannot keep a new one waiting.
+    fn start_probes(&self, most: usize) -> Vec<Listing> {
+        let now = Instant::now();
+        let entries = &mut self.state.lock().entries;
+        let is_due = |entry: &&mut Entry| entry.is_listed && entry.reputation.wants_probe(now);
+        let mut due: Vec<_> = entries.values_mut().filter(is_due).collect();
+        due.sort_by_key(|entry| (entry.reputation.misses, Reverse(entry.staked)));
+        due.truncate(most);
+        due.iter_mut().for_each(|entry| entry.reputation.start_probe());
+        due.iter().map(|entry| entry.listing.clone()).collect()
+    }
+
+    fn end_probe(&self, probed: &Listing, has_answered: bool) {
+        if let Some(entry) = self.state.lock().entries.get_mut(&probed.server) {
+            entry.reputation.handle_probe(has_answered && entry.listing == *probed, Instant::now());
+        }
+    }
+}
+
+impl Entry {
+    /// What carries over to the server's present offer. A server posts its offer whenever it starts,
+    /// so one that has been away is worth a probe at once.
+    fn into_reputation(
+        mut self,
+        listing: &Listing,
+        offer_version: u64,
+        now: Instant,
+    ) -> Reputation {
+        let may_be_back = self.offer_version != offer_version && !self.reputation.answers();
+        if may_be_back || self.listing != *listing {
+            self.reputation.doubt_contact(now);
+        }
+        self.reputation
+    }
+}
+
+impl State {
+    fn listed(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().filter(|entry| entry.is_listed)
+    }
+
+    fn candidates(&self, named: Option<&[PartyKey]>) -> impl Iterator<Item = &Entry> {
+        self.listed().filter(move |entry| match named {
+            Some(keys) => keys.contains(&entry.listing.server),
+            None => !entry.has_been_overturned,
+        })
+    }
+
+    /// Anyone can take any name, so a name that two servers share chooses neither, and what reads as
+    /// a key is never taken for a name.
+    fn find(&self, name: &str) -> Result<PartyKey, NoRoute> {
+        let key = name.parse::<PartyKey>().ok();
+        let is_it =
+            |entry: &&Entry| key.map_or(entry.name == name, |it| it == entry.listing.server);
+        let mut found = self.listed().filter(is_it);
+        match (found.next(), found.next()) {
+            (Some(entry), None) => Ok(entry.listing.server),
+            (None, _) => Err(NoRoute::Unknown(name.to_owned())),
+            (Some(_), Some(_)) => Err(NoRoute::Ambiguous(name.to_owned())),
+        }
+    }
+
+    /// The servers among which the next order is drawn, with their weights.
+    fn pool(&self, draw: &Draw, lottery: &Lottery, tried: &[PartyKey]) -> Vec<(PartyKey, f64)> {
+        let candidates = self.candidates(lottery.named.as_deref());
+        let mut ranked: Vec<_> = candidates.map(|entry| (draw.standing(entry), entry)).collect();
+        let is_any_usable = ranked.iter().any(|(standing, _)| *standing < Standing::Unknown);
+        ranked.retain(|(standing, entry)| {
+            !tried.contains(&entry.listing.server)
+                && (*standing < Standing::Unknown || !is_any_usable)
+        });
+        let best = ranked.iter().map(|(standing, _)| *standing).min();
+        ranked.retain(|(standing, _)| Some(*standing) == best);
+        ranked.iter().map(|(_, entry)| (entry.listing.server, draw.weight(entry))).collect()
+    }
+}
+
+impl Route for Lottery {
+    fn next(&self, tried: &[PartyKey]) -> Option<Listing> {
+        if tried.len() >= CHOICES {
+            return None;
+        }
+        let mut state = self.directory.state.lock();
+        let draw = Draw {
+            lengths: self.lengths,
+            ceiling: self.directory.ceiling,
+            tolerance: self.tolerance,
+            newcomer_doubt: state.newcomer_doubt,
+            is_first_order: tried.is_empty(),
+            now: Instant::now(),
+        };
+        let pool = state.pool(&draw, self, tried);
+        let (server, _) = pool.choose_weighted(&mut state.random, |(_, weight)| *weight).ok()?;
+        let entry = state.entries.get_mut(server)?;
+        entry.reputation.in_flight += 1;
+        Some(entry.listing.clone())
+    }
+
+    fn ended(&self, server: PartyKey, service: Service, took: Duration) {
+        let State { entries, newcomer_doubt, .. } = &mut *self.directory.state.lock();
+        let entry = entries.get_mut(&server).expect("a server is kept while it has an order");
+        // A user who names a server must not be able to change the doubt about the others.
+        if !entry.reputation.is_proven && service != Service::Excused && self.named.is_none() {
+            *newcomer_doubt +=
+                LATEST_TRIAL * (f64::from(service != Service::Sold) - *newcomer_doubt);
+        }
+        entry.reputation.handle_order(service, took, Instant::now());
+    }
+}

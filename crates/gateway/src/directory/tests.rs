@@ -1,0 +1,262 @@
+//! Markets in which no time passes but what a test says, and whose draws have a fixed seed.
+
+use tokio::time::advance;
+use tollgate_protocol::{Funds, LogTime, Record, Work};
+
+use super::*;
+
+const LENGTHS: Lengths = Lengths { prompt: 10, output: 10 };
+const STAKE: u64 = 1_000_000;
+/// How long a buyer waits for a silent server.
+const SILENCE: Duration = Duration::from_secs(10);
+const PURCHASES: usize = 4000;
+
+fn key(number: usize) -> PartyKey {
+    PartyKey(*[(number as u64).to_be_bytes(); 4].as_flattened().as_array().unwrap())
+}
+
+fn number(listing: &Listing) -> usize {
+    u64::from_be_bytes(*listing.server.0.first_chunk().unwrap()) as usize
+}
+
+fn tariff(price: u64) -> Tariff {
+    Tariff { prompt_token: Credits(price), output_token: Credits(price) }
+}
+
+fn server(number: usize, price: u64, stake: u64) -> AccountView {
+    let (name, endpoint) = (number.to_string(), String::new());
+    AccountView {
+        key: key(number),
+        funds: Funds { stake: Credits(stake), ..Funds::default() },
+        record: Record::default(),
+        allowance_ms: 0,
+        owed_moves: 0,
+        owed_work: Work(0),
+        obligations: vec![],
+        offer_version: 1,
+        offer: Some(Offer { name, endpoint, model: Root::from([7; 32]), tariff: tariff(price) }),
+        offer_expires_at: LogTime(0),
+        recent: RecentSales::default(),
+    }
+}
+
+fn challenged(server: AccountView, challenged: u32) -> AccountView {
+    AccountView { recent: RecentSales { sold: 64, challenged }, ..server }
+}
+
+/// A directory in which every server has answered its probe.
+fn market(servers: impl IntoIterator<Item = AccountView>) -> Directory {
+    let directory = Directory::new(Root::from([7; 32]), tariff(16), [0; 32]);
+    directory.update(servers.into_iter().collect());
+    probe(&directory, |_| true);
+    directory
+}
+
+/// Makes the probes that are due, and says how many they were.
+fn probe(directory: &Directory, answers: impl Fn(usize) -> bool) -> usize {
+    let due = directory.start_probes(usize::MAX);
+    due.iter().for_each(|listing| directory.end_probe(listing, answers(number(listing))));
+    due.len()
+}
+
+/// The servers that one round of a purchase orders from, in order.
+fn buy(directory: &Directory, serves: impl Fn(usize) -> Service) -> Vec<usize> {
+    let route = directory.route(None, LENGTHS).unwrap();
+    let mut tried = vec![];
+    while let Some(listing) = route.next(&Vec::from_iter(tried.iter().copied().map(key))) {
+        tried.push(number(&listing));
+        let service = serves(number(&listing));
+        let took = if service == Service::Failed { SILENCE } else { Duration::ZERO };
+        route.ended(listing.server, service, took);
+        if service == Service::Sold {
+            break;
+        }
+    }
+    tried
+}
+
+/// The part of all purchases that the servers from `first` on get, if everyone sells.
+fn share_from(directory: &Directory, first: usize) -> f64 {
+    let sales = (0..PURCHASES).filter(|_| buy(directory, |_| Service::Sold)[0] >= first);
+    sales.count() as f64 / PURCHASES as f64
+}
+
+#[track_caller]
+fn assert_about(share: f64, expected: f64) {
+    let deviation = (expected * (1.0 - expected) / PURCHASES as f64).sqrt();
+    assert!((share - expected).abs() <= 4.0 * deviation, "{share} is not about {expected}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn purchases_spread_over_equal_servers() {
+    let directory = market((0..400).map(|number| server(number, 2, STAKE)));
+    let mut sales = [0; 400];
+    (0..1950).for_each(|_| sales[buy(&directory, |_| Service::Sold)[0]] += 1);
+    assert!(sales.iter().filter(|&&sales| sales > 0).count() >= 390, "{sales:?}");
+    assert!(sales.iter().all(|&sales| sales < 20), "{sales:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cheapest_server_leads_but_even_a_free_one_does_not_take_all() {
+    let directory = market([server(0, 2, STAKE), server(1, 0, STAKE), server(2, 17, STAKE << 20)]);
+    assert_about(share_from(&directory, 1), 2.0 / 3.0);
+    assert_eq!(share_from(&directory, 2), 0.0, "it asks more than the limit");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stake_gets_the_same_share_however_many_keys_it_is_split_among() {
+    let crowd = (1..=100).map(|number| server(number, 2, STAKE / 100));
+    assert_about(share_from(&market(crowd.chain([server(0, 2, STAKE)])), 1), 0.5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_server_gets_fewer_orders() {
+    let directory = market([server(0, 2, STAKE), server(1, 2, STAKE)]);
+    share_from(&directory, 1);
+    let crowd = directory.route(Some(&["1".to_owned()]), LENGTHS).unwrap();
+    assert_eq!((0..16).filter_map(|_| crowd.next(&[])).count(), 16);
+    assert_about(share_from(&directory, 1), 0.25);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caught_server_is_not_even_a_last_resort_unless_it_is_named() {
+    let record = Record { paid: 1_000_000, overturned: 1, ..Record::default() };
+    let caught = AccountView { record, ..server(1, 0, STAKE << 20) };
+    let directory = market([server(0, 2, STAKE), caught.clone()]);
+    for service in [Service::Sold, Service::Declined, Service::Failed, Service::Failed] {
+        assert_eq!(buy(&directory, |_| service), [0]);
+    }
+    let named = directory.route(Some(&["1".to_owned()]), LENGTHS).unwrap();
+    assert_eq!(named.next(&[]).as_ref().map(number), Some(1));
+    assert_eq!(market([caught]).route(None, LENGTHS).unwrap_err(), NoRoute::AllShunned);
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_challenges_take_the_part_of_a_share_that_they_cover_and_never_all() {
+    for (covered, left) in [(1, 63.0 / 64.0), (32, 0.5), (64, 1.0 / 32.0)] {
+        let directory = market([server(0, 2, STAKE), challenged(server(1, 2, STAKE), covered)]);
+        assert_about(share_from(&directory, 1), left / 2.0);
+    }
+    assert_eq!(share_from(&market([challenged(server(1, 2, STAKE), 64)]), 1), 1.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_stake_nor_keys_nor_price_outweigh_open_challenges() {
+    let cheaters = (1..=100).map(|number| challenged(server(number, 0, STAKE << 20), 64));
+    assert_about(share_from(&market(cheaters.chain([server(0, 16, STAKE)])), 1), 1.0 / 32.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_offers_get_no_order_and_ever_fewer_probes_until_they_are_posted_again() {
+    let servers = |version| {
+        let dead =
+            |number| AccountView { offer_version: version, ..server(number, 0, STAKE << 20) };
+        (1..=16).map(dead).chain([server(0, 2, STAKE)]).collect()
+    };
+    let directory = market([]);
+    directory.update(servers(1));
+    let mut probes = 0;
+    for _ in 0..600 {
+        probes += probe(&directory, |number| number == 0);
+        advance(Duration::from_secs(1)).await;
+    }
+    assert_eq!(probes, 1 + 16 * 15);
+    assert_eq!(buy(&directory, |_| Service::Sold), [0]);
+    assert_eq!(buy(&directory, |_| Service::Declined), [0]);
+
+    directory.update(servers(2));
+    assert_eq!(probe(&directory, |_| true), 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thousand_rich_keys_that_answer_only_probes_delay_few_purchases_and_fail_none() {
+    let honest = server(0, 2, STAKE);
+    let serves = |number| if number == 0 { Service::Sold } else { Service::Failed };
+    let directory = market([honest.clone()]);
+    buy(&directory, serves);
+    let mute = (1..=1000).map(|number| server(number, 0, STAKE));
+    directory.update(mute.chain([honest]).collect());
+
+    let mut delayed = 0;
+    for _ in 0..PURCHASES {
+        probe(&directory, |_| true);
+        let tried = buy(&directory, serves);
+        assert!(tried.len() <= 2 && tried.ends_with(&[0]), "{tried:?}");
+        delayed += tried.len() - 1;
+        advance(Duration::from_millis(100)).await;
+    }
+    assert!(delayed < PURCHASES / 20, "{delayed}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rich_keys_that_sell_once_and_then_are_always_busy_cannot_use_up_a_purchases_choices() {
+    let directory = market((0..100).map(|number| server(number, 2, STAKE)));
+    share_from(&directory, 1);
+    let serves = |number| if number == 0 { Service::Sold } else { Service::Declined };
+    let failed = (0..PURCHASES).filter(|_| !buy(&directory, serves).ends_with(&[0])).count();
+    assert!(failed <= 100 / (CHOICES - 1), "{failed}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_cannot_escape_blame_by_moving_while_it_sits_on_an_order() {
+    let mut mover = server(1, 0, STAKE << 20);
+    let directory = market([server(0, 2, STAKE), mover.clone()]);
+    let route = directory.route(None, LENGTHS).unwrap();
+    assert_eq!(route.next(&[]).as_ref().map(number), Some(1));
+    advance(SILENCE / 2).await;
+    mover.offer.as_mut().unwrap().endpoint = "elsewhere".to_owned();
+    directory.update(vec![server(0, 2, STAKE), mover]);
+    advance(SILENCE / 2).await;
+    route.ended(key(1), Service::Failed, SILENCE);
+    probe(&directory, |_| true);
+    assert_eq!(share_from(&directory, 1), 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_gets_one_order_at_a_time() {
+    let directory = market([server(0, 2, STAKE)]);
+    buy(&directory, |_| Service::Sold);
+    directory.update(vec![server(0, 2, STAKE), server(1, 0, STAKE << 20)]);
+    probe(&directory, |_| true);
+    let order = |_| directory.route(None, LENGTHS).unwrap().next(&[]).unwrap();
+    assert_eq!((0..100).map(order).filter(|listing| number(listing) == 1).count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_failure_doubles_a_rest_that_neither_a_sale_nor_a_new_offer_cuts_short() {
+    let servers = || vec![server(0, 2, STAKE), server(1, 0, STAKE << 20)];
+    let directory = market(servers());
+    let named = directory.route(Some(&["1".to_owned()]), LENGTHS).unwrap();
+    for rest in [8 * SILENCE, 16 * SILENCE] {
+        // Orders that fail together count as one.
+        let orders = [(); 3].map(|()| named.next(&[]).unwrap());
+        advance(SILENCE).await;
+        for listing in orders {
+            named.ended(listing.server, Service::Failed, SILENCE);
+            probe(&directory, |_| true);
+        }
+        directory.update(vec![]);
+        directory.update(servers());
+        probe(&directory, |_| true);
+        advance(rest - Duration::from_millis(1)).await;
+        assert_eq!(share_from(&directory, 1), 0.0);
+        advance(Duration::from_millis(1)).await;
+        assert_eq!(buy(&directory, |_| Service::Sold), [1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_impostor_cannot_draw_orders_by_taking_a_name_or_a_key_as_its_name() {
+    let first = key(0).to_string();
+    let called = |(number, name): (usize, &str)| {
+        let mut server = server(number, 2, STAKE);
+        server.offer.as_mut().unwrap().name = name.to_owned();
+        server
+    };
+    let directory = market(["acme", "acme", &first].into_iter().enumerate().map(called));
+    let route = |name: &str| directory.route(Some(&[name.to_owned()]), LENGTHS);
+    assert_eq!(route("acme").unwrap_err(), NoRoute::Ambiguous("acme".to_owned()));
+    let route = route(&first).unwrap();
+    assert_eq!(route.next(&[]).as_ref().map(number), Some(0));
+    assert_eq!(route.next(&[key(0)]), None);
+}

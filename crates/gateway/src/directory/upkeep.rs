@@ -1,0 +1,57 @@
+//! Keeping a directory up to date: reading offers from the judge, and probing the servers behind them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use tollgate_client::Client;
+use tollgate_protocol::Tariff;
+
+use super::Directory;
+use crate::buyer::Buyer;
+
+const REFRESH: Duration = Duration::from_secs(2);
+const BETWEEN_PROBES: Duration = Duration::from_millis(100);
+const PROBES_AT_ONCE: usize = 256;
+
+impl Directory {
+    /// Reads the offers of `buyer`'s model that ask at most `ceiling`, and keeps up with them for as
+    /// long as it is in use. `seed` must be secret.
+    pub async fn open(client: Client, buyer: Buyer, ceiling: Tariff, seed: [u8; 32]) -> Self {
+        let directory = Self::new(buyer.manifest().root(), ceiling, seed);
+        directory.update(client.offers().await);
+        tokio::spawn(follow_offers(client, directory.downgrade()));
+        tokio::spawn(probe(buyer, directory.downgrade()));
+        directory
+    }
+
+    /// Gives the directory back, until its last clone is gone.
+    fn downgrade(&self) -> impl Fn() -> Option<Self> + use<> {
+        let Self { model, ceiling, .. } = *self;
+        let state = Arc::downgrade(&self.state);
+        move || Some(Self { model, ceiling, state: state.upgrade()? })
+    }
+}
+
+async fn follow_offers(client: Client, directory: impl Fn() -> Option<Directory>) {
+    loop {
+        sleep(REFRESH).await;
+        let offers = client.offers().await;
+        let Some(directory) = directory() else { return };
+        directory.update(offers);
+    }
+}
+
+async fn probe(buyer: Buyer, directory: impl Fn() -> Option<Directory>) {
+    let mut probes = JoinSet::new();
+    while let Some(directory) = directory() {
+        while probes.try_join_next().is_some() {}
+        for listing in directory.start_probes(PROBES_AT_ONCE - probes.len()) {
+            let (buyer, directory) = (buyer.clone(), directory.clone());
+            probes.spawn(async move { directory.end_probe(&listing, buyer.probe(&listing).await) });
+        }
+        drop(directory);
+        sleep(BETWEEN_PROBES).await;
+    }
+}
