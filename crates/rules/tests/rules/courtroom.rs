@@ -29,6 +29,8 @@ pub const USER: Party = Party(1);
 pub const SERVER: Party = Party(2);
 pub const WATCHER: Party = Party(3);
 pub const RIVAL: Party = Party(4);
+/// The key that signs receipts.
+pub const JUDGE: Party = Party(u32::MAX - 1);
 pub const STRANGER: Party = Party(u32::MAX);
 
 impl Party {
@@ -99,7 +101,7 @@ impl<S: Store> Courtroom<S> {
 
     pub fn for_model(manifest: &Manifest, store: S, settings: Settings, parties: u32) -> Self {
         let (operator, terms) = (OPERATOR.key(), Terms::default());
-        let genesis = Genesis { cluster: CLUSTER, operator, judge: operator, settings, terms };
+        let genesis = Genesis { cluster: CLUSTER, operator, judge: JUDGE.key(), settings, terms };
         let rules = Rules::open(store, &genesis).unwrap();
         let mut room = Self { rules, genesis, parties, orders: 0 };
         room.must(OPERATOR, Act::Register(Box::new(manifest.clone())));
@@ -119,6 +121,16 @@ impl<S: Store> Courtroom<S> {
 
     pub fn must(&mut self, party: Party, act: Act) -> Done {
         self.act(party, &act).unwrap_or_else(|refusal| panic!("{refusal}: {act:?}"))
+    }
+
+    pub fn amend(&mut self, change: impl FnOnce(&mut Terms)) {
+        let Overview { mut terms, terms_version, .. } = self.overview();
+        change(&mut terms);
+        self.must(OPERATOR, Act::Amend { version: terms_version + 1, terms: Box::new(terms) });
+    }
+
+    pub fn course(&self) -> Course<'static> {
+        Course::new(&TOY.manifest.graph, self.genesis.settings.arity)
     }
 
     pub fn wait(&mut self, ms: u64) {
@@ -163,7 +175,7 @@ impl<S: Store> Courtroom<S> {
 
     /// The next move of a party that believes in `run`, if it has one to make.
     pub fn next_move(&self, party: Party, answer: AnswerNo, run: &Run) -> Option<Act> {
-        let course = Course::new(&TOY.manifest.graph, self.genesis.settings.arity);
+        let course = self.course();
         let Duty { interval, round, turn, .. } = self.duties(party, answer).into_iter().next()?;
         Some(match turn {
             Turn::Wait => return None,

@@ -1,17 +1,22 @@
 //! The rules, played against with a model small enough to think about. Tests whose comments name an
 //! attack follow the numbering of `docs/security.md`.
 
+mod amounts;
 mod claims;
 mod clocks;
+mod contradictions;
 mod counting;
 mod courtroom;
 mod crowds;
 mod damage;
+mod deadlines;
 mod games;
 mod hostile;
+mod instants;
 mod money;
 mod obligations;
 mod offers;
+mod operator;
 mod properties;
 mod reference;
 mod toy;

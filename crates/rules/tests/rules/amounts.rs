@@ -1,0 +1,131 @@
+//! Each term of a fee, a bond and a collateral, and each check that one can be paid, to the credit.
+
+use tollgate_protocol::{Act, Credits, Fund, Refusal};
+
+use crate::courtroom::*;
+use crate::deadlines::{FLOOR, FRAMING_BYTES, SERVER_MS, SLOW, STEP_MS, most_steps, room_at};
+use crate::toy::{OUTPUT, PROMPT, Run, task};
+
+/// At arity 4: two for five positions, one for four nodes, and three for the steps.
+const ROUNDS: u64 = 2 + 1 + 3;
+
+struct Amounts {
+    fee: u64,
+    reserve: u64,
+    bond: u64,
+    collateral: u64,
+}
+
+/// A judge under terms that are all unlike each other, and what they should come to.
+fn priced() -> (Courtroom, Amounts) {
+    let mut room = room_at(FLOOR);
+    room.amend(|terms| {
+        terms.min_stake = Credits(900);
+        terms.bond = Credits(1234);
+        terms.collateral_multiple = 17;
+        terms.fee_per_work_ms = Credits(5);
+        terms.burn_percent = 30;
+    });
+    assert!((17..=64).contains(&most_steps()), "the steps take three rounds");
+    let delivery_ms = SLOW.delivery(FRAMING_BYTES + 3 * 32).ms();
+    let fee = 5 * (SERVER_MS + STEP_MS * most_steps() + delivery_ms);
+    let reserve = ROUNDS * fee;
+    // Three reserves, since 70% of two would be less than twice the fees.
+    (room, Amounts { fee, reserve, bond: 1234 + reserve, collateral: 17 * PRICE.0 + 3 * reserve })
+}
+
+/// `act` is refused while `party` has a credit less than `needed` staked, and then accepted.
+fn assert_needs(room: &mut Courtroom, party: Party, needed: u64, act: Act) -> Refusal {
+    room.must(party, Act::Unstake { total: STAKE - Credits(needed - 1) });
+    let refusal = room.refusal(party, &act);
+    room.must(party, Act::Stake { total: STAKE + Credits(1) });
+    room.must(party, act);
+    refusal
+}
+
+fn a_credit_short(needed: u64) -> Refusal {
+    Refusal::Unfunded { fund: Fund::Stake, needed: Credits(needed), available: Credits(needed - 1) }
+}
+
+#[test]
+fn a_challenge_needs_its_bond_and_its_reserve_and_then_needs_nothing_more() {
+    let (mut room, Amounts { fee, reserve, bond, .. }) = priced();
+    let (honest, lie) = (Run::honest(), Run::lying(6, 9));
+    let answer = room.sell(&lie);
+    let refusal = assert_needs(&mut room, WATCHER, bond + reserve, Act::Challenge { answer });
+    assert_eq!(refusal, a_credit_short(bond + reserve));
+    let funds = room.account(WATCHER).funds;
+    assert_eq!([funds.stake.0, funds.locked.0], [0, bond + reserve - fee]);
+    assert_eq!(room.overview().burned.0, fee);
+
+    room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
+    assert!(room.gain(WATCHER) > 0);
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_claim_needs_its_collateral() {
+    let (mut room, Amounts { collateral, .. }) = priced();
+    let piece =
+        claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0);
+    assert_eq!(assert_needs(&mut room, SERVER, collateral, piece), a_credit_short(collateral));
+    assert_eq!(room.account(SERVER).funds.locked.0, collateral);
+    assert_eq!(room.account(USER).funds.escrowed, PRICE);
+}
+
+#[test]
+fn a_challenge_needs_the_least_stake_which_then_cannot_be_withdrawn() {
+    let (mut room, _) = priced();
+    let min_stake = Credits(500_000);
+    room.amend(|terms| terms.min_stake = min_stake);
+    let answer = room.sell(&Run::honest());
+    let refusal = assert_needs(&mut room, RIVAL, min_stake.0, Act::Challenge { answer });
+    assert_eq!(refusal, Refusal::NotBonded { min_stake });
+
+    room.must(RIVAL, Act::Stake { total: STAKE + Credits(100_000) });
+    let funds = room.account(RIVAL).funds;
+    let total = funds.total_unstaked + funds.stake + funds.locked - min_stake;
+    let too_much = Act::Unstake { total: total + Credits(1) };
+    assert_eq!(room.refusal(RIVAL, &too_much), Refusal::NotBonded { min_stake });
+    room.must(RIVAL, Act::Unstake { total });
+}
+
+#[test]
+fn a_fee_is_burned_for_a_challenge_and_for_each_dissection_that_a_game_is_first_to_demand() {
+    let (mut room, Amounts { fee, .. }) = priced();
+    let (honest, lie) = (Run::honest(), Run::lying(6, 9));
+    let answer = room.sell(&lie);
+    for party in [WATCHER, RIVAL] {
+        room.challenge(party, answer);
+        room.play_to_proof(answer, &lie, (party, &honest));
+    }
+    let rounds = u64::from(room.answer(answer).games.items[0].rounds);
+    assert_eq!([WATCHER, RIVAL].map(|party| -room.gain(party) as u64), [rounds * fee, fee]);
+}
+
+#[test]
+fn a_lost_collateral_is_burned_in_part_and_repays_the_leader_and_is_then_shared() {
+    let (mut room, Amounts { fee, collateral, .. }) = priced();
+    let (honest, lie) = (Run::honest(), Run::lying(6, 9));
+    let answer = room.sell(&lie);
+    room.challenge(WATCHER, answer);
+    room.challenge(RIVAL, answer);
+    room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
+
+    let rounds = u64::from(room.answer(answer).games.items[0].rounds);
+    let share = (collateral - collateral * 30 / 100 - rounds * fee) / 2;
+    assert_eq!([WATCHER, RIVAL].map(|party| room.gain(party) as u64), [share, share - fee]);
+    assert_eq!(-room.gain(SERVER) as u64, collateral);
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_lost_bond_is_burned_in_part_and_the_rest_of_the_reserve_comes_back() {
+    let (mut room, Amounts { fee, bond, .. }) = priced();
+    let answer = room.sell(&Run::honest());
+    room.challenge(RIVAL, answer);
+    room.make_move(SERVER, answer, &Run::honest());
+    room.wait_until(room.deadline(RIVAL, answer).after(1));
+    assert_eq!(-room.gain(RIVAL) as u64, bond + fee);
+    assert_eq!(room.gain(SERVER) as u64, bond - bond * 30 / 100);
+}

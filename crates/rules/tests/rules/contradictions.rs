@@ -1,0 +1,85 @@
+//! What a contradiction must be about: this answer's id, from this answer's server, against this
+//! answer's output, while it is pending.
+
+use tollgate_protocol::{
+    Act, AnswerNo, By, Chunk, ClusterId, Contradiction, Excerpt, Refusal, Signed, Status, Stream,
+    Token,
+};
+
+use crate::courtroom::*;
+use crate::toy::{OUTPUT, PROMPT, Run, task};
+
+fn excerpt(room: &Courtroom, answer: AnswerNo, start: u32, tokens: &[Token]) -> Excerpt {
+    Excerpt { id: room.answer(answer).receipt.id, start, tokens: tokens.to_vec() }
+}
+
+fn streamed(room: &Courtroom, answer: AnswerNo, start: u32, tokens: &[Token]) -> Signed<Excerpt> {
+    SERVER.identity().sign(CLUSTER, excerpt(room, answer, start, tokens))
+}
+
+fn against(answer: AnswerNo, excerpt: Signed<Excerpt>, claimed: Option<&[Token]>) -> Act {
+    let chunk = claimed.map(|tokens| Chunk::cut(Stream::Output, tokens).remove(0));
+    Act::Contradict(Box::new(Contradiction { answer, excerpt, chunk }))
+}
+
+#[test]
+fn what_a_server_streamed_for_one_order_says_nothing_of_another_of_the_same_purchase() {
+    let mut room = Courtroom::new();
+    let order = room.order(task());
+    let mut longer = order.clone();
+    longer.task.max_tokens += 1;
+    let id = USER.identity().sign(CLUSTER, longer).id(CLUSTER);
+    room.must(SERVER, claim(order, &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0));
+    let fourth_token = SERVER.identity().sign(CLUSTER, Excerpt { id, start: 3, tokens: vec![0] });
+    let act = against(AnswerNo(0), fourth_token, None);
+    assert_eq!(room.refusal(USER, &act), Refusal::NoContradiction);
+}
+
+#[test]
+fn only_the_servers_own_signature_for_this_cluster_counts_against_it() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::honest());
+    let wrong = excerpt(&room, answer, 0, &[4]);
+    let mut forged = USER.identity().sign(CLUSTER, wrong.clone());
+    forged.signer = SERVER.key();
+    for (excerpt, refusal) in [
+        (forged, Refusal::BadSignature),
+        (SERVER.identity().sign(ClusterId([2; 32]), wrong.clone()), Refusal::BadSignature),
+        (OPERATOR.identity().sign(CLUSTER, wrong.clone()), Refusal::NoContradiction),
+        (USER.identity().sign(CLUSTER, wrong), Refusal::NoContradiction),
+    ] {
+        assert_eq!(room.refusal(USER, &against(answer, excerpt, Some(&OUTPUT))), refusal);
+    }
+}
+
+#[test]
+fn a_true_excerpt_contradicts_neither_the_prompt_nor_the_end_of_the_output() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::honest());
+    for claimed in [Some(&PROMPT[..]), Some(&OUTPUT), None] {
+        let act = against(answer, streamed(&room, answer, 0, &OUTPUT), claimed);
+        assert_eq!(room.refusal(USER, &act), Refusal::NoContradiction);
+    }
+    for tokens in [&[][..], &[0; 257]] {
+        let act = against(answer, streamed(&room, answer, 4, tokens), None);
+        assert!(matches!(room.refusal(USER, &act), Refusal::Malformed(_)));
+    }
+}
+
+#[test]
+fn a_contradiction_counts_once_and_only_while_the_answer_is_pending() {
+    let mut room = Courtroom::new();
+    let answers = [(); 2].map(|()| room.sell(&Run::honest()));
+    let [early, late] =
+        answers.map(|answer| against(answer, streamed(&room, answer, 2, &[4]), Some(&OUTPUT)));
+    room.wait(SETTINGS.challenge_window_ms - 1);
+    room.must(RIVAL, early.clone());
+    let overturned = Status::Overturned(By::Contradiction);
+    assert_eq!(room.refusal(RIVAL, &early), Refusal::Settled(overturned));
+    let collateral = room.answer(answers[0]).collateral;
+    let reward = (collateral - collateral.percent(50)).0 as i64;
+    assert_eq!([USER, RIVAL].map(|party| room.gain(party)), [reward, 0]);
+
+    room.wait(1);
+    assert_eq!(room.refusal(RIVAL, &late), Refusal::Settled(Status::Final));
+}

@@ -1,0 +1,146 @@
+//! Each term of a deadline. Every term has a size of its own here, so none can stand in for another.
+
+use tollgate_protocol::{AnswerNo, FloorSpeed, Interval, Manifest, Settings, Turn, Work};
+use tollgate_rules::MemoryStore;
+use tollgate_vm::MAX_PROOF_BYTES;
+
+use crate::courtroom::*;
+use crate::toy::{Run, TOY};
+
+/// Ticks so long that delivering a move takes milliseconds.
+pub const SLOW: Settings = Settings { max_tick_ms: 1000, ..SETTINGS };
+
+const MS: u64 = 1_000_000;
+pub const STEP_MS: u64 = 2;
+pub const FLOOR: FloorSpeed = FloorSpeed {
+    prefill_ns: 10 * MS,
+    decode_ns: 300 * MS,
+    attention_ns: 7 * MS,
+    step_ns: STEP_MS * MS,
+    move_ns: 500 * MS,
+};
+/// Five positions in a batch, which attend to twelve between them.
+pub const SERVER_MS: u64 = 5 * 10 + 12 * 7 + 500;
+/// The same, but two of the positions wait for their tokens.
+const CHALLENGER_MS: u64 = 3 * 10 + 2 * 300 + 12 * 7 + 500;
+pub const FRAMING_BYTES: usize = 28;
+
+pub fn room_at(floor: FloorSpeed) -> Courtroom {
+    let manifest = Manifest { floor, ..TOY.manifest.clone() };
+    Courtroom::for_model(&manifest, MemoryStore::default(), SLOW, 200)
+}
+
+fn work(computing_ms: u64, payload_bytes: usize) -> Work {
+    Work(1000 * computing_ms + SLOW.delivery(FRAMING_BYTES + payload_bytes).0)
+}
+
+/// What `party` is given for its move, beyond the response window.
+fn given_ms(room: &Courtroom, party: Party, answer: AnswerNo) -> u64 {
+    room.deadline(party, answer).since(room.rules.now()) - SLOW.response_window_ms
+}
+
+#[test]
+fn every_move_of_a_game_is_given_a_window_twice_its_work_and_the_allowance() {
+    let mut room = room_at(FLOOR);
+    let (honest, lie) = (Run::honest(), Run::lying(6, 9));
+    let answer = room.sell(&lie);
+    room.wait(777);
+    room.challenge(WATCHER, answer);
+    loop {
+        let owed = room.duties(SERVER, answer).pop();
+        let (party, run) = if owed.is_some() { (SERVER, &lie) } else { (WATCHER, &honest) };
+        let duty = owed.unwrap_or_else(|| room.duties(WATCHER, answer).remove(0));
+        let stepping_ms = match duty.interval {
+            Interval::Nodes { .. } => 0,
+            Interval::Steps { end, .. } => STEP_MS * u64::from(end.0),
+        };
+        let roots = lie.roots(room.course(), duty.interval).len();
+        let expected = match duty.turn {
+            Turn::Dissect => work(SERVER_MS + stepping_ms, 32 * roots),
+            Turn::Pick(_) => work(CHALLENGER_MS + stepping_ms, 0),
+            Turn::Prove => work(CHALLENGER_MS + stepping_ms, MAX_PROOF_BYTES),
+            Turn::Wait => panic!("somebody owes a move"),
+        };
+        assert_eq!(room.account(party).owed_work, expected, "{duty:?}");
+        assert_eq!(given_ms(&room, party, answer), Work(2 * expected.0).ms() + SLOW.allowance_ms);
+        if duty.turn == Turn::Prove {
+            return;
+        }
+        room.make_move(party, answer, run);
+    }
+}
+
+#[test]
+fn a_deadline_counts_all_that_is_owed_and_the_largest_move_since_nothing_was() {
+    let mut room = room_at(FLOOR);
+    let (honest, lie) = (Run::honest(), Run::lying(6, 9));
+    let [proven, picked @ ..] = [(); 4].map(|()| room.sell(&lie));
+    room.challenge(WATCHER, proven);
+    let proof = room.play_to_proof(proven, &lie, (WATCHER, &honest));
+    let (large, small) = (room.account(WATCHER).owed_work.0, work(CHALLENGER_MS, 0).0);
+    let owe_pick = |room: &mut Courtroom, answer| {
+        room.challenge(WATCHER, answer);
+        room.make_move(SERVER, answer, &lie);
+        given_ms(room, WATCHER, answer) - SLOW.allowance_ms
+    };
+
+    assert_eq!(owe_pick(&mut room, picked[0]), Work(large + small + large).ms());
+    room.must(WATCHER, proof);
+    assert_eq!(owe_pick(&mut room, picked[1]), Work(2 * small + large).ms());
+    picked[..2].iter().for_each(|&answer| _ = room.make_move(WATCHER, answer, &honest));
+    assert_eq!(owe_pick(&mut room, picked[2]), Work(small + small).ms());
+}
+
+#[test]
+fn a_late_move_leaves_what_it_had_to_spare_to_a_challengers_games_or_to_a_servers_answer() {
+    for (party, left_elsewhere_ms) in [(SERVER, SLOW.allowance_ms), (WATCHER, 1234)] {
+        let mut room = room_at(FLOOR);
+        let honest = Run::honest();
+        let [late, other] = [(); 2].map(|()| room.sell(&honest));
+        let opponent = if party == SERVER { WATCHER } else { SERVER };
+        let await_move = |room: &mut Courtroom, answer| {
+            if room.duties(party, answer).first().is_none_or(|duty| duty.deadline.is_none()) {
+                room.make_move(opponent, answer, &honest);
+            }
+            given_ms(room, party, answer) - Work(2 * room.account(party).owed_work.0).ms()
+        };
+        room.challenge(WATCHER, late);
+        assert_eq!(await_move(&mut room, late), SLOW.allowance_ms);
+        room.wait(room.deadline(party, late).0 - 1234);
+        room.make_move(party, late, &honest);
+        assert_eq!(await_move(&mut room, late), 1234);
+        room.make_move(party, late, &honest);
+
+        room.challenge(WATCHER, other);
+        assert_eq!(await_move(&mut room, other), left_elsewhere_ms);
+    }
+}
+
+#[test]
+fn while_a_crowds_clocks_are_still_to_start_a_challenger_is_given_the_longest_proof_on_top() {
+    let mut room = room_at(FLOOR);
+    let lie = Run::lying(6, 9);
+    let [crowded, lone] = [(); 2].map(|()| room.sell(&lie));
+    (RIVAL.0..200).for_each(|party| room.challenge(Party(party), crowded));
+    room.challenge(WATCHER, lone);
+    room.make_move(SERVER, crowded, &lie);
+    room.make_move(SERVER, lone, &lie);
+
+    let longest = work(CHALLENGER_MS + STEP_MS * most_steps(), MAX_PROOF_BYTES);
+    let own = Work(2 * work(CHALLENGER_MS, 0).0);
+    assert_eq!(given_ms(&room, WATCHER, lone), own.ms() + longest.ms() + SLOW.allowance_ms);
+}
+
+#[test]
+fn no_move_is_given_more_than_a_week_of_work() {
+    let mut room = room_at(FloorSpeed { move_ns: u64::MAX, attention_ns: u64::MAX, ..FLOOR });
+    room.amend(|terms| terms.fee_per_work_ms.0 = 0);
+    let answer = room.sell(&Run::honest());
+    room.challenge(WATCHER, answer);
+    assert_eq!(room.account(SERVER).owed_work.ms(), 7 * 24 * 3_600_000);
+}
+
+pub fn most_steps() -> u64 {
+    let bounds = TOY.manifest.graph.stages.iter().flat_map(|stage| &stage.nodes);
+    bounds.map(|bound| bound.base.into()).max().unwrap()
+}

@@ -1,0 +1,84 @@
+//! Every use of the operator's key.
+
+use tollgate_protocol::{Act, Credits, Manifest, Refusal, Root, Terms};
+
+use crate::courtroom::*;
+use crate::toy::{Run, TOY};
+
+fn amend(version: u64, terms: Terms) -> Act {
+    Act::Amend { version, terms: Box::new(terms) }
+}
+
+fn another_model() -> Box<Manifest> {
+    let mut manifest = Box::new(TOY.manifest.clone());
+    manifest.image.root = Root::from([7; 32]);
+    manifest
+}
+
+#[test]
+fn only_the_operator_issues_credits_registers_models_and_amends_the_terms() {
+    let mut room = Courtroom::new();
+    for act in [
+        Act::Issue { to: RIVAL.key(), total: STAKE + Credits(1) },
+        Act::Issue { to: STRANGER.key(), total: Credits(1) },
+        Act::Register(another_model()),
+        amend(1, Terms { bond: Credits(1), ..Terms::default() }),
+    ] {
+        for party in [USER, SERVER, RIVAL, JUDGE, STRANGER] {
+            assert_eq!(room.refusal(party, &act), Refusal::NotOperator, "{party:?}: {act:?}");
+        }
+        room.must(OPERATOR, act.clone());
+        assert_eq!(room.refusal(OPERATOR, &act), Refusal::Repeated);
+    }
+}
+
+#[test]
+fn the_operator_has_no_say_in_a_game() {
+    let mut room = Courtroom::new();
+    let honest = Run::honest();
+    let answer = room.sell(&honest);
+    let challenge = room.refusal(OPERATOR, &Act::Challenge { answer });
+    assert!(matches!(challenge, Refusal::NotBonded { .. }));
+    room.must(OPERATOR, Act::Issue { to: OPERATOR.key(), total: STAKE });
+    room.challenge(RIVAL, answer);
+    for player in [SERVER, RIVAL] {
+        let due = room.next_move(player, answer, &honest).unwrap();
+        assert_eq!(room.refusal(OPERATOR, &due), Refusal::OutOfTurn);
+        room.must(player, due);
+    }
+}
+
+#[test]
+fn a_replayed_amendment_does_not_bring_old_terms_back() {
+    let mut room = Courtroom::new();
+    let [old, new] = [1, 2].map(|bond| Terms { bond: Credits(bond), ..Terms::default() });
+    assert_eq!(room.refusal(OPERATOR, &amend(0, old)), Refusal::Repeated);
+    room.must(OPERATOR, amend(3, old));
+    room.must(OPERATOR, amend(u64::MAX, new));
+    room.restart();
+    assert_eq!(room.refusal(OPERATOR, &amend(3, old)), Refusal::Repeated);
+    assert_eq!((room.overview().terms, room.overview().terms_version), (new, u64::MAX));
+}
+
+#[test]
+fn no_terms_burn_nothing_or_everything() {
+    let mut room = Courtroom::new();
+    let burning = |burn_percent| Terms { burn_percent, ..Terms::default() };
+    for percent in [0, 100, u8::MAX] {
+        assert!(matches!(
+            room.refusal(OPERATOR, &amend(1, burning(percent))),
+            Refusal::Malformed(_)
+        ));
+    }
+    room.must(OPERATOR, amend(1, burning(1)));
+    room.must(OPERATOR, amend(2, burning(99)));
+}
+
+#[test]
+fn the_last_credit_of_the_supply_can_be_issued_and_no_more() {
+    let mut room = Courtroom::new();
+    let left = Credits::SUPPLY - room.overview().issued;
+    room.must(OPERATOR, Act::Issue { to: STRANGER.key(), total: left });
+    let more = Act::Issue { to: RIVAL.key(), total: STAKE + Credits(1) };
+    assert!(matches!(room.refusal(OPERATOR, &more), Refusal::Malformed(_)));
+}
