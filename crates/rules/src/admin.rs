@@ -98,7 +98,7 @@ impl<S: Store> Court<S> {
     }
 
     fn funds(&self, party: Option<AccountNo>) -> Funds {
-        party.map(|party| self.ledger[party].funds).unwrap_or_default()
+        party.map(|party| self.ledger[party].funds()).unwrap_or_default()
     }
 }
 

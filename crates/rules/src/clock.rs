@@ -29,7 +29,8 @@ const REFILL_RATIO: u64 = 100;
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Clock {
     pub owed_moves: u64,
-    pub owed_work: Work,
+    /// Wider than [`Work`], because opponents choose how many moves are owed.
+    owed_us: u128,
     /// The largest move owed since the party last owed nothing. It is counted twice, since a crash
     /// can lose all the work on the move in hand.
     largest: Work,
@@ -54,6 +55,7 @@ pub(crate) struct Debt {
 
 impl Allowance {
     pub fn left_ms(self, settings: &Settings, now: LogTime) -> u64 {
+        assert!(self.spent_at <= now, "log time never goes back");
         let refilled_ms = now.since(self.spent_at) / REFILL_RATIO;
         settings.allowance_ms - self.spent_ms.saturating_sub(refilled_ms)
     }
@@ -68,6 +70,11 @@ impl Allowance {
 }
 
 impl Clock {
+    /// The work of all the moves that are owed.
+    pub fn owed_work(&self) -> Work {
+        Work(self.owed_us.try_into().unwrap_or(u64::MAX))
+    }
+
     /// The party comes to owe a move, for which it may draw on `allowance`.
     pub fn owe(
         &mut self,
@@ -77,27 +84,45 @@ impl Clock {
         allowance: Allowance,
     ) -> Debt {
         self.owed_moves += 1;
-        self.owed_work.0 += work.0;
+        self.owed_us += u128::from(work.0);
         self.largest = self.largest.max(work);
         let deadline = now
             .after(settings.response_window_ms)
-            .after(Work(self.owed_work.0 + self.largest.0).ms())
+            .after(Work(self.owed_work().0.saturating_add(self.largest.0)).ms())
             .after(allowance.left_ms(settings, now));
         Debt { deadline, work }
     }
 
     /// The party makes the move.
     pub fn discharge(&mut self, settings: &Settings, now: LogTime, debt: Debt) {
+        assert!(now <= debt.deadline, "a late move is refused");
         self.allowance.spend(settings, now, debt.deadline);
         self.waive(debt);
     }
 
     /// The move is no longer needed.
     pub fn waive(&mut self, debt: Debt) {
+        assert!(self.owed_moves > 0 && debt.work <= self.largest, "only what is owed is waived");
         self.owed_moves -= 1;
-        self.owed_work.0 -= debt.work.0;
+        self.owed_us -= u128::from(debt.work.0);
         if self.owed_moves == 0 {
+            assert_eq!(self.owed_us, 0, "a move is waived at the work that it was owed at");
             self.largest = Work(0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_can_be_owed_than_a_work_can_count() {
+        let (mut clock, settings, now) = (Clock::default(), Settings::default(), LogTime(0));
+        let debts =
+            [(); 3].map(|()| clock.owe(&settings, now, Work(1 << 63), Allowance::default()));
+        assert!(debts.is_sorted_by_key(|debt| debt.deadline));
+        debts.into_iter().for_each(|debt| clock.discharge(&settings, now, debt));
+        assert_eq!(clock.owed_work(), Work(0));
     }
 }

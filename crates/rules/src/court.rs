@@ -16,7 +16,7 @@ use crate::store::{FIRST_TOKENS, Metered, Rows, Store, Table};
 use crate::{ForeignStore, quote};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 13;
+pub const FORMAT: u32 = 14;
 
 pub(crate) struct Court<S> {
     pub store: Metered<S>,

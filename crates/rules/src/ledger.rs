@@ -1,7 +1,8 @@
 //! Accounts, and the only code that moves credits.
 //!
-//! Each operation takes from one place exactly what it gives to another, so credits are conserved
-//! by construction: those issued are those in accounts plus those burned.
+//! Each operation takes from one place exactly what it gives to another, so credits are conserved:
+//! those issued are those in accounts plus those burned. Each also asserts that. The sum over all
+//! accounts is counted when the ledger is opened and kept up from then on, so it takes constant time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
@@ -24,7 +25,7 @@ pub(crate) struct AccountNo(pub u32);
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Account {
     pub key: PartyKey,
-    pub funds: Funds,
+    funds: Funds,
     pub clock: Clock,
     pub record: Record,
     pub obligations: Obligations,
@@ -52,10 +53,26 @@ impl Account {
         }
     }
 
+    pub fn funds(&self) -> Funds {
+        self.funds
+    }
+
+    /// All its credits, whatever they are set aside for.
+    fn held(&self) -> Credits {
+        self.funds.balance + self.funds.escrowed + self.staked()
+    }
+
     pub fn staked(&self) -> Credits {
         self.funds.stake + self.funds.locked
     }
 }
+
+/// One of the four places in which an account holds credits.
+type Pocket = fn(&mut Funds) -> &mut Credits;
+const BALANCE: Pocket = |funds| &mut funds.balance;
+const ESCROWED: Pocket = |funds| &mut funds.escrowed;
+const STAKE: Pocket = |funds| &mut funds.stake;
+const LOCKED: Pocket = |funds| &mut funds.locked;
 
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -69,6 +86,8 @@ pub(crate) struct Ledger {
     pub sellers: BTreeSet<AccountNo>,
     pub issued: Credits,
     pub burned: Credits,
+    /// The sum of [`Account::held`].
+    held: Credits,
 }
 
 impl Ledger {
@@ -131,70 +150,85 @@ impl Ledger {
     pub fn issue(&mut self, key: PartyKey, amount: Credits) {
         let to = self.find(key).unwrap_or_else(|| self.push(Account::new(key)));
         self.issued += amount;
-        self[to].funds.balance += amount;
+        assert!(self.issued <= Credits::SUPPLY, "no sum of credits can saturate");
         self[to].funds.total_issued += amount;
+        self.change(to, |funds| funds.balance += amount);
+        self.assert_conserved();
     }
 
     pub fn stake(&mut self, party: AccountNo, amount: Credits) {
-        let funds = &mut self[party].funds;
-        funds.balance -= amount;
-        funds.stake += amount;
-        funds.total_staked += amount;
+        self.transfer((party, BALANCE), (party, STAKE), amount);
+        self[party].funds.total_staked += amount;
     }
 
     pub fn unstake(&mut self, party: AccountNo, amount: Credits) {
-        let funds = &mut self[party].funds;
-        funds.stake -= amount;
-        funds.balance += amount;
-        funds.total_unstaked += amount;
+        self.transfer((party, STAKE), (party, BALANCE), amount);
+        self[party].funds.total_unstaked += amount;
     }
 
     pub fn escrow(&mut self, user: AccountNo, price: Credits) {
-        let funds = &mut self[user].funds;
-        funds.balance -= price;
-        funds.escrowed += price;
+        self.transfer((user, BALANCE), (user, ESCROWED), price);
     }
 
     /// Pays out of a user's escrow: to the server, or back to the user.
     pub fn release(&mut self, user: AccountNo, to: AccountNo, price: Credits) {
-        self[user].funds.escrowed -= price;
-        self[to].funds.balance += price;
+        self.transfer((user, ESCROWED), (to, BALANCE), price);
     }
 
     pub fn lock(&mut self, party: AccountNo, amount: Credits) {
-        let funds = &mut self[party].funds;
-        funds.stake -= amount;
-        funds.locked += amount;
+        self.transfer((party, STAKE), (party, LOCKED), amount);
     }
 
     pub fn unlock(&mut self, party: AccountNo, amount: Credits) {
-        let funds = &mut self[party].funds;
-        funds.locked -= amount;
-        funds.stake += amount;
+        self.transfer((party, LOCKED), (party, STAKE), amount);
     }
 
     /// Gives some of what `from` has locked to another party.
     pub fn award(&mut self, from: AccountNo, to: AccountNo, amount: Credits) {
-        self[from].funds.locked -= amount;
-        self[to].funds.balance += amount;
+        self.transfer((from, LOCKED), (to, BALANCE), amount);
     }
 
     /// Gives some of what `server` has locked to a challenger's stake. That is where its fees came
     /// from, so a watcher that keeps winning never has to top its stake up.
     pub fn reward(&mut self, server: AccountNo, challenger: AccountNo, amount: Credits) {
-        self[server].funds.locked -= amount;
-        self[challenger].funds.stake += amount;
+        self.transfer((server, LOCKED), (challenger, STAKE), amount);
     }
 
     /// Destroys some of what `from` has locked.
     pub fn burn(&mut self, from: AccountNo, amount: Credits) {
-        self[from].funds.locked -= amount;
+        self.change(from, |funds| funds.locked -= amount);
         self.burned += amount;
+        self.assert_conserved();
+    }
+
+    /// Stops the replica if the source holds less than `amount`: callers have checked that.
+    fn transfer(
+        &mut self,
+        (from, source): (AccountNo, Pocket),
+        (to, target): (AccountNo, Pocket),
+        amount: Credits,
+    ) {
+        self.change(from, |funds| *source(funds) -= amount);
+        self.change(to, |funds| *target(funds) += amount);
+        self.assert_conserved();
+    }
+
+    fn change(&mut self, party: AccountNo, change: impl FnOnce(&mut Funds)) {
+        let account = &mut self[party];
+        let before = account.held();
+        change(&mut account.funds);
+        let after = account.held();
+        self.held = self.held - before + after;
+    }
+
+    fn assert_conserved(&self) {
+        assert_eq!(self.held + self.burned, self.issued, "credits are conserved");
     }
 
     fn push(&mut self, account: Account) -> AccountNo {
         let no = AccountNo(self.accounts.len());
         self.by_key.insert(account.key, no);
+        self.held += account.held();
         if account.offer.is_some() {
             self.sellers.insert(no);
         }

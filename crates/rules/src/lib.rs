@@ -11,6 +11,9 @@
 //! Two habits hold throughout. An act is checked in full before anything is changed, so a refusal
 //! changes nothing. And no call does work in proportion to the number of games: what fans out is
 //! left in the dispute as chores, for later ticks.
+//!
+//! Assertions and overflow checks are on in every build. One that fails stops all five replicas at
+//! the same entry, so none may depend on what a party sends: such a condition is a refusal.
 
 // A new kind of act, or a new state, must not compile until every rule has said what to do with it.
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
@@ -193,7 +196,7 @@ impl<S: Store> Rules<S> {
     /// it when it put at risk what is still locked.
     pub fn is_bonded(&self, party: PartyKey) -> bool {
         self.court.ledger.find(party).is_some_and(|party| {
-            self.court.bonded(Some(party)).is_ok() || self.court.ledger[party].funds.locked.0 > 0
+            self.court.bonded(Some(party)).is_ok() || self.court.ledger[party].funds().locked.0 > 0
         })
     }
 

@@ -58,11 +58,11 @@ impl<S: Store> Rules<S> {
         let account = &self.court.ledger[no];
         AccountView {
             key: account.key,
-            funds: account.funds,
+            funds: account.funds(),
             record: account.record,
             allowance_ms: account.clock.allowance.left_ms(&self.court.genesis.settings, self.now()),
             owed_moves: account.clock.owed_moves,
-            owed_work: account.clock.owed_work,
+            owed_work: account.clock.owed_work(),
             obligations: account.obligations.view(|model| self.court.manifest(model).root()),
             offer_version: account.offer_version,
             offer: account.offer.as_deref().cloned(),

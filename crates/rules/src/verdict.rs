@@ -35,6 +35,8 @@ impl<S: Store> Court<S> {
     pub fn dismiss(&mut self, dispute: &mut Dispute, mut game: Game, by: By) {
         let (answer, server, challenger) =
             (dispute.answer.no, dispute.answer.server, game.challenger);
+        assert!(game.lost().is_none(), "a bond is lost once");
+        assert!(dispute.unwinding.is_none(), "no game is lost on an answer that is settled");
         if let Some(debt) = dispute.leave(&mut game) {
             self.ledger[challenger].clock.waive(debt);
         }
@@ -64,6 +66,7 @@ impl<S: Store> Court<S> {
 
     /// The answer is final: the server gets the price, and its collateral back.
     pub fn pay(&mut self, answer: &mut Answer) {
+        assert!(answer.window_closes_at <= self.head.now, "nothing is paid for in its window");
         self.ledger.release(answer.user, answer.server, answer.price);
         self.ledger.unlock(answer.server, answer.collateral);
         self.ledger[answer.server].record.paid += 1;

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use tollgate_protocol::{AnswerRef, Query, Scope};
+use tollgate_protocol::{AnswerRef, Credits, Query, Scope, encode};
 use tollgate_rules::{MemoryStore, Rules, Store, Table};
 
 use crate::courtroom::*;
@@ -76,4 +76,14 @@ fn a_row_that_a_failed_disk_hides_causes_no_panic() {
 #[should_panic = "a row of Dissections has gone missing"]
 fn a_row_missing_from_a_sound_disk_is_a_broken_invariant() {
     play_without(Table::Dissections, false);
+}
+
+#[test]
+#[should_panic = "credits are conserved"]
+fn a_ledger_that_does_not_add_up_stops_the_replica_at_the_next_payment() {
+    let mut room = Courtroom::new();
+    let (mut rows, issued) = (room.rows(), room.overview().issued);
+    rows.put(Table::Singles, b"supply", encode(&(issued, Credits(1))).into());
+    room.rules = Rules::open(rows, &room.genesis).unwrap();
+    room.sell(&Run::honest());
 }

@@ -10,6 +10,7 @@ mod courtroom;
 mod crowds;
 mod damage;
 mod deadlines;
+mod extremes;
 mod games;
 mod hostile;
 mod instants;

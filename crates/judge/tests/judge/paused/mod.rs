@@ -28,6 +28,7 @@ mod partitions;
 mod pipeline;
 mod readings;
 mod slowness;
+mod vouching;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Long enough for many commits, and too short for an election.

@@ -1,0 +1,85 @@
+//! No number that a party or the operator can send trips an assertion or an overflow check.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+use tollgate_protocol::{
+    Act, AnswerNo, AnswerRef, Credits, FloorSpeed, Interval, NodeIndex, Order, Query, Scope,
+    StepIndex, Tariff, Terms,
+};
+
+use crate::courtroom::*;
+use crate::deadlines::room_at;
+use crate::toy::{OUTPUT, PROMPT, Run, task};
+
+fn extreme() -> impl Strategy<Value = u64> {
+    let large = vec![u32::MAX.into(), 1 << 40, 1 << 58, 1 << 62, 1 << 63, u64::MAX - 1, u64::MAX];
+    prop_oneof![2 => 0..3_u64, 1 => select(large)]
+}
+
+/// One thing that `party` does with these numbers. Most of it is refused.
+fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4]) {
+    let (lie, answer) = (Run::lying(6, 9), AnswerNo(a));
+    let (node, step) = (NodeIndex(b as u32), StepIndex(c as u32));
+    let (signer, act) = match kind {
+        0 => {
+            let terms = Terms {
+                min_stake: Credits(a),
+                bond: Credits(b),
+                fee_per_work_ms: Credits(c),
+                collateral_multiple: d as u32,
+                burn_percent: (d as u8).clamp(1, 99),
+                offer_lifetime_ms: d.max(1000),
+            };
+            return room.amend(|current| *current = terms);
+        }
+        1 | 2 => {
+            let tariff = Tariff { prompt_token: Credits(a), output_token: Credits(b) };
+            let order = Order { tariff, ..room.order(task()) };
+            (SERVER, claim(order, &OUTPUT, &lie).pieces(&PROMPT, &OUTPUT).remove(0))
+        }
+        3 | 4 => (party, Act::Challenge { answer }),
+        5 => (party, Act::Stake { total: STAKE + Credits(a) }),
+        6 => (party, Act::Unstake { total: Credits(a) }),
+        7 => (party, Act::Pick { answer, round: b as u8, segment: c as u8 }),
+        8 => (party, Act::Prove { answer, node, step, proof: [0xff; 3000].into() }),
+        9 => {
+            let interval = Interval::Steps { node, start: step, end: StepIndex(d as u32) };
+            (SERVER, Act::Dissect { answer, interval, roots: [].into() })
+        }
+        10 => return room.wait(a.min(45_000)),
+        _ => {
+            let belief = if b == 0 { lie.clone() } else { Run::honest() };
+            return room
+                .play_out(answer, &[(SERVER, &lie), (party, &belief)][..1 + (c != 0) as usize]);
+        }
+    };
+    _ = room.act(signer, &act);
+    for query in [
+        Query::Offers { from: a },
+        Query::Answer { answer: AnswerRef::No(answer), games_from: b },
+        Query::Transcripts(Scope::From(answer)),
+        Query::Duties { party: party.key(), scope: Scope::From(answer) },
+        Query::Account(party.key()),
+    ] {
+        room.rules.query(&query);
+    }
+}
+
+proptest! {
+    #[test]
+    fn extreme_numbers_in_any_field_panic_nothing_and_conserve_credits(
+        [prefill_ns, decode_ns, attention_ns, step_ns, move_ns] in [(); 5].map(|()| extreme()),
+        steps in vec((1..5_u32, 0..13_u8, [(); 4].map(|()| extreme())), 60),
+    ) {
+        let mut room = room_at(FloorSpeed { prefill_ns, decode_ns, attention_ns, step_ns, move_ns });
+        for party in [USER, SERVER, WATCHER] {
+            room.must(OPERATOR, Act::Issue { to: party.key(), total: Credits(1 << 60) });
+            room.must(party, Act::Stake { total: Credits(1 << 59) });
+        }
+        for (party, kind, numbers) in steps {
+            attempt(&mut room, Party(party), kind, numbers);
+        }
+        room.assert_conserved();
+    }
+}
