@@ -112,6 +112,20 @@ fn the_smoke_workload_keeps_every_promise_and_its_history_reads_back_every_recei
 }
 
 #[test]
+fn a_transfer_moves_the_lead_and_is_no_fault_that_could_excuse_anything() {
+    let bench = Bench::new();
+    let faults = json!([{ "at_s": 4.5, "do": "transfer", "on": "leader" }]);
+    let workload = smoke_with(json!({ "faults": faults, "challenge_window_s": 60 }));
+    succeed(bench.load(&workload).args(["--mob-connections", "2"]));
+    let report = bench.report();
+    assert_eq!(report["transfers"], json!({ "tried": 1, "moved": 1 }));
+    assert!(report["longest_freeze_s"].is_f64());
+    let history = fs::read_to_string(bench.path("history.jsonl")).unwrap();
+    let lines = |kind| history.matches(&format!(r#""kind":"{kind}""#)).count();
+    assert_eq!((lines("transfer"), lines("fault")), (1, 0));
+}
+
+#[test]
 fn every_promise_holds_while_tokens_are_pruned_and_replicas_come_back_on_any_disk() {
     let bench = Bench::new();
     // The backlog is pruned at 10 s, and later answers from then until the end.
