@@ -42,6 +42,7 @@ and [rejoining](rejoining.md).
 | The parties | |
 |---|---|
 | [client-batching](client-batching.md) | When acts are sent, and how many together |
+| [moving-replicas](moving-replicas.md) | How parties learn that a replica has a new address |
 | [client-failover](client-failover.md) | Finding a replica that works, without a clock |
 | [players-and-dockets](players-and-dockets.md) | Playing thousands of games at once |
 | [staggered-moves](staggered-moves.md) | Why most challengers can wait |

@@ -50,7 +50,8 @@ at a listed address.
 
 What is left to the operator: if the old process is alive, and some replicas have the new file and some
 do not, one number can vote twice. `tollgate operator replace` refuses while the old one answers, and says
-to copy the file to every replica before starting the new one. Nothing enforces that order.
+to copy the file to every replica before starting the new one. Nothing enforces that order. Replicas now
+[tell each other, and the parties](moving-replicas.md), which makes that window short but does not close it.
 
 ## Measured
 

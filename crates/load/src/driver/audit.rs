@@ -82,7 +82,7 @@ impl Run {
             }
         }
         // The history accounts for all but the sample by their prices, so it must not see them read.
-        let untapped = Client::connect(&self.cluster);
+        let untapped = Client::connect(&self.tap.cluster());
         let census = Census::take(&backlog.answers, |query| untapped.query(query));
         let rest = async { tokio::join!(census, self.record_ledger(backlog)).0 };
         match timeout(BULK_PATIENCE, rest).await {

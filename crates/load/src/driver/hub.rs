@@ -51,7 +51,7 @@ impl Run {
                     "waiting for: tollgate load-share {share} --driver HOST:{}",
                     driver.port()
                 );
-                (self.cluster.clone(), None)
+                (self.tap.cluster(), None)
             });
             let briefing = Briefing {
                 workload: self.plan.workload.clone(),

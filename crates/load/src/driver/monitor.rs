@@ -117,7 +117,8 @@ impl Run {
         if let Some((pid, usage)) = pid.and_then(|pid| Some((pid, Usage::of(pid)?))) {
             self.monitor.lock().handle_usage(replica, pid, usage);
         }
-        let (address, sent) = (&self.cluster.replicas[replica as usize].http, self.clock.now());
+        let address = self.tap.cluster().replicas.swap_remove(replica as usize).http;
+        let sent = self.clock.now();
         let asking = http::get::<Status>(address, "/v1/status");
         let Ok(Ok(status)) = timeout(TIMEOUT, asking).await else { return };
         self.monitor.lock().handle_status(replica, status.clone());

@@ -41,7 +41,7 @@ impl Run {
         let Some(surge) = self.plan.workload.surge else { return Ok(()) };
         let tap = |number| {
             let name = format!("surge-{number}");
-            Tap::new(self.cluster.clone(), &name, self.scribe.clone(), self.clock.clone())
+            Tap::new(self.tap.cluster(), &name, self.scribe.clone(), self.clock.clone())
         };
         let taps = Vec::from_iter((0..CLIENTS).map(tap));
         let (sale, sellers) = (Arc::new(self.run_once()?), self.sellers(&taps));

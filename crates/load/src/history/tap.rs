@@ -14,7 +14,8 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 use tollgate_protocol::{ClusterId, Identity, Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pulse, ReplicaId, Submission, Unavailable,
+    Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, Pulse, ReplicaId, Submission,
+    Unavailable,
 };
 
 use super::Scribe;
@@ -27,8 +28,7 @@ const POLL: Duration = Duration::from_millis(20);
 /// The way to a cluster, recording what passes if a history is kept.
 #[derive(Clone)]
 pub struct Tap {
-    cluster: Arc<Cluster>,
-    network: Arc<dyn Dial>,
+    directory: Directory,
     clerk: Clerk,
     streams: Arc<Mutex<Vec<Weak<Unanswered>>>>,
     is_closed: Arc<AtomicBool>,
@@ -47,19 +47,22 @@ impl Tap {
     pub fn new(cluster: Cluster, client: &str, scribe: Scribe, clock: Clock) -> Self {
         let clerk =
             Clerk { client: client.into(), cluster: cluster.genesis.cluster, scribe, clock };
-        let cluster = Arc::new(cluster);
         Self {
-            network: cluster.clone(),
-            cluster,
+            directory: cluster.into(),
             clerk,
             streams: Arc::default(),
             is_closed: Arc::default(),
         }
     }
 
+    /// The cluster, with its replicas where they were last heard to be.
+    pub fn cluster(&self) -> Cluster {
+        self.directory.cluster()
+    }
+
     /// The same tap, on connections that belong to `owner`.
     pub fn as_party(&self, owner: &Identity) -> Self {
-        Self { network: Arc::new(self.cluster.as_party(owner)), ..self.clone() }
+        Self { directory: self.directory.as_party(owner), ..self.clone() }
     }
 
     /// Lets no more batches out, and waits until those in flight are answered or [overdue](Flight).
@@ -86,11 +89,11 @@ impl Tap {
 
 impl Dial for Tap {
     fn replicas(&self) -> u64 {
-        self.cluster.replicas()
+        self.directory.replicas()
     }
 
     fn dial(&self, replica: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
-        let (judge, tap) = (self.network.dial(replica), self.clone());
+        let (judge, tap) = (self.directory.dial(replica), self.clone());
         if !tap.clerk.scribe.keeps_history() {
             return judge;
         }
