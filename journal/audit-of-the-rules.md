@@ -81,7 +81,7 @@ With the fixes, 60 simulated runs, `cold-crowd.json` and `flood.json` kept every
 | Make a ruling depend on what is in memory, or on a save that stopped half-way | Crowd | Nothing. An act's budget goes by pages that exist, not pages that are held |
 | Overflow the picks, the rounds or the reserve | `the_longest_game_at_any_arity`: nearly 2^32 nodes of 2^32 steps, every arity | Nothing |
 | More versions of the terms than a game can count | `an_answer_that_is_challenged_under_more_terms` | The last wager is kept, and nothing is stranded |
-| Overflow owed work | Read | It takes 30 million moves of a week each, with a fee burned for each |
+| Overflow owed work | Read | It takes 30 million moves of a week each, with a fee burned for each. The sum has since been [widened](pinning-the-rules.md#assertions) |
 | Mix the pieces of two claims, or hide tokens in a draft | Read | The draft's key has the claimed root, which each piece must open |
 | Frame an honest server with another order's excerpt | Read | The id binds the model and the task, and so the output |
 | Collide a signpost with a page, or two intervals with each other | Read | The tags differ, and intervals only narrow |

@@ -50,8 +50,12 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
         10 => return room.wait(a.min(45_000)),
         _ => {
             let belief = if b == 0 { lie.clone() } else { Run::honest() };
-            return room
-                .play_out(answer, &[(SERVER, &lie), (party, &belief)][..1 + (c != 0) as usize]);
+            let mut is_accepted = |party, run| {
+                room.next_move(party, answer, run).is_some_and(|act| room.act(party, &act).is_ok())
+            };
+            // After a stray pick, even an honest proof may be refused.
+            while is_accepted(SERVER, &lie) | (c != 0 && is_accepted(party, &belief)) {}
+            return;
         }
     };
     _ = room.act(signer, &act);
