@@ -205,6 +205,7 @@ fn run(
         replica.clone(),
         book.clone(),
         directory.clone(),
+        secrets.clone(),
         secrets.peer_tls(&cluster),
         for_peers,
     ));

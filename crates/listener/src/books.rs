@@ -34,7 +34,8 @@ impl Owner {
         })
     }
 
-    pub(crate) fn is_stranger(self) -> bool {
+    /// Whether it has proved nothing.
+    pub fn is_stranger(self) -> bool {
         matches!(self, Self::Stranger(_))
     }
 }
@@ -160,7 +161,7 @@ impl<T> Books<T> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::net::Ipv4Addr;
 
     use super::*;
@@ -176,11 +177,11 @@ mod tests {
         evicted
     }
 
-    fn stranger(number: u32) -> Owner {
+    pub fn stranger(number: u32) -> Owner {
         Owner::at(Ipv4Addr::from_bits(number).into())
     }
 
-    fn party(number: u32) -> Owner {
+    pub fn party(number: u32) -> Owner {
         Owner::Party(PartyKey(*blake3::hash(&number.to_le_bytes()).as_bytes()))
     }
 

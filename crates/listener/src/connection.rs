@@ -6,19 +6,24 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tonic::transport::server::Connected;
 
 use crate::Tab;
+use crate::scheduler::poll_turn;
 use crate::tab::Eviction;
 
-/// A connection that fails once it has been evicted, whatever it was waiting for.
+/// A connection that fails once it has been evicted, whatever it was waiting for. It is read only
+/// while its turn lasts.
 pub struct Connection {
     pub(crate) stream: TcpStream,
     pub(crate) eviction: Arc<Eviction>,
     pub(crate) tab: Tab,
+    /// What is to be read again.
+    pub(crate) unread: Bytes,
     /// Its place among its listener's open files, which it keeps even after an eviction.
     pub(crate) file: Option<OwnedSemaphorePermit>,
 }
@@ -37,6 +42,11 @@ impl Connection {
             eviction.watcher.register(context.waker());
             if eviction.is_due.load(Ordering::Acquire) { Poll::Ready(()) } else { Poll::Pending }
         })
+    }
+
+    /// Makes `bytes` the next that are read.
+    pub fn put_back(&mut self, bytes: Vec<u8>) {
+        self.unread = bytes.into();
     }
 
     fn stream(&mut self, context: &Context) -> io::Result<Pin<&mut TcpStream>> {
@@ -66,6 +76,12 @@ type Polled<T> = Poll<io::Result<T>>;
 
 impl AsyncRead for Connection {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Polled<()> {
+        if !self.unread.is_empty() {
+            let length = self.unread.len().min(into.remaining());
+            into.put_slice(&self.unread.split_to(length));
+            return Poll::Ready(Ok(()));
+        }
+        std::task::ready!(poll_turn(cx));
         self.stream(cx)?.poll_read(cx, into)
     }
 }

@@ -17,7 +17,9 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tower::ServiceExt;
 
-use crate::{Listener, Tab};
+use crate::listener::Stopping;
+use crate::scheduler::within_turns;
+use crate::{Connection, Listener, Tab};
 
 /// The most that is buffered each way, and so the longest head of a request.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -31,12 +33,13 @@ pub async fn serve(listener: Listener, router: Router, stop: impl Future<Output 
     let mut server = http1::Builder::new();
     // A connection that is slow or idle may stay until its room is needed.
     server.max_buf_size(BUFFER_BYTES).header_read_timeout(None);
-    let serve_one = move |connection: crate::Connection| {
+    let serve_one = move |connection: Connection, stopping: Stopping| {
         let (router, tab) = (router.clone(), connection.tab().clone());
         let service = service_fn(move |request| answer(router.clone(), tab.clone(), request));
-        server.serve_connection(TokioIo::new(connection), service)
+        let connection = server.serve_connection(TokioIo::new(connection), service);
+        stopping.drive(connection, http1::Connection::graceful_shutdown)
     };
-    listener.serve(serve_one, http1::Connection::graceful_shutdown, stop).await;
+    listener.serve(serve_one, stop).await;
 }
 
 fn answer(
@@ -54,7 +57,8 @@ fn answer(
         Bytes::copy_from_slice(&bytes)
     };
     let request = request.map(|body| Body::new(body.map_frame(each_piece(count))));
-    router.oneshot(request).map_ok(move |response| {
+    // Requests that were read together are answered without another read, so this must ask too.
+    within_turns(router.oneshot(request)).map_ok(move |response| {
         let hold = move |bytes| tab.charge_until_sent(bytes, upload.clone());
         response.map(|body| Body::new(body.map_frame(each_piece(hold))))
     })

@@ -13,14 +13,15 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, Join, ReadBuf, ReadHalf, WriteHalf};
 use tonic::body::Body;
 use tower::{Service, ServiceExt};
 
 use crate::framing::Framing;
 use crate::grpc::{CALL_BYTES, charge_messages, charge_response};
-use crate::{Charge, Connection, Listener};
+use crate::listener::Stopping;
+use crate::{Charge, Connection, Executor, Listener, in_one_task};
 
 /// The most calls on a connection. They are charged only once they start, so this bounds a burst.
 const MAX_CALLS: u32 = 4096;
@@ -43,19 +44,10 @@ pub async fn serve<S>(
     S: Service<Request<Body>, Response = Response<Body>, Error = Infallible, Future: Send>,
     S: Clone + Send + 'static,
 {
-    let mut server = http2::Builder::new(TokioExecutor::new());
-    server
-        .timer(TokioTimer::new())
-        .max_concurrent_streams(MAX_CALLS)
-        // A buyer may give up on all its calls at once.
-        .max_pending_accept_reset_streams(MAX_CALLS as usize)
-        .max_header_list_size(MAX_HEADER_BYTES)
-        .keep_alive_interval(PING_INTERVAL)
-        .keep_alive_timeout(PING_INTERVAL);
-    let serve_one = move |connection: Connection| {
+    let serve_one = move |connection: Connection, stopping: Stopping| {
         let (service, tab) = (service.clone(), connection.tab().clone());
-        let calls = Arc::new(());
-        let socket = Metered::around(connection, calls.clone());
+        let open_calls = Arc::new(());
+        let socket = Metered::around(connection, open_calls.clone());
         let call = move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(tab.clone());
             let decoder = Arc::new(tab.charge(CALL_BYTES));
@@ -64,13 +56,28 @@ pub async fn serve<S>(
                 let frames = charge_messages(frames, decoder.clone(), max_message_bytes);
                 Body::new(axum::body::Body::from_stream(frames))
             });
-            let (tab, call) = (tab.clone(), calls.clone());
+            let (tab, call) = (tab.clone(), open_calls.clone());
             let response = service.clone().oneshot(request);
             response.map_ok(move |response| charge_response(response, tab, (decoder, call)))
         };
-        server.serve_connection(TokioIo::new(socket), service_fn(call))
+        let (executor, calls) = in_one_task();
+        let connection = server(executor).serve_connection(TokioIo::new(socket), service_fn(call));
+        calls.beside(stopping.drive(connection, http2::Connection::graceful_shutdown))
     };
-    listener.serve(serve_one, http2::Connection::graceful_shutdown, stop).await;
+    listener.serve(serve_one, stop).await;
+}
+
+fn server(executor: Executor) -> http2::Builder<Executor> {
+    let mut server = http2::Builder::new(executor);
+    server
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(MAX_CALLS)
+        // A buyer may give up on all its calls at once.
+        .max_pending_accept_reset_streams(MAX_CALLS as usize)
+        .max_header_list_size(MAX_HEADER_BYTES)
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(PING_INTERVAL);
+    server
 }
 
 /// Charges for HTTP/2's own tables.

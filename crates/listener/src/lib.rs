@@ -3,23 +3,29 @@
 //! Anyone may connect, and no limit on one connection bounds them all. Nor would a limit on their
 //! number do: whoever came first could keep everyone else out. So nobody is turned away. Each
 //! [`Connection`] has a [`Tab`], which is charged for what it makes the process hold. When the
-//! listener's room is used up, it hangs up on whoever holds the most. Work that costs more
-//! than memory is shared out in [`Turns`].
+//! listener's room is used up, it hangs up on whoever holds the most. The [`Scheduler`]
+//! shares out the processor in the same spirit, and a [`FairQueue`] any work that goes on elsewhere.
 
 mod books;
+mod by_owner;
 mod connection;
 mod framing;
 pub mod grpc;
 pub mod http;
 pub mod http2;
 mod listener;
+mod one_task;
+mod queue;
 mod room;
+mod scheduler;
 mod tab;
-mod turns;
 
 pub use books::Owner;
+pub use by_owner::{ByOwner, OfOwner};
 pub use connection::Connection;
 pub use listener::Listener;
+pub use one_task::{Calls, Executor, in_one_task};
+pub use queue::{FairQueue, Place};
 pub use room::{CONNECTION_BYTES, Room};
+pub use scheduler::Scheduler;
 pub use tab::{Charge, Tab};
-pub use turns::{Turn, Turns};

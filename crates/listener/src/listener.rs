@@ -1,6 +1,5 @@
 //! Accepting connections.
 
-use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,13 +9,15 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, watch};
 
 use crate::room::files;
-use crate::{CONNECTION_BYTES, Connection, Owner, Room};
+use crate::{CONNECTION_BYTES, Connection, Owner, Room, Scheduler};
 
 /// For the ports that only a few have any business at.
 const FEW_CONNECTIONS: usize = 128;
 /// How many evicted connections may be still open. Accepting is quicker than closing, so without a
 /// limit a flood would take every file that the process has.
 const CLOSING_CONNECTIONS: usize = 8;
+/// How many connections the kernel may keep waiting. It lowers this to `net.core.somaxconn`.
+const BACKLOG: i32 = 4096;
 /// Accepting fails for want of files or memory, which takes a moment to pass.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 
@@ -27,10 +28,27 @@ pub struct Listener {
     files: Arc<Semaphore>,
 }
 
+/// Tells a connection that its listener is stopping.
+pub(crate) struct Stopping(watch::Receiver<()>);
+
+impl Stopping {
+    /// Runs `connection` to its end, and tells it to `wind_down` once the listener stops.
+    pub async fn drive<F: Future>(mut self, connection: F, wind_down: fn(Pin<&mut F>)) {
+        let mut connection = pin!(connection);
+        tokio::select! {
+            _ = &mut connection => return,
+            _ = self.0.changed() => wind_down(connection.as_mut()),
+        }
+        connection.await;
+    }
+}
+
 impl Listener {
     /// For a role's main port. Its connections hold at most `room_bytes`, and leave half of the
     /// process's files to everything else.
     pub fn for_many(socket: TcpListener, room_bytes: usize) -> Self {
+        // The standard library asks for 128, which a flood fills in a millisecond.
+        let _ = rustix::net::listen(&socket, BACKLOG);
         let room = Room::new(room_bytes, room_bytes / 2);
         let files = Semaphore::new(room.capacity() + CLOSING_CONNECTIONS).into();
         Self { socket, room, files }
@@ -51,19 +69,19 @@ impl Listener {
         move || room.held_bytes()
     }
 
-    /// Every connection from now on, as a gRPC server wants them.
-    pub fn incoming(self) -> impl Stream<Item = io::Result<Connection>> {
-        stream::unfold(self, |listener| async { Some((Ok(listener.admit().await), listener)) })
+    /// Every connection from now on.
+    pub fn incoming(self) -> impl Stream<Item = Connection> {
+        stream::unfold(self, |listener| async { Some((listener.admit().await, listener)) })
     }
 
-    /// Runs a task for each connection, which ends when that is evicted. At `stop` it closes the
-    /// port, tells each task to `wind_down`, and waits for them.
-    pub(crate) async fn serve<F: Future + Send + 'static>(
+    /// Runs a task for each connection, in its owner's turns, until it is evicted. At `stop` this
+    /// closes the port, and waits for the tasks.
+    pub(crate) async fn serve<F: Future<Output = ()> + Send + 'static>(
         self,
-        mut serve_one: impl FnMut(Connection) -> F,
-        wind_down: fn(Pin<&mut F>),
+        serve_one: impl Fn(Connection, Stopping) -> F,
         stop: impl Future<Output = ()>,
     ) {
+        let scheduler = Arc::<Scheduler>::default();
         let stopping = watch::Sender::new(());
         let mut stop = pin!(stop);
         loop {
@@ -71,16 +89,16 @@ impl Listener {
                 connection = self.admit() => connection,
                 () = &mut stop => break,
             };
-            let (evicted, mut stopping) = (connection.evicted(), stopping.subscribe());
-            let serving = serve_one(connection);
+            let (evicted, tab) = (connection.evicted(), connection.tab().clone());
+            let Some(address) = tab.owner() else { continue };
+            let serving = Box::pin(serve_one(connection, Stopping(stopping.subscribe())));
+            let scheduler = scheduler.clone();
             tokio::spawn(async move {
-                let (mut serving, mut evicted) = (pin!(serving), pin!(evicted));
                 tokio::select! {
-                    _ = &mut serving => return,
-                    () = &mut evicted => return,
-                    _ = stopping.changed() => wind_down(serving.as_mut()),
+                    biased;
+                    () = evicted => {}
+                    () = scheduler.run(|| tab.owner().unwrap_or(address), serving) => {}
                 }
-                futures::future::select(serving, evicted).await;
             });
         }
         drop(self);

@@ -51,7 +51,7 @@ impl Room {
         let _ = stream.set_nodelay(true);
         let (tab, eviction) = Tab::open(&self.books, owner);
         tab.adjust(0, self.connection_bytes);
-        Connection { stream, eviction, tab, file: None }
+        Connection { stream, eviction, tab, file: None, unread: <_>::default() }
     }
 }
 

@@ -4,7 +4,7 @@ mod bulkhead;
 mod logs;
 mod probes;
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -14,7 +14,6 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 pub use logs::start_logging;
 pub use probes::Probes;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_listener::Listener;
 pub use tollgate_listener::http::serve;
@@ -25,8 +24,6 @@ const DEFAULT_LOG: &str = "warn,openraft=off,tollgate=info";
 const DRAIN: Duration = Duration::from_secs(30);
 /// What the connections to a server's, a gateway's or an explorer's main port may hold together.
 const PUBLIC_ROOM_BYTES: usize = 256 << 20;
-/// Connections that the kernel keeps until they are accepted. Past that, a caller waits a second.
-const BACKLOG: u32 = 4096;
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 /// Resolves once the process has been asked to stop.
@@ -42,7 +39,7 @@ pub fn run_probed<W: Future<Output = anyhow::Result<()>>>(
 ) -> anyhow::Result<()> {
     run(async {
         let (stop, probes) = (stop_signal()?.boxed().shared(), Probes::default());
-        tokio::spawn(serve_probes(bind(http)?.into_std()?, probes.router()));
+        tokio::spawn(serve_probes(bind(http)?, probes.router()));
         let work = tokio::select! {
             work = start(&probes, stop.clone()) => work?,
             () = stop.clone() => return Ok(()),
@@ -63,7 +60,7 @@ pub fn run_probed<W: Future<Output = anyhow::Result<()>>>(
 }
 
 /// Serves a role's health and metrics for ever. Anyone may call them, so they get a thread of their own.
-async fn serve_probes(socket: std::net::TcpListener, router: Router) {
+async fn serve_probes(socket: TcpListener, router: Router) {
     loop {
         let (socket, router) = (socket.try_clone(), router.clone());
         let serving = async {
@@ -101,16 +98,12 @@ pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()> + use<>> {
 
 /// Opens a role's main port at `address`, or says why not.
 pub fn listen(address: SocketAddr) -> anyhow::Result<Listener> {
-    Ok(Listener::for_many(bind(address)?, PUBLIC_ROOM_BYTES))
+    Ok(Listener::for_many(bind(address)?.try_into()?, PUBLIC_ROOM_BYTES))
 }
 
 fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
     let context = || format!("cannot listen at {address}; stop what is there, or choose another");
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    bind().with_context(context)
+    let socket = TcpListener::bind(address).with_context(context)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
 }

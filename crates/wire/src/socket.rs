@@ -8,8 +8,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -44,6 +44,19 @@ pub(crate) async fn channel(
         async move { tls.connect(name, socket.await?).await.map(TokioIo::new) }
     });
     Ok(endpoint.connect_with_connector(connector).await?)
+}
+
+/// A channel to `replica` that connects whenever it is needed, each time with a ticket. The TLS is
+/// `endpoint`'s own.
+pub fn channel_with_tickets(
+    endpoint: &Endpoint,
+    address: &str,
+    replica: ReplicaId,
+    key: Option<TicketKey>,
+) -> Channel {
+    let address = Arc::<str>::from(address);
+    let connect = move |_| Socket::open(address.clone(), replica, key.clone()).map_ok(TokioIo::new);
+    endpoint.connect_with_connector_lazy(tower::service_fn(connect))
 }
 
 /// Puts a ticket in front of the first thing written, which is the TLS hello.

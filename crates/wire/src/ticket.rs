@@ -10,6 +10,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tollgate_protocol::{Identity, PartyKey, encode};
 
 use crate::ReplicaId;
@@ -95,6 +96,17 @@ pub struct Opening {
 impl Opening {
     /// If so many bytes do not make an opening, no more will.
     pub const MAX_BYTES: usize = HEADER_BYTES + MAX_HELLO_BYTES;
+
+    /// None if the caller hangs up first, or sends something else.
+    pub async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Option<Self> {
+        let mut bytes = Vec::with_capacity(Self::MAX_BYTES);
+        while bytes.len() < Self::MAX_BYTES && stream.read_buf(&mut bytes).await.ok()? > 0 {
+            if let Some(opening) = Self::parse(&bytes) {
+                return Some(opening);
+            }
+        }
+        None
+    }
 
     /// None if `bytes` are too few.
     pub fn parse(bytes: &[u8]) -> Option<Self> {

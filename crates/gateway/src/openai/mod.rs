@@ -22,7 +22,7 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tollgate_catalog::Tokenizer;
 use tollgate_client::Client;
-use tollgate_listener::{Owner, Tab, Turns};
+use tollgate_listener::{FairQueue, Owner, Tab};
 use tollgate_protocol::{Identity, Tariff};
 
 use self::completion::Completion;
@@ -58,7 +58,7 @@ pub struct Config {
     pub on_purchase: Observer,
 }
 
-/// Turns OpenAI requests into purchases. It has no disk: all that it needs again, the judge has.
+/// FairQueue OpenAI requests into purchases. It has no disk: all that it needs again, the judge has.
 pub struct Gateway {
     buyer: Buyer,
     tokenizer: Tokenizer,
@@ -68,7 +68,7 @@ pub struct Gateway {
     nonces: Nonces,
     requests: Arc<Semaphore>,
     /// For parsing and tokenising, which can take a core for a second.
-    reading: Arc<Turns>,
+    reading: FairQueue,
     on_purchase: Observer,
 }
 
@@ -82,7 +82,7 @@ impl Gateway {
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
             nonces: Nonces::new(seed),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS)),
-            reading: Turns::new(cores.div_ceil(2), 0, cores),
+            reading: FairQueue::new(cores.div_ceil(2), 0, cores),
             buyer,
             tokenizer,
             directory,
@@ -158,10 +158,10 @@ async fn complete(
         return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message));
     };
     let (reader, text) = (gateway.clone(), body.clone());
-    let turn = gateway.reading.take(owner).await;
+    let place = gateway.reading.take(owner).await;
     let read = tokio::task::spawn_blocking(move || {
-        // The work goes on if the client hangs up, so it keeps its turn.
-        let _turn = turn;
+        // The work goes on if the client hangs up, so it keeps its place.
+        let _place = place;
         let request = Request::parse(endpoint, &text)?;
         reader.describe(&request.model)?;
         completion::prompt_tokens(&reader, &request.prompt).map(|prompt| (request, prompt))

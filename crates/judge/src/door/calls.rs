@@ -125,7 +125,7 @@ async fn ask(caller: Arc<Caller>, query: Query) -> Result<Reply, Unavailable> {
     caller.replica().become_current().await?;
     let share = caller.share();
     let _in_line = share.queries.acquire().await;
-    let asker = if share.is_strangers() { Asker::Stranger } else { Asker::Party };
+    let asker = if share.owner.is_stranger() { Asker::Stranger } else { Asker::Party };
     // In a task of its own, since the line for the rules must not wait for this owner's turn.
     let (asking, reply) = async move {
         let reply = caller.replica().ask_rules(query, asker).await;

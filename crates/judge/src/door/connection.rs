@@ -1,27 +1,18 @@
 //! One connection, from its handshake on. It and all its calls are one task, which runs in its
 //! owner's turns.
 
-use std::io::{self, IoSlice};
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::channel::mpsc;
-use futures::future::BoxFuture;
-use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::timeout;
 use tokio_rustls::rustls::{HandshakeKind, ProtocolVersion, ServerConnection};
-use tollgate_listener::{Connection, Owner, Tab};
+use tollgate_listener::{Connection, Owner, Tab, in_one_task};
 use tollgate_protocol::PartyKey;
 use tollgate_wire::{Opening, Ticket};
 
-use super::shares::{Place, Share, poll_turn, within_turns};
+use super::shares::{Place, Share};
 use super::{Door, calls};
 use crate::Replica;
 use crate::intake::Origin;
@@ -70,9 +61,9 @@ impl Door {
         let Arrival { stream, address, opening: Opening { ticket, rest }, place } = arrival;
         let share = place.share.clone();
         let admit = async { Some(self.room.admit(stream.try_into().ok()?, share.owner)) };
-        let connection = self.shares.take_turns(|| share.clone(), admit).await?;
+        let mut connection = self.scheduler.run(|| share.owner, admit).await?;
         drop(place);
-        let key = ticket.as_ref().filter(|_| !share.is_strangers()).map(|ticket| ticket.party);
+        let key = ticket.as_ref().filter(|_| !share.owner.is_stranger()).map(|ticket| ticket.party);
         let caller = Arc::new(Caller {
             door: self.clone(),
             tab: connection.tab().clone(),
@@ -82,19 +73,19 @@ impl Door {
             share: share.into(),
         });
         let evicted = connection.evicted();
-        let socket = Socket { unread: rest.into(), connection };
-        let conversation = Box::pin(self.converse(socket, ticket, &caller));
+        connection.put_back(rest);
+        let conversation = Box::pin(self.converse(connection, ticket, &caller));
         // An evicted connection's memory is freed at once, and not in its owner's next turn.
         tokio::select! {
             biased;
             () = evicted => None,
-            ended = self.shares.take_turns(|| caller.share(), conversation) => ended,
+            ended = self.scheduler.run(|| caller.share().owner, conversation) => ended,
         }
     }
 
     async fn converse(
         &self,
-        socket: Socket,
+        socket: Connection,
         ticket: Option<Ticket>,
         caller: &Arc<Caller>,
     ) -> Option<()> {
@@ -105,88 +96,17 @@ impl Door {
             let mut key = caller.key.lock();
             *key = key.or_else(|| self.tickets.confirm(&ticket));
         }
-        let (executor, calls) = mpsc::unbounded();
         let caller = caller.clone();
         let service = hyper::service::service_fn(move |call| calls::answer(call, caller.clone()));
-        let http2 = tollgate_wire::http2_server(Executor(executor))
-            .serve_connection(TokioIo::new(stream), service);
-        let mut tasks = side_by_side(http2.map(|_| Ended::Connection).boxed(), calls);
-        while let Ended::Call = tasks.next().await? {}
+        let (executor, calls) = in_one_task();
+        let http2 = tollgate_wire::http2_server(executor);
+        calls.beside(http2.serve_connection(TokioIo::new(stream), service)).await;
         Some(())
     }
-}
-
-type Task = BoxFuture<'static, Ended>;
-
-fn side_by_side(first: Task, others: mpsc::UnboundedReceiver<Task>) -> BoxStream<'static, Ended> {
-    stream::iter([first]).chain(others).map(within_turns).buffer_unordered(usize::MAX).boxed()
 }
 
 /// Whether the key that the client used was in its first hello, which is all that a ticket covers.
 fn is_bound_to_hello(tls: &ServerConnection) -> bool {
     tls.protocol_version() == Some(ProtocolVersion::TLSv1_3)
         && tls.handshake_kind() == Some(HandshakeKind::Full)
-}
-
-enum Ended {
-    Call,
-    Connection,
-}
-
-/// Hands each call to its connection's task.
-#[derive(Clone)]
-struct Executor(mpsc::UnboundedSender<Task>);
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Executor {
-    fn execute(&self, call: F) {
-        // This fails only while the connection is being dropped.
-        let _ = self.0.unbounded_send(call.map(|()| Ended::Call).boxed());
-    }
-}
-
-/// A connection that is read only while its turn lasts.
-struct Socket {
-    /// What the lobby read beyond the ticket.
-    unread: Bytes,
-    connection: Connection,
-}
-
-type Polled<T> = Poll<io::Result<T>>;
-
-impl AsyncRead for Socket {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Polled<()> {
-        if !self.unread.is_empty() {
-            let length = self.unread.len().min(into.remaining());
-            into.put_slice(&self.unread.split_to(length));
-            return Poll::Ready(Ok(()));
-        }
-        std::task::ready!(poll_turn(cx));
-        Pin::new(&mut self.connection).poll_read(cx, into)
-    }
-}
-
-impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Polled<usize> {
-        Pin::new(&mut self.connection).poll_write(cx, bytes)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context,
-        slices: &[IoSlice],
-    ) -> Polled<usize> {
-        Pin::new(&mut self.connection).poll_write_vectored(cx, slices)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.connection.is_write_vectored()
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
-        Pin::new(&mut self.connection).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
-        Pin::new(&mut self.connection).poll_shutdown(cx)
-    }
 }

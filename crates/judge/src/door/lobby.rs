@@ -9,7 +9,6 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 use tollgate_listener::Owner;
@@ -44,7 +43,8 @@ impl Door {
     }
 
     async fn greet(self: Arc<Self>, mut stream: TcpStream, from: IpAddr) -> Option<()> {
-        let opening = read_opening(&mut stream).await?;
+        stream.readable().await.ok()?;
+        let opening = Opening::read(&mut stream).await?;
         let party = opening.ticket.as_ref().and_then(|ticket| self.tickets.admit(ticket));
         let address = Owner::at(from);
         let Some(place) = self.shares.place_in_line(party.map_or(address, Owner::Party)) else {
@@ -58,15 +58,4 @@ impl Door {
         self.runtime.spawn(self.clone().serve(arrival));
         Some(())
     }
-}
-
-async fn read_opening(stream: &mut TcpStream) -> Option<Opening> {
-    stream.readable().await.ok()?;
-    let mut bytes = Vec::with_capacity(Opening::MAX_BYTES);
-    while bytes.len() < Opening::MAX_BYTES && stream.read_buf(&mut bytes).await.ok()? > 0 {
-        if let Some(opening) = Opening::parse(&bytes) {
-            return Some(opening);
-        }
-    }
-    None
 }

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `lobby` | accepts every connection, and learns from its first bytes whose it is |
 //! | `tickets` | checks those bytes |
-//! | `shares` | divides handshakes, queries and the processor among owners |
+//! | `shares` | divides handshakes and queries among owners |
 //! | `connection`, `calls` | serve one connection, and charge it for the memory that it holds |
 //! | `probe` | holds the leader's clock while a bonded party could not get in |
 
@@ -28,7 +28,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
-use tollgate_listener::Room;
+use tollgate_listener::{Room, Scheduler};
 use tollgate_wire::{Directory, ReplicaSecrets};
 
 use self::shares::Shares;
@@ -48,6 +48,7 @@ pub(crate) struct Door {
     tls: TlsAcceptor,
     room: Room,
     shares: Shares,
+    scheduler: Scheduler,
     tickets: Tickets,
     /// Where connections are served.
     runtime: Handle,
@@ -67,6 +68,7 @@ impl Door {
             directory,
             tls: secrets.party_tls()?,
             shares: Shares::new(room.capacity()),
+            scheduler: Scheduler::default(),
             room,
             tickets: Tickets::new(replica),
             runtime: Handle::current(),

@@ -7,6 +7,7 @@ mod generation;
 mod gossip;
 mod log;
 mod network;
+mod peer_port;
 mod reserve;
 mod state;
 #[cfg(test)]

@@ -10,13 +10,14 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tollgate_listener::{Listener, Owner, Tab};
-use tollgate_wire::{Cluster, Directory, ReplicaSecrets};
+use tollgate_wire::{Cluster, Directory, ReplicaSecrets, channel_with_tickets};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Channel, Endpoint, Server, ServerTlsConfig};
 use tonic::{Code, Status, Streaming};
 
 use super::addresses::{AddressBook, Route};
 use super::gossip;
+use super::peer_port;
 use crate::host::{Link, Network};
 use crate::peer::proto::Relocations;
 use crate::peer::proto::peer_client::PeerClient;
@@ -72,7 +73,9 @@ pub(super) fn connect(
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES);
-    Ok(Route { at, channels: [(); 3].map(|()| endpoint.connect_lazy()) })
+    let key = peer_port::ticket_key(secrets);
+    let channels = [(); 3].map(|()| channel_with_tickets(&endpoint, &at.peers, peer, key.clone()));
+    Ok(Route { at, channels })
 }
 
 impl Network for GrpcNetwork {
@@ -129,6 +132,7 @@ pub async fn serve_peers(
     replica: Replica,
     book: Arc<AddressBook>,
     directory: Directory,
+    secrets: ReplicaSecrets,
     tls: ServerTlsConfig,
     listener: Listener,
 ) -> Result<(), tonic::transport::Error> {
@@ -143,7 +147,7 @@ pub async fn serve_peers(
             PeerServer::new(Service { replica, book, directory })
                 .max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
-        .serve_with_incoming(listener.incoming())
+        .serve_with_incoming(peer_port::admitted(listener, &secrets))
         .await
 }
 

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use tokio::time::timeout;
-use tollgate_listener::{Listener, Owner, Tab, Turns, http2};
+use tollgate_listener::{FairQueue, Listener, Owner, Tab, http2};
 use tollgate_protocol::{Decline, Delivery, Order, Signed, Token};
 use tonic::{Request, Response, Status};
 
@@ -25,7 +25,7 @@ const MAX_REQUEST_BYTES: usize = 1 << 20;
 pub const MAX_CHECKS: usize = 384;
 /// The most of them for one user, or for one stranger's address.
 const CHECKS_PER_OWNER: usize = 64;
-/// How long an order may wait for its turn.
+/// How long an order may wait for a place.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 const BUSY: Decline = Decline::Busy { retry_after_ms: 1000 };
 
@@ -49,16 +49,16 @@ pub async fn serve(
     server: Arc<dyn OrderTaker>,
     stop: impl Future<Output = ()>,
 ) {
-    let turns = Turns::new(CHECKS_PER_OWNER, MAX_CHECKS / 3, MAX_CHECKS / 3 * 2);
+    let checks = FairQueue::new(CHECKS_PER_OWNER, MAX_CHECKS / 3, MAX_CHECKS / 3 * 2);
     let service =
-        SellerServer::new(Edge { server, turns }).max_decoding_message_size(MAX_REQUEST_BYTES);
+        SellerServer::new(Edge { server, checks }).max_decoding_message_size(MAX_REQUEST_BYTES);
     http2::serve(listener, service, MAX_REQUEST_BYTES, stop).await;
 }
 
 /// Translates between protobuf and an [`OrderTaker`].
 struct Edge {
     server: Arc<dyn OrderTaker>,
-    turns: Arc<Turns>,
+    checks: FairQueue,
 }
 
 #[tonic::async_trait]
@@ -76,17 +76,17 @@ impl seller_server::Seller for Edge {
         let _waiting = tab.charge(prompt.capacity() * size_of::<Token>());
         let owner = tab.owner().ok_or_else(|| Status::cancelled("the connection has ended"))?;
 
-        let deliveries = match timeout(QUEUE_TIMEOUT, self.turns.take(owner)).await {
+        let deliveries = match timeout(QUEUE_TIMEOUT, self.checks.take(owner)).await {
             Err(_) => stream::iter([Delivery::Declined(BUSY)]).boxed(),
-            Ok(turn) => {
+            Ok(place) => {
                 let user = Owner::Party(order.signer);
                 let TakenOrder { is_funded, deliveries } = self.server.take(order, prompt);
-                // The checks go on if the caller hangs up, so they keep their turn.
+                // The checks go on if the caller hangs up, so they keep their place.
                 tokio::spawn(async move {
                     if is_funded.await {
                         tab.identify(user);
                     }
-                    drop(turn);
+                    drop(place);
                 });
                 deliveries
             }

@@ -1,0 +1,107 @@
+//! Who gets a TLS handshake at the peers' port.
+//!
+//! The port is served by the threads that run Raft, and a handshake is dear to them and free to
+//! ask for. So a replica opens with a ticket under the judge's own key, which only replicas hold.
+//! Anyone else gets one of a few handshakes a second, enough to be told what is wrong.
+
+use std::future::ready;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use tollgate_listener::{Connection, Listener, Owner};
+use tollgate_wire::{Opening, ReplicaSecrets, TicketKey};
+
+use crate::ReplicaId;
+
+/// The least time between two handshakes for callers without a ticket.
+const STRANGERS_PAUSE: Duration = Duration::from_millis(20);
+
+pub(super) fn ticket_key(secrets: &ReplicaSecrets) -> Option<TicketKey> {
+    let judge = secrets.judge();
+    TicketKey::of_party(&judge, judge.key())
+}
+
+/// The connections that may go on to a handshake.
+pub(super) fn admitted(
+    listener: Listener,
+    secrets: &ReplicaSecrets,
+) -> impl Stream<Item = io::Result<Connection>> + use<> {
+    let gate = Arc::new(Gate {
+        key: ticket_key(secrets),
+        replica: secrets.replica,
+        next_stranger_at: Instant::now().into(),
+    });
+    // The listener's room bounds how many are being read.
+    let openings = listener.incoming().map(move |connection| gate.clone().admit(connection));
+    openings.buffer_unordered(usize::MAX).filter_map(|admitted| ready(admitted.map(Ok)))
+}
+
+struct Gate {
+    key: Option<TicketKey>,
+    replica: ReplicaId,
+    next_stranger_at: Mutex<Instant>,
+}
+
+impl Gate {
+    async fn admit(self: Arc<Self>, mut connection: Connection) -> Option<Connection> {
+        let Opening { ticket, rest } = Opening::read(&mut connection).await?;
+        connection.put_back(rest);
+        match ticket.filter(|it| self.key.as_ref().is_some_and(|key| key.accepts(it, self.replica)))
+        {
+            // Not yet as a peer, or copies of a ticket could evict those who have finished a handshake.
+            Some(ticket) => connection.tab().identify(Owner::Party(ticket.party)),
+            None => {
+                let (mut next, now) = (self.next_stranger_at.lock(), Instant::now());
+                (now >= *next).then(|| *next = now + STRANGERS_PAUSE)?;
+            }
+        }
+        Some(connection)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+    use tollgate_wire::Addresses;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn strangers_get_few_handshakes_and_every_replica_gets_its_own() {
+        let at = |n| Addresses {
+            parties: format!("a:{n}"),
+            peers: format!("b:{n}"),
+            http: format!("c:{n}"),
+        };
+        let founding =
+            tollgate_wire::found((1..=5).map(at).collect(), <_>::default(), <_>::default());
+        let replicas = founding.unwrap().replicas;
+        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = socket.local_addr().unwrap();
+        let listener = Listener::for_few(socket);
+
+        let began = Instant::now();
+        let connections = admitted(listener, &replicas[0]);
+        tokio::spawn(connections.for_each(async |connection| {
+            let mut connection = connection.unwrap();
+            let first = connection.read_u8().await.unwrap();
+            connection.write_u8(first).await.unwrap();
+        }));
+        let is_admitted = async |opening: &[u8]| {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(opening).await.unwrap();
+            stream.read_u8().await.is_ok_and(|echo| echo == b'h')
+        };
+        let (key, mut strangers) = (ticket_key(&replicas[1]).unwrap(), 0);
+        for _ in 0..100 {
+            strangers += u32::from(is_admitted(b"hello").await);
+            strangers += u32::from(is_admitted(&key.open_with(3, b"hello")).await);
+            assert!(is_admitted(&key.open_with(0, b"hello")).await);
+        }
+        assert!(strangers > 0 && STRANGERS_PAUSE * (strangers - 1) <= began.elapsed());
+    }
+}

@@ -1,0 +1,77 @@
+//! Sharing work that anyone can ask for, and that goes on outside its connection's task.
+//!
+//! A call first waits behind its owner's other calls, and then behind a few of each other owner's on
+//! its side. So a flood delays only its own sender, and strangers never delay a known party.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::{ByOwner, OfOwner, Owner};
+
+/// The queue for one kind of work.
+pub struct FairQueue {
+    owners: ByOwner<Arc<Semaphore>>,
+    per_owner: usize,
+    strangers: Arc<Semaphore>,
+    parties: Arc<Semaphore>,
+}
+
+/// Leave to do the work, until it is dropped.
+pub struct Place {
+    _permits: [OwnedSemaphorePermit; 2],
+    _owner: Arc<OfOwner<Arc<Semaphore>>>,
+}
+
+impl FairQueue {
+    /// The most places at once: for one owner, for all strangers, and for all the others.
+    pub fn new(per_owner: usize, strangers: usize, parties: usize) -> Self {
+        Self {
+            owners: ByOwner::default(),
+            per_owner,
+            strangers: Semaphore::new(strangers).into(),
+            parties: Semaphore::new(parties).into(),
+        }
+    }
+
+    /// Waits for a place. A call that gives up leaves nothing behind.
+    pub async fn take(&self, owner: Owner) -> Place {
+        let own = self.owners.get(owner, || Semaphore::new(self.per_owner).into());
+        let side = if owner.is_stranger() { &self.strangers } else { &self.parties };
+        let acquire = async |places: &Arc<Semaphore>| {
+            places.clone().acquire_owned().await.expect("no queue is ever closed")
+        };
+        Place { _permits: [acquire(&own).await, acquire(side).await], _owner: own }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+
+    use super::*;
+    use crate::books::tests::{party, stranger};
+
+    /// A call that has joined the queue.
+    fn waiting(queue: &FairQueue, owner: Owner) -> BoxFuture<'_, Place> {
+        let mut call = queue.take(owner).boxed();
+        assert!((&mut call).now_or_never().is_none());
+        call
+    }
+
+    #[test]
+    fn a_newcomer_passes_a_flood_from_another_address_and_a_party_passes_them_all() {
+        let queue = FairQueue::new(1, 1, 1);
+        let first = queue.take(stranger(1)).now_or_never().unwrap();
+        let mut flood = Vec::from_iter((0..1000).map(|_| waiting(&queue, stranger(1))));
+        let newcomer = waiting(&queue, stranger(2));
+        assert!(queue.take(party(1)).now_or_never().is_some());
+
+        drop(first);
+        assert!(flood.iter_mut().all(|call| call.now_or_never().is_none()));
+        assert!(newcomer.now_or_never().is_some());
+        drop(flood);
+        assert!(queue.owners.is_empty());
+    }
+}
