@@ -47,6 +47,8 @@ and [rejoining](rejoining.md).
 | [players-and-dockets](players-and-dockets.md) | Playing thousands of games at once |
 | [staggered-moves](staggered-moves.md) | Why most challengers can wait |
 | [selling](selling.md) | How a server batches buyers, and what it keeps |
+| [unclaimable-orders](unclaimable-orders.md) | What a buyer can make a server risk |
+| [routing](routing.md) | Choosing a server, when anyone can post an offer |
 | [paying-once](paying-once.md) | Failing over between servers |
 | [watching](watching.md) | What to check when there is too much |
 | [explorer](explorer.md) | Showing a storm without slowing it |

@@ -131,4 +131,4 @@ copy would be a second code path that could never be needed. So the disk holds o
 A healthy server therefore writes nothing. A repeated order joins the sale under way; after that it is
 simply run again, which gives the same answer and the same receipt, and counts as unpaid against its
 user. A cache of finished sales was dropped once buyers learnt to ask the judge before repeating an
-order. Finished runs do stay in memory, within the advocate's budget, to spare a replay.
+order. ([Now](unclaimable-orders.md) such a repeat is declined, and not run.) Finished runs do stay in memory, within the advocate's budget, to spare a replay.
