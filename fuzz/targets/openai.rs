@@ -16,7 +16,7 @@ use libfuzzer_sys::fuzz_target;
 use openai::request::{Endpoint, Prompt, Request};
 use openai::stop::Stopper;
 use tollgate_catalog::{Catalog, ModelName, Tokenizer};
-use tollgate_gateway::buyer;
+use tollgate_gateway::{buyer, directory};
 
 const SEEDS: [&str; 3] = [
     r#"{"model":"m","messages":[{"role":"system","content":"aé"},{"role":"user","content":
