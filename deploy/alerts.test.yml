@@ -12,7 +12,7 @@ tests:
       - {series: 'tollgate_outdated_addresses{job="tollgate"}', values: 2+0x10}
       - {series: 'tollgate_free_stake_credits{job="tollgate"}', values: 900+0x10}
       - {series: 'tollgate_locked_stake_credits{job="tollgate"}', values: 900+0x10}
-      - {series: 'tollgate_min_stake_credits{job="tollgate"}', values: 100+0x10}
+      - {series: 'tollgate_bonded{job="tollgate"}', values: 1+0x10}
       - {series: 'tollgate_losses{job="tollgate"}', values: 3+0x10}
       - {series: 'tollgate_watcher_lag_seconds{job="tollgate"}', values: 10+0x10}
       - {series: 'tollgate_challenge_window_seconds{job="tollgate"}', values: 600+0x10}
@@ -38,7 +38,7 @@ tests:
       - {series: 'tollgate_replicas_reached{job="tollgate"}', values: 0+0x10}
       - {series: 'tollgate_free_stake_credits{job="tollgate"}', values: 90+0x10}
       - {series: 'tollgate_locked_stake_credits{job="tollgate"}', values: 900+0x10}
-      - {series: 'tollgate_min_stake_credits{job="tollgate"}', values: 100+0x10}
+      - {series: 'tollgate_bonded{job="tollgate"}', values: 1+0x10}
       - {series: 'tollgate_losses{job="tollgate"}', values: 0+1x10}
       - {series: 'tollgate_watcher_lag_seconds{job="tollgate"}', values: 200+0x10}
       - {series: 'tollgate_challenge_window_seconds{job="tollgate"}', values: 600+0x10}

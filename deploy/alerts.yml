@@ -51,7 +51,7 @@ groups:
       - alert: StakeRunningLow
         expr: >
           tollgate_free_stake_credits < tollgate_locked_stake_credits / 9
-          or tollgate_free_stake_credits + tollgate_locked_stake_credits < tollgate_min_stake_credits
+          or tollgate_bonded == 0
         for: 1m
         labels: {severity: warning}
         annotations:

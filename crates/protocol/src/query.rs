@@ -135,6 +135,8 @@ pub struct AccountView {
     pub key: PartyKey,
     /// Its credits.
     pub funds: Funds,
+    /// Whether it has the stake to claim and to challenge: see [`Terms::min_stake`].
+    pub is_bonded: bool,
     /// How it has fared.
     pub record: Record,
     /// The cut-off that it could still survive. Each of its answers has at least as much.
@@ -245,6 +247,8 @@ pub struct GameView {
     pub interval: Interval,
     /// None while it is open.
     pub verdict: Option<Verdict>,
+    /// What it has paid in fees, before any repayment.
+    pub fees: Credits,
 }
 
 /// One game, from the whole run down to where it has got to.

@@ -106,7 +106,8 @@ impl Settings {
 #[serde(default, deny_unknown_fields)]
 pub struct Terms {
     /// The stake, free or locked, that makes a party bonded. Only bonded parties offer, claim and
-    /// challenge, and each is guaranteed a share of the judge.
+    /// challenge, and each is guaranteed a share of the judge. The fees of challenges that it has
+    /// not lost go on counting as stake, until it next unstakes.
     pub min_stake: Credits,
     /// What a challenge stands to lose, on top of as much as its game's fees.
     pub bond: Credits,

@@ -16,7 +16,7 @@ use crate::store::{FIRST_TOKENS, Metered, Rows, Store, Table};
 use crate::{ForeignStore, quote};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 14;
+pub const FORMAT: u32 = 15;
 
 pub(crate) struct Court<S> {
     pub store: Metered<S>,
@@ -114,7 +114,7 @@ impl<S: Store> Court<S> {
     /// The signer's account, if it has the stake to take on new risks.
     pub fn bonded(&self, party: Option<AccountNo>) -> Result<AccountNo, Refusal> {
         let min_stake = self.head.terms.min_stake;
-        let is_bonded = |&party: &AccountNo| self.ledger[party].staked() >= min_stake;
+        let is_bonded = |&party: &AccountNo| self.ledger[party].committed() >= min_stake;
         party.filter(is_bonded).ok_or(Refusal::NotBonded { min_stake })
     }
 }

@@ -31,6 +31,8 @@ pub(crate) struct Dispute {
     #[borsh(skip)]
     pub dissections: Dissections,
     pub open_games: u32,
+    /// The sum of [`fees_of`](Self::fees_of) over the games that have not been lost.
+    pub fees_advanced: Credits,
     /// One for each version of the terms under which games have started.
     pub wagers: Few<Wager>,
     /// Spots that have changed under the games queued there. No game joins such a queue.
@@ -60,6 +62,8 @@ pub(crate) struct Game {
     behind: AccountNo,
     wager: u16,
     pub fees_paid: u8,
+    /// How many of them have been repaid for leading the way to the server's defeat.
+    pub fees_repaid: u8,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -118,6 +122,7 @@ impl Dispute {
             dissections: Dissections::default(),
             answer,
             open_games: 0,
+            fees_advanced: Credits::ZERO,
             wagers: Few::default(),
             stirred: Few::default(),
             unwinding: None,
@@ -216,6 +221,7 @@ impl Dispute {
             self.wagers.push(wager);
         }
         self.open_games += 1;
+        self.fees_advanced += wager.fee;
         Game {
             challenger,
             spot: SpotNo::TOP,
@@ -225,6 +231,7 @@ impl Dispute {
             behind: AccountNo::default(),
             wager: (self.wagers.len() - 1) as u16,
             fees_paid: 1,
+            fees_repaid: 0,
         }
     }
 
@@ -232,6 +239,11 @@ impl Dispute {
     pub fn wager(&self, game: Game) -> Wager {
         let wager = self.wagers[usize::from(game.wager)];
         Wager { reserve: wager.reserve - wager.fee.times(game.fees_paid.into()), ..wager }
+    }
+
+    /// What a game has paid in fees, and not had back.
+    pub fn fees_of(&self, game: Game) -> Credits {
+        self.wager(game).fee.times((game.fees_paid - game.fees_repaid).into())
     }
 
     /// The move that a challenger's clock is running for.

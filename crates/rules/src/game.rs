@@ -77,7 +77,7 @@ impl<S: Store> Court<S> {
         dispute.spots.page_with(&self.store, SpotNo::TOP.0)?;
 
         self.ledger.lock(challenger, wager.bond + wager.reserve);
-        self.ledger.burn(challenger, wager.fee);
+        self.ledger.charge_fee(challenger, wager.fee);
         if dispute.is_empty() {
             let whole = self.course(answer.model).whole(answer.lengths);
             let ends = (answer.start_root, answer.root);
@@ -215,8 +215,10 @@ impl<S: Store> Court<S> {
         let to = self.reach(dispute, Some((from, segment)), interval, ends, game.challenger);
         dispute[from].branches.push(Branch { segment, to });
         if interval.lone_step().is_none() {
+            let fee = dispute.wager(*game).fee;
             game.fees_paid += 1;
-            self.ledger.burn(game.challenger, dispute.wager(*game).fee);
+            dispute.fees_advanced += fee;
+            self.ledger.charge_fee(game.challenger, fee);
         }
         Ok(to)
     }

@@ -26,6 +26,8 @@ pub(crate) struct AccountNo(pub u32);
 pub(crate) struct Account {
     pub key: PartyKey,
     funds: Funds,
+    /// The fees of its challenges that have been neither lost nor repaid, since it last unstaked.
+    fees_advanced: Credits,
     pub clock: Clock,
     pub record: Record,
     pub obligations: Obligations,
@@ -42,6 +44,7 @@ impl Account {
         Self {
             key,
             funds: Funds::default(),
+            fees_advanced: Credits::ZERO,
             clock: Clock::default(),
             record: Record::default(),
             obligations: Obligations::default(),
@@ -64,6 +67,17 @@ impl Account {
 
     pub fn staked(&self) -> Credits {
         self.funds.stake + self.funds.locked
+    }
+
+    /// What counts toward the least stake. Fees do, so that a party stops being bonded only by losing
+    /// or by unstaking, and never by what an opponent does. They buy no bond cheaply, being burned.
+    pub fn committed(&self) -> Credits {
+        self.staked() + self.fees_advanced
+    }
+
+    /// So much of the fees that it has advanced is repaid, or belongs to a game that it has lost.
+    pub fn write_off_fees(&mut self, amount: Credits) {
+        self.fees_advanced -= amount.min(self.fees_advanced);
     }
 }
 
@@ -164,6 +178,7 @@ impl Ledger {
     pub fn unstake(&mut self, party: AccountNo, amount: Credits) {
         self.transfer((party, STAKE), (party, BALANCE), amount);
         self[party].funds.total_unstaked += amount;
+        self[party].fees_advanced = Credits::ZERO;
     }
 
     pub fn escrow(&mut self, user: AccountNo, price: Credits) {
@@ -192,6 +207,13 @@ impl Ledger {
     /// from, so a watcher that keeps winning never has to top its stake up.
     pub fn reward(&mut self, server: AccountNo, challenger: AccountNo, amount: Credits) {
         self.transfer((server, LOCKED), (challenger, STAKE), amount);
+        self[challenger].write_off_fees(amount);
+    }
+
+    /// Burns a fee out of what `challenger` has set aside.
+    pub fn charge_fee(&mut self, challenger: AccountNo, fee: Credits) {
+        self.burn(challenger, fee);
+        self[challenger].fees_advanced += fee;
     }
 
     /// Destroys some of what `from` has locked.

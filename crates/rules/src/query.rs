@@ -59,6 +59,7 @@ impl<S: Store> Rules<S> {
         AccountView {
             key: account.key,
             funds: account.funds(),
+            is_bonded: self.court.bonded(Some(no)).is_ok(),
             record: account.record,
             allowance_ms: account.clock.allowance.left_ms(&self.court.genesis.settings, self.now()),
             owed_moves: account.clock.owed_moves,
@@ -106,7 +107,8 @@ impl<S: Store> Rules<S> {
         };
         let spot = dispute.spots.fetch(&self.court.store, game.spot.0).ok()?;
         let challenger = self.court.ledger[game.challenger].key;
-        Some(GameView { challenger, rounds: spot.round, interval: spot.interval, verdict })
+        let fees = dispute.wager(game).fee.times(game.fees_paid.into());
+        Some(GameView { challenger, rounds: spot.round, interval: spot.interval, verdict, fees })
     }
 
     fn story(&self, no: AnswerNo, challenger: PartyKey) -> Option<Story> {

@@ -1,5 +1,10 @@
 //! What is left of a dispute when its answer is settled: the reward, the bonds, the debts and the
 //! dissections. There may be any number of each, so they are dealt with one chore at a time.
+//!
+//! The reward is spent in this order. It repays whoever demanded each dissection on the way to the
+//! server's defeat. It repays all other fees of the games in play, since a server chooses where and
+//! how it loses, and that may be far from an honest challenger's game. The games on that way share
+//! the rest.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Credits, Refusal, Side};
@@ -20,6 +25,11 @@ pub(crate) struct Unwinding {
     winners: u64,
     /// What is left for those games to share.
     reward: Credits,
+    /// The part of the reward that repays other fees. If it falls short, all get the same fraction:
+    /// the judge cannot tell an honest game that has not ended from an accomplice's.
+    for_fees: Credits,
+    /// How much of that has been paid out.
+    repaid: Credits,
     /// Every challenger before this one has had its bond back.
     games_from: AccountNo,
     /// How many spots have been cleared away. They come after the games.
@@ -27,9 +37,20 @@ pub(crate) struct Unwinding {
 }
 
 impl Unwinding {
-    /// For a server that has lost at `spot`. The default is for an answer that no game has decided.
+    /// For a server that has lost at `spot`. The default is for an answer that is final.
     pub fn from_defeat(spot: SpotNo, reward: Credits) -> Self {
         Self { climbing: Some(spot), reward, ..Self::default() }
+    }
+
+    /// For a server that has lost with no game decided.
+    pub fn from_contradiction(for_fees: Credits) -> Self {
+        Self { for_fees, ..Self::default() }
+    }
+
+    /// The repayment for `fees`, out of the `total` that games in play have advanced.
+    fn repayment(&self, fees: Credits, total: Credits) -> Credits {
+        let product = u128::from(self.for_fees.0) * u128::from(fees.0);
+        Credits(product.checked_div(total.0.into()).unwrap_or(0) as u64)
     }
 
     fn share(&self) -> Credits {
@@ -83,32 +104,36 @@ impl<S: Store> Court<S> {
         }
     }
 
-    /// Takes one step up from the server's defeat.
-    ///
-    /// The reward first repays the fee of whoever demanded each dissection on the way there, so
-    /// that following is never a better deal than leading. The games on that way share the rest.
+    /// Takes one step up from the server's defeat. Leaders come first, so that following is never a
+    /// better deal than leading.
     fn climb(&mut self, dispute: &mut Dispute, spot: SpotNo) -> Result<(), Refusal> {
         let server = dispute.answer.server;
         let &Spot { interval, parent, first, present, .. } =
             dispute.spots.fetch(&self.store, spot.0)?;
-        let leader = *dispute.games.fetch(&self.store, first.0)?;
+        let mut leader = *dispute.games.fetch(&self.store, first.0)?;
         let fee = dispute.wager(leader).fee;
-        let left = dispute.left();
         if leader.lost().is_none() && interval.lone_step().is_none() {
-            let repaid = fee.min(left.reward);
+            let repaid = fee.min(dispute.left().reward);
             self.ledger.reward(server, first, repaid);
-            left.reward -= repaid;
+            dispute.left().reward -= repaid;
+            dispute.fees_advanced -= fee;
+            leader.fees_repaid += 1;
+            dispute.games.put(leader);
         }
+        let fees_advanced = dispute.fees_advanced;
+        let left = dispute.left();
         left.winning_path.push(spot);
         left.winners += u64::from(present);
         left.climbing = parent;
         if parent.is_none() {
+            left.for_fees = left.reward.min(fees_advanced);
+            left.reward -= left.for_fees;
             self.ledger.burn(server, left.reward - left.share().times(left.winners));
         }
         Ok(())
     }
 
-    /// Gives a challenger that was still in play what it had at risk, and its share if it has one.
+    /// Gives a challenger that was still in play what it had at risk, its fees, and any share.
     fn release(&mut self, dispute: &mut Dispute, game: Game) -> Result<(), Refusal> {
         let (server, challenger) = (dispute.answer.server, game.challenger);
         dispute.left().games_from = AccountNo(challenger.0 + 1);
@@ -123,10 +148,13 @@ impl<S: Store> Court<S> {
         self.ledger.unlock(challenger, bond + reserve);
         self.ledger[challenger].record.challenges_won += 1;
         self.ledger[challenger].obligations.close(Side::Challenger, &dispute.answer);
+        let (fees, total) = (dispute.fees_of(game), dispute.fees_advanced);
         let left = dispute.left();
-        if left.winning_path.contains(&game.spot) {
-            self.ledger.reward(server, challenger, left.share());
-        }
+        let repaid = left.repayment(fees, total);
+        left.repaid += repaid;
+        let is_on_the_way = left.winning_path.contains(&game.spot);
+        let share = if is_on_the_way { left.share() } else { Credits::ZERO };
+        self.ledger.reward(server, challenger, repaid + share);
         Ok(())
     }
 
@@ -139,7 +167,13 @@ impl<S: Store> Court<S> {
             }
             SpotState::Unproven | SpotState::Upheld => {}
         }
-        dispute.left().spots_done += 1;
+        let server = dispute.answer.server;
+        let left = dispute.left();
+        if spot == SpotNo::TOP {
+            // Repayments were rounded down.
+            self.ledger.burn(server, left.for_fees - left.repaid);
+        }
+        left.spots_done += 1;
         Ok(())
     }
 }

@@ -10,7 +10,8 @@ use crate::store::Store;
 use crate::unwinding::Unwinding;
 
 impl<S: Store> Court<S> {
-    /// No game was needed, so the reward goes to the user, who kept the evidence.
+    /// No game was needed, so the reward goes to the user, who kept the evidence. Challengers have
+    /// their fees back first, or a cheater could drain them by contradicting its own lies.
     pub fn contradict(
         &mut self,
         dispute: &mut Dispute,
@@ -24,9 +25,10 @@ impl<S: Store> Court<S> {
         }
 
         let reward = self.overturn(answer, By::Contradiction);
-        self.ledger.award(answer.server, answer.user, reward);
+        let for_fees = reward.min(dispute.fees_advanced);
+        self.ledger.award(answer.server, answer.user, reward - for_fees);
         if !dispute.is_empty() {
-            self.close(dispute, Unwinding::default());
+            self.close(dispute, Unwinding::from_contradiction(for_fees));
         }
         Ok(())
     }
@@ -47,6 +49,9 @@ impl<S: Store> Court<S> {
         self.ledger.burn(challenger, burned);
         self.ledger.award(challenger, server, bond - burned);
         self.ledger.unlock(challenger, reserve);
+        let fees = dispute.fees_of(game);
+        self.ledger[challenger].write_off_fees(fees);
+        dispute.fees_advanced -= fees;
         self.ledger[challenger].record.challenges_lost += 1;
         self.ledger[challenger].obligations.close(Side::Challenger, &dispute.answer);
         dispute.open_games -= 1;

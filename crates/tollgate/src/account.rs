@@ -59,9 +59,9 @@ impl Account {
     pub fn readiness(&self) -> Result<(), String> {
         readiness(&self.client)?;
         let reading = self.reading.borrow();
-        let Reading { view, min_stake, .. } = reading.as_ref().ok_or("no account")?;
-        let (free, locked) = (view.funds.stake, view.funds.locked);
-        if free == Credits::ZERO || free + locked < *min_stake {
+        let Reading { view, .. } = reading.as_ref().ok_or("no account")?;
+        let free = view.funds.stake;
+        if free == Credits::ZERO || !view.is_bonded {
             return Err(format!("too little stake: {free} credits are free; see `tollgate stake`"));
         }
         Ok(())
@@ -85,6 +85,8 @@ impl Account {
         });
         let pending = |it: &Reading| it.view.obligations.iter().map(|on| on.answers as f64).sum();
         probes.gauge("pending_answers", "Its answers that are not settled", self.level(pending));
+        let bonded = self.level(|reading| u8::from(reading.view.is_bonded).into());
+        probes.gauge("bonded", "1 while it has the stake to claim and challenge", bonded);
         let losses = |it: &Reading| it.view.record.overturned + it.view.record.challenges_lost;
         let help = "Its answers that were overturned and its challenges that were dismissed, ever";
         probes.gauge("losses", help, self.level(move |reading| losses(reading) as f64));

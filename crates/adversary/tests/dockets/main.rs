@@ -1,5 +1,6 @@
 //! The dockets keep track of their games whatever becomes of their messages.
 
+mod order;
 mod world;
 
 use std::sync::Arc;

@@ -39,7 +39,9 @@ pub struct Side<D> {
     /// Every act that it has sent.
     pub sent: Vec<Act>,
     pub rereads: usize,
-    strategy: Arc<dyn Strategy>,
+    /// Every request that has been served.
+    pub served: Vec<Request>,
+    pub strategy: Arc<dyn Strategy>,
     traces: BTreeMap<AnswerNo, Box<dyn Trace>>,
     errands: BTreeMap<(LogTime, u64), Errand<D>>,
     /// The feed is in order, however late.
@@ -145,8 +147,19 @@ impl<D: Docket + 'static> Side<D> {
         now: LogTime,
     ) -> Self {
         docket.handle_gap(now);
-        let (weather, sent, rereads, traces, errands) = Default::default();
-        Self { docket, parties, weather, sent, rereads, strategy, traces, errands, feed_until: now }
+        let (weather, sent, rereads, served, traces, errands) = Default::default();
+        Self {
+            docket,
+            parties,
+            weather,
+            sent,
+            rereads,
+            served,
+            strategy,
+            traces,
+            errands,
+            feed_until: now,
+        }
     }
 
     /// Hears of `events`, and does nothing about them yet.
@@ -181,6 +194,7 @@ impl<D: Docket + 'static> Side<D> {
     }
 
     fn serve(&mut self, world: &mut World, request: Request) {
+        self.served.push(request.clone());
         match request {
             Request::Respond(line, duty) => {
                 let transcript = &world.transcripts[duty.answer.0 as usize];

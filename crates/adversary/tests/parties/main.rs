@@ -1,5 +1,6 @@
 //! Advocates, watchers and adversaries against five real replicas.
 
+mod order;
 mod town;
 
 use std::num::NonZeroUsize;

@@ -27,7 +27,7 @@ pub struct Town {
     pub client: Client,
     pub cheat: Arc<Cheat>,
     pub server: Party,
-    operator: Party,
+    pub operator: Party,
     user: Party,
     _directory: TempDir,
 }

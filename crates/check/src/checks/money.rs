@@ -45,7 +45,7 @@ pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
 }
 
 /// A user is charged once for each answer that stands, and for no other. One who contradicts an
-/// answer gets what is not burned of its collateral.
+/// answer gets what is not burned of its collateral, less the fees of the games that it cut short.
 pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
     let (run, log) = (&evidence.history.run, &evidence.log);
     let Some(totals) = log.overviews.last() else { return };
@@ -54,9 +54,13 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
         let Some(view) = dossier.last_views(evidence.history.end_us).last() else { continue };
         let collateral = i128::from(dossier.contest.map_or(0, |contest| contest.collateral));
         let burned = collateral * i128::from(run.genesis.terms.burn_percent) / 100;
+        let games =
+            || dossier.last_games(evidence.history.end_us).unwrap_or_default().into_values();
+        let cut_short = || games().filter(|game| game.by == Some(By::Contradiction));
+        let fees = || cut_short().map(|game| i128::from(game.fees)).sum::<i128>();
         read.insert(view.receipt.id);
         *owed.entry(view.user).or_default() += match (view.status, view.by) {
-            (Status::Overturned, Some(By::Contradiction)) => burned - collateral,
+            (Status::Overturned, Some(By::Contradiction)) => (burned + fees() - collateral).min(0),
             (Status::Overturned, _) => 0,
             _ => view.receipt.price.into(),
         };

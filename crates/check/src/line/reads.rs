@@ -48,6 +48,8 @@ impl View {
 pub struct Game {
     pub challenger: Name,
     pub rounds: u32,
+    #[serde(default)]
+    pub fees: u64,
     pub winner: Option<Side>,
     pub by: Option<By>,
 }

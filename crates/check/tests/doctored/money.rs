@@ -44,3 +44,21 @@ fn a_reward_hides_no_missing_refund() {
     assert!(rewarded(1000).keeps("refunds"));
     rewarded(999).breaks("refunds");
 }
+
+#[test]
+fn a_reward_is_less_by_exactly_the_fees_of_the_games_that_a_contradiction_cut_short() {
+    let contest = json!({ "kind": "contest", "id": field(won_by_step(), "/receipt/id") });
+    let user = json!({ "kind": "account", "key": field(won_by_step(), "/user") });
+    let balance = field(user.clone(), "/balance").as_u64().unwrap();
+    let mut game = field(won_by_step(), "/games/0");
+    game["by"] = json!("contradiction");
+    game["fees"] = json!(300);
+    let rewarded = |credits| {
+        change(won_by_step(), json!({ "by": "contradiction", "games": [game] }))
+            .change(contest.clone(), json!({ "collateral": 2000 }))
+            .change(user.clone(), json!({ "balance": balance + credits }))
+    };
+    assert!(rewarded(700).keeps("refunds"));
+    rewarded(699).breaks("refunds");
+    rewarded(701).breaks("refunds");
+}

@@ -32,6 +32,7 @@ fn server(number: usize, price: u64, stake: u64) -> AccountView {
         allowance_ms: 0,
         owed_moves: 0,
         owed_work: Work(0),
+        is_bonded: true,
         obligations: vec![],
         offer_version: 1,
         offer: Some(Offer { name, endpoint, model: Root::from([7; 32]), tariff: tariff(price) }),

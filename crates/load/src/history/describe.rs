@@ -176,7 +176,7 @@ pub fn read(
 fn game(game: &GameView) -> Value {
     json!({
         "challenger": game.challenger,
-        "rounds": game.rounds,
+        "rounds": game.rounds, "fees": game.fees,
         "winner": game.verdict.map(|verdict| verdict.winner.to_string()),
         "by": game.verdict.map(|verdict| verdict.by.to_string()),
     })

@@ -14,6 +14,7 @@ mod extremes;
 mod games;
 mod hostile;
 mod instants;
+mod least_stake;
 mod money;
 mod obligations;
 mod offers;

@@ -68,8 +68,9 @@ fn following_never_pays_better_than_leading_and_straying_earns_nothing() {
     room.make_move(SERVER, answer, &lie);
     room.make_move(stray, answer, &lie);
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
-    assert!(room.gain(WATCHER) > room.gain(RIVAL));
-    assert_eq!(room.gain(stray), -(room.quote().fee.times(2).0 as i64));
+    assert!(room.gain(WATCHER) > 0);
+    assert_eq!(room.gain(RIVAL), room.gain(WATCHER));
+    assert_eq!(room.gain(stray), 0);
     room.assert_at_rest();
 }
 

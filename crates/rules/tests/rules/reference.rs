@@ -37,6 +37,7 @@ pub struct Reference {
     pub spots: BTreeMap<Interval, Spot>,
     pub games: BTreeMap<PartyKey, Game>,
     pub gains: BTreeMap<PartyKey, i64>,
+    fees: BTreeMap<PartyKey, Credits>,
 }
 
 pub struct Spot {
@@ -72,6 +73,7 @@ impl Reference {
             spots: BTreeMap::new(),
             games: BTreeMap::new(),
             gains: BTreeMap::new(),
+            fees: BTreeMap::new(),
         }
     }
 
@@ -110,7 +112,7 @@ impl Reference {
             Some(_) => Err(Refusal::Repeated),
             None if day.now >= self.window_closes_at => Err(Refusal::Late),
             None => {
-                self.lose(by, day.quote.fee);
+                self.charge(by, day.quote.fee);
                 Ok(self.arrive(day, by, day.quote, vec![self.course.whole(LENGTHS)], vec![]))
             }
         }
@@ -149,7 +151,7 @@ impl Reference {
         let to = to.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
         let (path, picks) = ([&path[..], &[to]].concat(), [&picks[..], &[segment]].concat());
         if !self.spots.contains_key(&to) && to.lone_step().is_none() {
-            self.lose(by, quote.fee);
+            self.charge(by, quote.fee);
         }
         Ok(self.arrive(day, by, quote, path, picks))
     }
@@ -215,6 +217,7 @@ impl Reference {
         let owed_ms = day.now.since(spot.open_since.unwrap().max(game.arrived_at));
         assert!(if by == By::Step { spot.is_upheld } else { owed_ms > self.response_window_ms });
         self.lose(challenger, bond);
+        self.fees.remove(&challenger);
         self.win(SERVER.key(), bond - bond.percent(day.burn_percent));
     }
 
@@ -228,21 +231,41 @@ impl Reference {
         assert_eq!(by, cause);
         self.lose(SERVER.key(), self.collateral);
         let mut reward = self.collateral - self.collateral.percent(day.burn_percent);
-        let Some(at) = at else { return self.win(USER.key(), reward) };
+        let Some(at) = at else {
+            let rest = self.repay_fees(reward);
+            return self.win(USER.key(), rest);
+        };
         let path = self.spots[&at].path.clone();
         for dissected in path.iter().rev().filter(|at| at.lone_step().is_none()) {
             let leader = self.spots[dissected].first;
             if let Game { is_lost: false, quote, .. } = self.games[&leader] {
                 self.win(leader, quote.fee.min(reward));
                 reward -= quote.fee.min(reward);
+                *self.fees.get_mut(&leader).unwrap() -= quote.fee;
             }
         }
+        let reward = self.repay_fees(reward);
         let on_path =
             self.games.iter().filter(|(_, game)| !game.is_lost && path.contains(&game.at));
         let winners = Vec::from_iter(on_path.map(|(&winner, _)| winner));
         for &winner in &winners {
             self.win(winner, Credits(reward.0 / winners.len() as u64));
         }
+    }
+
+    /// Gives what is left of `reward`.
+    fn repay_fees(&mut self, reward: Credits) -> Credits {
+        let total: Credits = self.fees.values().copied().sum();
+        let repaid = reward.min(total);
+        for (party, fees) in std::mem::take(&mut self.fees) {
+            self.win(party, Credits(fees.0 * repaid.0 / total.0.max(1)));
+        }
+        reward - repaid
+    }
+
+    fn charge(&mut self, party: PartyKey, fee: Credits) {
+        self.lose(party, fee);
+        *self.fees.entry(party).or_default() += fee;
     }
 
     fn win(&mut self, party: PartyKey, amount: Credits) {

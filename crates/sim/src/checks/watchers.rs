@@ -44,15 +44,14 @@ impl History {
         let node = self.hosts[&account.key];
         let patience_ms = self.patience_ms(scenario, node);
         let watch = self.watches.entry(account.key).or_default();
-        let Funds { stake, locked, .. } = account.funds;
+        let Funds { stake, .. } = account.funds;
         for finding in watch.findings.values_mut() {
             let is_affordable = stake >= finding.wager && now < finding.window_closes_at;
             let for_ms = extend(&mut finding.affordable_since, is_affordable, now);
             finding.affordable_ms = finding.affordable_ms.max(for_ms);
             self.story.count_many("waits for stake", u64::from(stake < finding.wager));
         }
-        let is_unbonded = stake + locked < scenario.genesis.terms.min_stake;
-        let unbonded_ms = extend(&mut watch.unbonded_since, is_unbonded, now);
+        let unbonded_ms = extend(&mut watch.unbonded_since, !account.is_bonded, now);
         require!(
             self.story,
             Vigilance,

@@ -139,10 +139,12 @@ async fn stake(party: &Party, limit: Option<Credits>, probes: &Probes) {
     let (client, key) = (party.client(), party.key());
     loop {
         let min_stake = client.overview().await.terms.min_stake;
-        let funds = client.account(key).await.map(|account| account.funds).unwrap_or_default();
+        let account = client.account(key).await;
+        let (funds, is_bonded) = account.map(|it| (it.funds, it.is_bonded)).unwrap_or_default();
         let total = (funds.total_staked + funds.balance).min(limit.unwrap_or(Credits::SUPPLY));
         let more = total.max(funds.total_staked) - funds.total_staked;
-        if funds.stake + funds.locked + more >= min_stake && party.stake(total).await.is_ok() {
+        let is_enough = is_bonded || funds.stake + funds.locked + more >= min_stake;
+        if is_enough && party.stake(total).await.is_ok() {
             return;
         }
         let why = format!("{key} cannot stake {min_stake} credits; add credits, or raise --stake");

@@ -10,18 +10,20 @@ use tollgate_cluster::Layout;
 use tollgate_model::{Model, Replay};
 use tollgate_player::respond;
 use tollgate_protocol::{
-    Act, AnswerId, AnswerNo, AnswerRef, Claim, Course, Credits, Duty, Order, Sampling, Scope,
-    Tariff, Task, Turn,
+    Act, AnswerId, AnswerNo, AnswerRef, Claim, Course, Credits, Duty, Order, Receipt, Root,
+    Sampling, Scope, Tariff, Task, Token, Turn,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
 
 use crate::local::{Local, eventually};
 
+const PROMPT: &[Token] = &[1, 2, 3, 4, 5, 6, 7, 8];
+
 pub struct Hand {
-    party: Party,
-    model: Arc<Model>,
-    runtime: Runtime,
+    pub party: Party,
+    pub model: Arc<Model>,
+    pub runtime: Runtime,
 }
 
 /// One game, from the hand's side.
@@ -68,25 +70,37 @@ impl Hand {
 
     /// Sells the local user a wrong answer.
     pub fn cheat(self, local: &Local) -> Game {
-        let (client, model, prompt) = (self.party.client(), &self.model, &[1, 2, 3, 4, 5, 6, 7, 8]);
-        let (prompt_root, sampling) = (tokens_root(prompt), Sampling::GREEDY);
-        let task = Task { prompt_len: 8, prompt_root, sampling, stop: vec![], max_tokens: 8 };
-        let assignment = Assignment { model, task: &task, prompt };
+        let assignment = Assignment { model: &self.model, task: &task(8), prompt: PROMPT };
         let lie = assignment.forge(Lie::Anywhere, || unreachable!(), &mut Dice::new(1, &[]));
+        let receipt = self.sell(local, &lie.output, lie.cache_root);
+        Game { hand: self, id: receipt.id, answer: receipt.answer, trace: lie.trace }
+    }
+
+    /// Sells the local user whatever it is given.
+    pub fn sell(&self, local: &Local, output: &[Token], cache_root: Root) -> Receipt {
+        let (client, model) = (self.party.client(), &self.model);
         let order = Order {
             nonce: random(),
             server: self.party.key(),
             model: model.root(),
-            task,
+            task: task(output.len()),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: client.now().after(600_000),
         };
         let order =
             read_key(&Layout::key_path(local.dir, "user")).unwrap().sign(client.cluster(), order);
-        let claim = Claim::new(order, model.image(), &lie.output, lie.cache_root);
-        let receipt =
-            self.runtime.block_on(self.party.claim(&claim, prompt, &lie.output)).unwrap().body;
-        Game { hand: self, id: receipt.id, answer: receipt.answer, trace: lie.trace }
+        let claim = Claim::new(order, model.image(), output, cache_root);
+        self.runtime.block_on(self.party.claim(&claim, PROMPT, output)).unwrap().body
+    }
+}
+
+fn task(max_tokens: usize) -> Task {
+    Task {
+        prompt_len: PROMPT.len() as u32,
+        prompt_root: tokens_root(PROMPT),
+        sampling: Sampling::GREEDY,
+        stop: vec![],
+        max_tokens: max_tokens as u32,
     }
 }
 

@@ -1,6 +1,7 @@
 //! The market as its users meet it: `tollgate up`, and real processes over real sockets.
 
 mod by_hand;
+mod decoys;
 mod evidence;
 mod explorer;
 mod failover;

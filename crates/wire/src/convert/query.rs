@@ -29,7 +29,7 @@ messages! {
     FloorSpeed => FloorSpeed { prefill_ns, decode_ns, attention_ns, step_ns, move_ns }
 
     AccountView => AccountView {
-        key, funds, record, allowance_ms, owed_moves, owed_work, obligations, offer_version, offer,
+        key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, obligations, offer_version, offer,
         offer_expires_at, recent
     }
     Obligation => Obligation { model, answers, games, last_window_closes_at }
@@ -44,7 +44,7 @@ messages! {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at
     }
     Lengths => Lengths { prompt, output }
-    GameView => GameView { challenger, rounds, interval, verdict }
+    GameView => GameView { challenger, rounds, interval, verdict, fees }
     Verdict => Verdict { winner, by }
     Story => Story { game, rounds, proof }
     StoryRound => StoryRound { interval, agreed, disputed }

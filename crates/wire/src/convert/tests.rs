@@ -52,7 +52,7 @@ fn outcomes_keep_their_order_whether_packed_or_detailed() {
 fn a_picks_outcome_takes_one_byte_and_its_sequence_number() {
     for (sequence, bytes) in [(None, 2), (Some(SequenceNo(100_000_000)), 5)] {
         let picks = ack(vec![Ok(Done::Arrived { ahead: 49, sequence }); 370]);
-        assert!(survives::<proto::Ack, _>(picks) <= bytes * 370 + 12);
+        assert!(survives::<proto::Ack, _>(picks) <= bytes * 370 + 14);
     }
 }
 

@@ -26,8 +26,8 @@ pub(super) struct Planner {
     pub strategy: Arc<dyn Strategy>,
     pub overheard: Overheard,
     pub followers: Followers,
-    /// By when the move fell due.
-    pub moves: Outbox<(LogTime, AnswerNo)>,
+    /// By when the move fell due, and then as the judge counted them.
+    pub moves: Outbox<(LogTime, Option<SequenceNo>, AnswerNo)>,
     pub requests: VecDeque<Request>,
     pub now: LogTime,
 }
@@ -157,7 +157,11 @@ impl Planner {
             self.followers.set_alarm(dispute, until);
         } else {
             dispute.games[index].state = GameState::Queued;
-            self.moves.push(game.party, self.now, (since, dispute.answer));
+            self.moves.push(
+                game.party,
+                self.now,
+                (since, dispute[game.place].sequence(), dispute.answer),
+            );
         }
     }
 
@@ -182,7 +186,7 @@ impl Planner {
         &mut self,
         disputes: &mut FxHashMap<AnswerNo, Dispute>,
     ) -> Option<(PartyNo, Vec<Act>)> {
-        self.moves.poll(|party, (since, answer), acts| {
+        self.moves.poll(|party, (since, _, answer), acts| {
             let Some(dispute) = disputes.get_mut(&answer) else { return };
             let is_queued = |&index: &usize| dispute.games[index].state == GameState::Queued;
             let Some(index) = dispute.game_of(party).ok().filter(is_queued) else { return };
@@ -203,7 +207,7 @@ impl Planner {
         // It has waited for the others once already.
         game.ahead = 0;
         game.state = GameState::Queued;
-        self.moves.push(game.party, self.now.after(delay_ms), (self.now, answer));
+        self.moves.push(game.party, self.now.after(delay_ms), (self.now, None, answer));
     }
 
     pub fn report(&mut self, party: PartyNo, answer: AnswerNo, refusal: Refusal) {

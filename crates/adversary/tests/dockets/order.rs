@@ -1,0 +1,169 @@
+//! A docket asks for each move under the number that the judge gave it, and for no needless move.
+
+use std::iter;
+
+use tollgate_player::{Docket, PartyNo, Prosecution, Request};
+use tollgate_protocol::{
+    Act, AnswerNo, Contradiction, Course, Duty, Excerpt, Identity, Query, Reply, Root, Scope,
+    SequenceNo,
+};
+
+use crate::world::{Side, TINY, World};
+use crate::{step, watchers};
+
+/// The server's first move, with roots that mean nothing.
+fn dissect(world: &mut World, answer: usize) {
+    let transcript = &world.transcripts[answer];
+    let course = Course::new(TINY.graph(), world.arena.genesis.settings.arity);
+    let interval = course.whole(transcript.lengths());
+    let roots = course.cuts(interval).map(|_| Root::from([0; 32])).collect();
+    let act = Act::Dissect { answer: transcript.answer, interval, roots };
+    world.arena.act(&world.server.clone(), act).unwrap();
+}
+
+fn contradict(world: &mut World, answer: usize) {
+    let (server, transcript) = (world.server.clone(), &world.transcripts[answer]);
+    let excerpt = Excerpt { id: transcript.id, start: 0, tokens: vec![transcript.output[0] + 1] };
+    let excerpt = server.sign(world.arena.genesis.cluster, excerpt);
+    let evidence = Contradiction::find(transcript.answer, &excerpt, &transcript.output).unwrap();
+    world.arena.act(&server, Act::Contradict(Box::new(evidence))).unwrap();
+}
+
+fn duties(world: &World, party: &Identity, scope: &Scope) -> Vec<Duty> {
+    let query = Query::Duties { party: party.key(), scope: scope.clone() };
+    let Reply::Duties(page) = world.arena.rules.query(&query) else { unreachable!() };
+    page.items
+}
+
+/// Answers a lone party's queries, and gives its other requests.
+fn requests<D: Docket>(world: &World, side: &mut Side<D>) -> Vec<Request> {
+    let mut rest = vec![];
+    while let Some(request) = side.docket.poll_request() {
+        match request {
+            Request::Reread(party, scope) => {
+                side.docket.handle_duties(party, &scope, duties(world, &side.parties[0], &scope));
+            }
+            request => rest.push(request),
+        }
+    }
+    rest
+}
+
+fn picks_asked_for(world: &World, side: &mut Side<Prosecution>) -> Vec<(u64, Option<SequenceNo>)> {
+    let pick = |request| match request {
+        Request::Respond(_, duty) => Some((duty.answer.0, duty.sequence)),
+        _ => None,
+    };
+    let mut picks: Vec<_> = requests(world, side).into_iter().filter_map(pick).collect();
+    picks.sort_by_key(|&(_, sequence)| sequence);
+    picks
+}
+
+/// A watcher whose challenges of every answer have been acknowledged.
+fn in_play(world: &mut World) -> Side<Prosecution> {
+    let mut watcher = watchers(world, 1);
+    watcher.challenge(&world.transcripts);
+    watcher.step(world, &[]);
+    watcher
+}
+
+#[test]
+fn picks_have_the_same_order_by_the_feed_as_after_a_restart() {
+    let mut world = World::new(0, 4, 0);
+    let mut watcher = in_play(&mut world);
+    [3, 1, 2, 0].into_iter().for_each(|answer| dissect(&mut world, answer));
+    watcher.hear(&world.tick());
+    let heard = picks_asked_for(&world, &mut watcher);
+    assert_eq!(Vec::from_iter(heard.iter().map(|pick| pick.0)), [3, 1, 2, 0]);
+    let mut restarted = watchers(&mut world, 1);
+    assert_eq!(picks_asked_for(&world, &mut restarted), heard);
+}
+
+#[test]
+fn a_latecomers_pick_is_counted_from_its_challenge_in_whatever_order_the_news_comes() {
+    for is_acknowledgement_lost in [false, true] {
+        let mut world = World::new(0, 3, 0);
+        let mut watcher = watchers(&mut world, 1);
+        watcher.challenge(&world.transcripts[1..]);
+        watcher.step(&mut world, &[]);
+        let (accomplice, answer) = (world.arena.enlist("accomplice"), AnswerNo(0));
+        world.arena.act(&accomplice, Act::Challenge { answer }).unwrap();
+        dissect(&mut world, 0);
+        dissect(&mut world, 2);
+        watcher.challenge(&world.transcripts[..1]);
+        let (party, mut acts) = watcher.docket.poll_acts().unwrap();
+        let mut outcome = world.arena.rules.act(watcher.parties[0].key(), &acts[0]);
+        if is_acknowledgement_lost {
+            outcome = world.arena.rules.act(watcher.parties[0].key(), &acts[0]);
+        }
+        dissect(&mut world, 1);
+
+        watcher.hear(&world.tick());
+        let seal =
+            |done: tollgate_protocol::Done| done.seal(world.arena.genesis.cluster, &accomplice);
+        watcher.docket.handle_outcome(party, acts.remove(0), outcome.map(seal));
+        watcher.docket.handle_time(world.now().after(200));
+        let picks = picks_asked_for(&world, &mut watcher);
+        assert_eq!(Vec::from_iter(picks.iter().map(|pick| pick.0)), [2, 0, 1]);
+    }
+}
+
+#[test]
+fn a_pick_that_is_worked_out_ahead_of_its_game_has_no_number_until_the_game_gets_there() {
+    let mut world = World::new(0, 1, 0);
+    let (mut server, mut leader) = (world.defence(), watchers(&mut world, 1));
+    let mut late = world.prosecution("late", 1, leader.strategy.clone());
+    leader.challenge(&world.transcripts);
+    while server.sent.len() < 3 {
+        step(&mut world, &mut server, &mut [&mut leader, &mut late]);
+    }
+    late.challenge(&world.transcripts);
+    late.step(&mut world, &[]);
+    let is_owed = |request: &Request| match request {
+        Request::Respond(_, duty) => Some(duty.sequence.is_some()),
+        _ => None,
+    };
+    let asked: Vec<_> = late.served.iter().filter_map(is_owed).collect();
+    assert_eq!(asked[..2], [true, false]);
+}
+
+#[test]
+fn work_on_answers_that_were_settled_in_a_gap_is_dropped_on_both_sides() {
+    let mut world = World::new(0, 3, 0);
+    let (mut watcher, mut server) = (in_play(&mut world), world.defence());
+    dissect(&mut world, 0);
+    let events = world.tick();
+    watcher.hear(&events);
+    server.hear(&events);
+    assert_eq!(picks_asked_for(&world, &mut watcher).len(), 1);
+    requests(&world, &mut server);
+
+    [0, 1].into_iter().for_each(|answer| contradict(&mut world, answer));
+    let now = world.now().after(200);
+    watcher.docket.handle_gap(now);
+    server.docket.handle_gap(now);
+    assert!(requests(&world, &mut watcher).contains(&Request::Close(AnswerNo(0), None)));
+    let of_server = requests(&world, &mut server);
+    assert!(of_server.contains(&Request::Close(AnswerNo(1), None)));
+    assert!(!of_server.contains(&Request::Close(AnswerNo(2), None)));
+}
+
+#[test]
+fn a_reply_that_a_verdict_has_overtaken_brings_no_work_on_either_side() {
+    let mut world = World::new(0, 2, 0);
+    in_play(&mut world);
+    dissect(&mut world, 0);
+    let (mut watcher, mut server) = (watchers(&mut world, 1), world.defence());
+    let scope = Scope::From(AnswerNo(0));
+    let [picks, dissections] =
+        [&watcher.parties[0], &world.server].map(|it| duties(&world, it, &scope));
+    world.tick();
+    [0, 1].into_iter().for_each(|answer| contradict(&mut world, answer));
+    let events = world.tick();
+    watcher.hear(&events);
+    server.hear(&events);
+    watcher.docket.handle_duties(PartyNo(0), &scope, picks);
+    server.docket.handle_duties(PartyNo(0), &scope, dissections);
+    let mut all = iter::chain(requests(&world, &mut watcher), requests(&world, &mut server));
+    assert!(!all.any(|request| matches!(request, Request::Respond(..))));
+}

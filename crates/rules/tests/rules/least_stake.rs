@@ -1,0 +1,124 @@
+//! Nothing that an opponent does stops a party with the least stake from being bonded.
+
+use tollgate_protocol::{
+    Act, AnswerNo, By, Contradiction, Credits, Excerpt, Refusal, Status, Terms,
+};
+
+use crate::courtroom::*;
+use crate::toy::{OUTPUT, Run};
+
+/// A courtroom in which `party` has the least stake.
+fn with_least_stake(party: Party, parties: u32) -> Courtroom {
+    let mut room = Courtroom::with(SETTINGS, parties);
+    room.must(party, Act::Unstake { total: STAKE - Terms::default().min_stake });
+    room
+}
+
+/// The server signs a token that its claim lacks, and hands that in itself.
+fn contradict(room: &mut Courtroom, answer: AnswerNo) {
+    let excerpt = Excerpt { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
+    let evidence = Contradiction::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
+    room.must(SERVER, Act::Contradict(Box::new(evidence.unwrap())));
+    room.wait(0);
+}
+
+/// The watcher has paid for every round, and a crowd of accomplices has paid more than the reward.
+fn drain_watcher(room: &mut Courtroom, parties: u32) {
+    let lie = Run::lying(4, 4);
+    let answer = room.sell(&lie);
+    room.challenge(WATCHER, answer);
+    room.play_to_proof(answer, &lie, (WATCHER, &Run::honest()));
+    (RIVAL.0..parties).for_each(|accomplice| room.challenge(Party(accomplice), answer));
+    contradict(room, answer);
+}
+
+#[test]
+fn a_watcher_may_challenge_again_while_its_first_game_is_stalled() {
+    let mut room = with_least_stake(WATCHER, 5);
+    for _ in 0..3 {
+        let answer = room.sell(&Run::lying(4, 4));
+        room.challenge(WATCHER, answer);
+    }
+}
+
+#[test]
+fn a_cheater_who_contradicts_its_own_lie_repays_the_watchers_fees_before_the_user_is_rewarded() {
+    let mut room = with_least_stake(WATCHER, 5);
+    let lie = Run::lying(4, 4);
+    let answer = room.sell(&lie);
+    room.challenge(WATCHER, answer);
+    room.play_to_proof(answer, &lie, (WATCHER, &Run::honest()));
+    let fees = -room.gain(WATCHER);
+    contradict(&mut room, answer);
+    let collateral = room.answer(answer).collateral;
+    assert_eq!(room.gain(WATCHER), 0);
+    assert_eq!(room.gain(USER), (collateral - collateral.percent(50)).0 as i64 - fees);
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_cheater_who_times_out_against_an_accomplice_repays_the_watchers_fees_too() {
+    let mut room = with_least_stake(WATCHER, 5);
+    let lie = Run::lying(19, 0);
+    let answer = room.sell(&lie);
+    [RIVAL, WATCHER].into_iter().for_each(|party| room.challenge(party, answer));
+    room.make_move(SERVER, answer, &lie);
+    room.make_move(RIVAL, answer, &Run::lying(0, 5));
+    room.make_move(WATCHER, answer, &Run::honest());
+    room.wait_until(room.deadline(SERVER, answer).after(1));
+    assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
+    assert!(room.gain(RIVAL) > 0, "the defeat was on the accomplice's way");
+    assert_eq!(room.gain(WATCHER), 0);
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_crowd_that_outspends_the_reward_loses_far_more_than_the_watcher_and_leaves_it_bonded() {
+    for parties in [30, 60, 300] {
+        let mut room = with_least_stake(WATCHER, parties);
+        drain_watcher(&mut room, parties);
+        let attackers = (RIVAL.0..parties).map(Party).chain([SERVER, USER]);
+        let (cost, harm) = (-attackers.map(|it| room.gain(it)).sum::<i64>(), -room.gain(WATCHER));
+        assert!(cost >= 7 * harm, "{parties} parties paid {cost} to take {harm}");
+        room.restart();
+        assert!(room.account(WATCHER).is_bonded);
+        room.assert_at_rest();
+    }
+}
+
+#[test]
+fn fees_stop_counting_as_stake_once_their_payer_unstakes() {
+    let mut room = with_least_stake(WATCHER, 300);
+    drain_watcher(&mut room, 300);
+    let harm = Credits(-room.gain(WATCHER) as u64);
+    assert!(harm > Credits(1));
+    let funds = room.account(WATCHER).funds;
+    room.must(WATCHER, Act::Stake { total: funds.total_staked + harm });
+    room.must(WATCHER, Act::Unstake { total: funds.total_unstaked + Credits(1) });
+    assert!(!room.account(WATCHER).is_bonded);
+}
+
+#[test]
+fn the_fees_of_a_lost_game_do_not_count_as_stake() {
+    let mut room = with_least_stake(RIVAL, 5);
+    room.must(RIVAL, Act::Stake { total: STAKE + room.quote().bond });
+    let honest = Run::honest();
+    let [first, second] = [(); 2].map(|()| room.sell(&honest));
+    room.challenge(RIVAL, first);
+    room.play_out(first, &[(SERVER, &honest), (RIVAL, &Run::lying(4, 4))]);
+    let refusal = room.refusal(RIVAL, &Act::Challenge { answer: second });
+    assert!(matches!(refusal, Refusal::NotBonded { .. }));
+}
+
+#[test]
+fn a_server_is_bonded_during_and_after_a_false_challenge() {
+    let mut room = with_least_stake(SERVER, 5);
+    let honest = Run::honest();
+    let answer = room.sell(&honest);
+    room.challenge(RIVAL, answer);
+    room.sell(&honest);
+    room.play_out(answer, &[(SERVER, &honest), (RIVAL, &Run::lying(4, 4))]);
+    room.sell(&honest);
+    room.wait(SETTINGS.challenge_window_ms);
+    assert_eq!(room.account(SERVER).funds.stake, Terms::default().min_stake);
+}
