@@ -25,6 +25,7 @@ and [rejoining](rejoining.md).
 | [floor-speed](floor-speed.md) | How slow an honest party may be |
 | [log-time](log-time.md) | A clock that stalls and floods cannot cheat |
 | [bonds](bonds.md) | What is locked, burned and rewarded |
+| [least-stake](least-stake.md) | Why winning cannot unbond a watcher |
 | [dispute-memory](dispute-memory.md) | Paging games, so that no challenge is refused for want of room |
 
 | The judge | |
@@ -45,6 +46,7 @@ and [rejoining](rejoining.md).
 | [moving-replicas](moving-replicas.md) | How parties learn that a replica has a new address |
 | [client-failover](client-failover.md) | Finding a replica that works, without a clock |
 | [players-and-dockets](players-and-dockets.md) | Playing thousands of games at once |
+| [order-of-work](order-of-work.md) | Keeping deadlines without knowing them |
 | [staggered-moves](staggered-moves.md) | Why most challengers can wait |
 | [selling](selling.md) | How a server batches buyers, and what it keeps |
 | [unclaimable-orders](unclaimable-orders.md) | What a buyer can make a server risk |

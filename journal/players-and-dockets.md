@@ -40,6 +40,8 @@ the game has said that it is astray.
 
 ## The order of work
 
+A challenger's deadlines were guessed when this was written. [order-of-work](order-of-work.md) says what replaced that.
+
 Deadlines grow with the work owed, so in a storm earliest-deadline-first is first-in-first-out: every
 answer gets round 1 before any gets round 2. All traces are then live at once, and a cache that is too
 small for them misses every time.
