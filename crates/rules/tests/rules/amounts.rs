@@ -104,7 +104,7 @@ fn a_fee_is_burned_for_a_challenge_and_for_each_dissection_that_a_game_is_first_
 }
 
 #[test]
-fn a_lost_collateral_is_burned_in_part_and_repays_the_leader_and_is_then_shared() {
+fn a_lost_collateral_is_burned_in_part_and_repays_the_fees_and_is_then_shared() {
     let (mut room, Amounts { fee, collateral, .. }) = priced();
     let (honest, lie) = (Run::honest(), Run::lying(6, 9));
     let answer = room.sell(&lie);
@@ -113,8 +113,8 @@ fn a_lost_collateral_is_burned_in_part_and_repays_the_leader_and_is_then_shared(
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
 
     let rounds = u64::from(room.answer(answer).games.items[0].rounds);
-    let share = (collateral - collateral * 30 / 100 - rounds * fee) / 2;
-    assert_eq!([WATCHER, RIVAL].map(|party| room.gain(party) as u64), [share, share - fee]);
+    let share = (collateral - collateral * 30 / 100 - (rounds + 1) * fee) / 2;
+    assert_eq!([WATCHER, RIVAL].map(|party| room.gain(party) as u64), [share, share]);
     assert_eq!(-room.gain(SERVER) as u64, collateral);
     room.assert_at_rest();
 }
