@@ -55,7 +55,7 @@ fn next(queue: &Mutex<Queue>) -> Option<Job> {
     queue.jobs.pop_front()
 }
 
-fn forge(cheat: &Cheat, Job { id, order, prompt, progress }: Job) {
+fn forge(cheat: &Cheat, Job { id, order, prompt, progress, .. }: Job) {
     let Forgery { streamed, output, cache_root, trace, .. } =
         cheat.forge(id, &order.task, &prompt).expect("a plan does not change its mind");
     let _ = progress.send(Progress::Tokens(streamed));

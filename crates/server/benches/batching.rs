@@ -64,8 +64,13 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
     let mut answers = 0;
     while Instant::now() < end {
         let (progress, mut reports) = mpsc::unbounded_channel();
-        let job =
-            Job { id: AnswerId([0; 32]), order: order.clone(), prompt: prompt.clone(), progress };
+        let job = Job {
+            id: AnswerId([0; 32]),
+            order: order.clone(),
+            prompt: prompt.clone(),
+            progress,
+            is_paused: Arc::default(),
+        };
         if !runner.start(job) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }

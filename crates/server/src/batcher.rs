@@ -25,6 +25,9 @@ const LANE_BACKLOG_US: u64 = 10_000_000;
 /// small model is more than a token does.
 const REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
+/// How often a lane whose runs are all paused looks at them again.
+const PAUSE: Duration = Duration::from_millis(10);
+
 /// Runs orders on a model. Its threads end when it is dropped and their runs are done.
 pub struct Batcher {
     floor: FloorSpeed,
@@ -109,12 +112,15 @@ fn work(engine: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, load: &Load) {
         if slots.is_empty() {
             return;
         }
-        // Prompts get a batch's worth of room on top of the decoding, so neither starves the other.
-        let positions = slots.len() + engine.batch_positions() - 1;
-        engine.advance(
-            &mut slots.iter_mut().map(|slot| &mut slot.run).collect::<Vec<_>>(),
-            positions,
-        );
+        let unpaused = slots.iter_mut().filter(|slot| !slot.job.is_paused.load(Ordering::Relaxed));
+        let mut runs: Vec<_> = unpaused.map(|slot| &mut slot.run).collect();
+        if runs.is_empty() {
+            std::thread::sleep(PAUSE);
+        } else {
+            // Prompts get a batch's worth of room on top of the decoding, so neither starves the other.
+            let positions = runs.len() + engine.batch_positions() - 1;
+            engine.advance(&mut runs, positions);
+        }
 
         let now = Instant::now();
         slots.iter_mut().for_each(|slot| slot.report(now));

@@ -1,6 +1,7 @@
 //! The seam between selling and computing. Honest threads, a simulator and a cheater all fit it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use tokio::sync::mpsc;
 use tollgate_player::Trace;
@@ -22,6 +23,8 @@ pub struct Job {
     pub prompt: Arc<[Token]>,
     /// Once this is closed, nobody needs the run.
     pub progress: mpsc::UnboundedSender<Progress>,
+    /// While this is set, the server's defence needs the processors.
+    pub is_paused: Arc<AtomicBool>,
 }
 
 /// What a run has come to.

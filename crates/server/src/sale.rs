@@ -1,10 +1,13 @@
 //! One order, from its admission to its receipt.
 
+use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Excerpt, Fund,
     Lengths, Order, Receipt, Refusal, Side, Signed, Token, Transcript,
@@ -180,11 +183,18 @@ impl Sale {
     ) -> Result<Finished, Decline> {
         let (progress, mut reports) = mpsc::unbounded_channel();
         let (order, prompt) = (self.order.body.clone(), self.prompt.clone());
-        if !self.shared.config.runner.start(Job { id: self.id, order, prompt, progress }) {
+        let is_paused = Arc::<AtomicBool>::default();
+        let job = Job { id: self.id, order, prompt, progress, is_paused: is_paused.clone() };
+        if !self.shared.config.runner.start(job) {
             return Err(BUSY);
         }
         let (mut streamed, mut ready) = (0, vec![]);
-        while reports.recv_many(&mut ready, usize::MAX).await > 0 {
+        let mut pausing = pin!(self.pause_for_defence(&is_paused));
+        while tokio::select! {
+            biased;
+            count = reports.recv_many(&mut ready, usize::MAX) => count > 0,
+            never = &mut pausing => match never {},
+        } {
             let (mut tokens, mut finished) = (vec![], None);
             for report in ready.drain(..) {
                 match report {
@@ -211,6 +221,20 @@ impl Sale {
             room.merge(more.inspect_err(|_| cost.unpaid_tokens = positions.into())?);
         }
         Err(BUSY)
+    }
+
+    /// Deadlines are set for a whole processor, and buyers choose how long their runs are. So a run
+    /// shares the processors with the defence for no longer than a new order would wait.
+    async fn pause_for_defence(&self, is_paused: &AtomicBool) -> Infallible {
+        let advocate = &self.shared.config.advocate;
+        loop {
+            sleep(ADVOCATE_PATIENCE / 2).await;
+            if timeout(ADVOCATE_PATIENCE / 2, advocate.idle()).await.is_err() {
+                is_paused.store(true, Ordering::Relaxed);
+                advocate.idle().await;
+                is_paused.store(false, Ordering::Relaxed);
+            }
+        }
     }
 
     fn room_for(&self, positions: u32) -> Result<SemaphorePermit<'_>, Decline> {

@@ -4,6 +4,7 @@ use std::fs;
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -232,6 +233,45 @@ async fn a_server_that_owes_a_move_sells_nothing_until_it_has_made_it() {
 
     tokio::task::spawn_blocking(defence).await.unwrap();
     buy().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
+    let square = Square::open().await;
+    let (user, provider) = (square.party(PLENTY).await, square.provider("server").await);
+    let (sender, mut work) = mpsc::unbounded_channel();
+    let setup = Setup { workers: Arc::new(Held(sender)), ..square.setup() };
+    let party = square.client.party(provider.identity.clone());
+    let advocate = Advocate::defend(&square.client, vec![party], setup);
+    let mut config = Config { advocate, ..square.config(&provider) };
+    let mut runs = Runs::hold(&mut config);
+    let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+    let listing = square.list("server", &provider.identity, server.clone());
+    let sell = || {
+        let (server, order) = (server.clone(), square.order(&user, &listing, |_| {}));
+        tokio::spawn(async move { deliveries(&server, &order).await.pop() })
+    };
+    let (first, job) = (sell(), runs.next().await);
+    runs.release(job);
+    let Some(Delivery::Receipt(receipt)) = first.await.unwrap() else { panic!("nothing was sold") };
+
+    let (second, job) = (sell(), runs.next().await);
+    let challenger = square.client.party(square.party(PLENTY).await);
+    challenger.stake(PLENTY).await.unwrap();
+    challenger.act(Act::Challenge { answer: receipt.body.answer }).await.unwrap();
+    let defence = work.recv().await.unwrap();
+    eventually("the run is paused", async || job.is_paused.load(Ordering::Relaxed)).await;
+    runs.release(job);
+    // The lanes go on with other work, and leave this run alone.
+    let (progress, mut reports) = mpsc::unbounded_channel();
+    let order = square.order(&user, &listing, |_| {}).body;
+    let prompt = PROMPT.into();
+    runs.release(Job { id: receipt.body.id, order, prompt, progress, is_paused: Arc::default() });
+    while reports.recv().await.is_some() {}
+    assert!(!second.is_finished());
+
+    tokio::task::spawn_blocking(defence).await.unwrap();
+    assert!(matches!(second.await.unwrap(), Some(Delivery::Receipt(_))));
 }
 
 #[tokio::test(flavor = "multi_thread")]
