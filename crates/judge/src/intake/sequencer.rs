@@ -188,7 +188,7 @@ impl Proposer {
 
     async fn propose_entry(&mut self, term: u64) -> bool {
         let (mut batches, mut weight) = (vec![], 0);
-        while weight < ENTRY_WEIGHT
+        while weight < self.pipeline.entry_weight()
             && let Some(batch) = self.shared.queue.pop()
         {
             weight += batch.weight;
@@ -238,7 +238,7 @@ impl Proposer {
         }
         if let Some(Landing { result: Ok(applied), delays }) = landed {
             if let Some(delays) = delays {
-                self.pipeline.handle_applied(delays);
+                self.pipeline.handle_applied(flight.weight, delays);
             }
             let in_log_us = flight.proposed_at.elapsed().as_micros() as u64;
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {

@@ -17,8 +17,8 @@ pub(crate) struct Landing<T> {
 pub(crate) struct Delays {
     /// From being proposed until it was committed.
     pub trip: Duration,
-    /// From then until it had been applied.
-    pub wait: Duration,
+    pub committed_at: Instant,
+    pub applied_at: Instant,
 }
 
 /// `openraft`'s own can report the commit too, but only by waking someone for it.
@@ -41,7 +41,11 @@ impl<T: Send + 'static> openraft::raft::responder::Responder<Types, T> for Respo
     }
 
     fn on_complete(self, result: T) {
-        let delays = |at: Instant| Delays { trip: at - self.proposed_at, wait: at.elapsed() };
+        let delays = |committed_at: Instant| Delays {
+            trip: committed_at - self.proposed_at,
+            committed_at,
+            applied_at: Instant::now(),
+        };
         let _ = self.landing.send(Landing { result, delays: self.committed_at.map(delays) });
     }
 }
