@@ -125,8 +125,9 @@ impl Replica {
         let (leading, leadership) = watch::channel(Leadership::default());
         let forwarder = Forwarder::default();
         let (reads, reading) = Reads::new(id, raft.clone(), peers.clone(), leadership.clone());
-        let sequencer = Sequencer::new(machine.clone());
-        halt.spawn(forwarder.clone().run(peers.clone(), leadership.clone()));
+        let intake = Intake::new(forwarder.clone());
+        let sequencer = Sequencer::new(machine.clone(), &intake);
+        halt.spawn(forwarder.run(peers.clone(), leadership.clone()));
         halt.spawn(reading);
         halt.spawn(sequencer.clone().run(id, raft.clone(), leadership.clone()));
 
@@ -134,7 +135,7 @@ impl Replica {
             id,
             judge: config.judge,
             rejoin: Rejoin::new(id, host.boot, raft.clone(), peers.clone(), machine.clone()),
-            intake: Intake::new(forwarder),
+            intake,
             sequencer,
             reads,
             uplink: Uplink::default(),

@@ -78,23 +78,19 @@ impl Settings {
         Ok(())
     }
 
-    /// The log time in which a bonded party is sure to be served this much [cost](Batch::cost).
+    /// The log time in which a bonded party is sure to be served a batch of this [cost](Batch::cost).
+    /// No batch counts for less than a tick, so a sender that keeps two in flight gets its full rate.
     pub fn service_time(&self, cost: u64) -> Work {
-        Work(
-            self.max_tick_ms
-                .saturating_mul(1000)
-                .saturating_mul(cost)
-                .div_ceil(Batch::GUARANTEED_COST),
-        )
+        let tick_us = self.max_tick_ms.saturating_mul(1000);
+        Work(tick_us.max(tick_us.saturating_mul(cost).div_ceil(Batch::GUARANTEED_COST)))
     }
 
     /// The log time that it takes to get a move of `bytes` to a judge that is overloaded, and so
-    /// serves only the guaranteed rate: its part of a full batch of such moves. A sender may have
-    /// credit for as few as two batches, so no batch counts for less than a tick.
+    /// serves only the guaranteed rate: its part of a full batch of such moves.
     pub fn delivery(&self, bytes: usize) -> Work {
         let moves = (Batch::ROOM / Batch::room_for(bytes).min(Batch::ROOM)) as u64;
         let cost = Batch::SIGNATURE_COST + moves * Batch::cost_for(bytes);
-        Work(self.service_time(cost.max(Batch::GUARANTEED_COST)).0.div_ceil(moves))
+        Work(self.service_time(cost).0.div_ceil(moves))
     }
 }
 

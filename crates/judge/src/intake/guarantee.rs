@@ -21,7 +21,7 @@ pub struct Guarantees(Arc<Mutex<State>>);
 
 struct State {
     settings: Settings,
-    /// As of the last tick that was considered.
+    /// The log time at which a batch that is proposed now will be applied.
     now: LogTime,
     accounts: BTreeMap<Flow, Account>,
     taken: u64,
@@ -63,13 +63,13 @@ impl Guarantees {
         Some(Hold { guarantees: self.clone(), flow, number, cost })
     }
 
-    /// When the oldest hold was taken that keeps the clock from moving on from `now`.
-    pub fn oldest_hold(&self, now: LogTime) -> Option<Instant> {
+    /// The flows that keep the clock from moving on from `now`, each with its oldest hold's time.
+    pub fn arrears(&self, now: LogTime) -> Vec<(Flow, Instant)> {
         let mut state = self.0.lock();
         state.now = now;
         state.accounts.retain(|_, it| !it.holds.is_empty() || it.paid_until > now);
-        let due = state.accounts.values().filter(|account| account.paid_until <= now);
-        due.filter_map(|account| account.holds.values().next().copied()).min()
+        let due = state.accounts.iter().filter(|(_, account)| account.paid_until <= now);
+        due.filter_map(|(&flow, account)| Some((flow, *account.holds.values().next()?))).collect()
     }
 }
 
@@ -79,12 +79,13 @@ impl Drop for Hold {
         let account = accounts.get_mut(&self.flow).expect("an account with a hold is kept");
         account.holds.remove(&self.number);
         // A tick may have passed the time that was paid for, and the rest of its step is still owed.
-        // But service beyond the guarantee runs up no debt, and a full batch of picks must not keep
-        // the next move waiting for long.
+        // But service beyond the guarantee runs up no debt.
         let from =
             account.paid_until.clamp(LogTime(now.0.saturating_sub(settings.max_tick_ms)), *now);
-        let paid_ms = settings.service_time(self.cost).0 / 1000;
-        account.paid_until = from.after(paid_ms.min(settings.response_window_ms / 4));
+        // A full batch of picks must not keep its owner's next move waiting for long.
+        let paid_ms =
+            (settings.service_time(self.cost).0 / 1000).min(settings.response_window_ms / 4);
+        account.paid_until = from.after(paid_ms);
     }
 }
 
@@ -104,7 +105,7 @@ mod tests {
         let mut holds = VecDeque::from([(); 2].map(|()| guarantees.hold(FLOW, cost)));
         let mut served = 0;
         for now in (0..10_000).step_by(step_ms as usize).map(LogTime) {
-            while guarantees.oldest_hold(now).is_some() {
+            while !guarantees.arrears(now).is_empty() {
                 holds.pop_front();
                 holds.push_back(guarantees.hold(FLOW, cost));
                 served += 1;
@@ -130,6 +131,6 @@ mod tests {
         let guarantees = Guarantees::new(Settings::default());
         (0..10_000).for_each(|_| drop(guarantees.hold(FLOW, Batch::GUARANTEED_COST)));
         let _waiting = guarantees.hold(FLOW, Batch::GUARANTEED_COST);
-        assert!(guarantees.oldest_hold(LogTime(Settings::default().max_tick_ms)).is_some());
+        assert_eq!(guarantees.arrears(LogTime(Settings::default().max_tick_ms)).len(), 1);
     }
 }

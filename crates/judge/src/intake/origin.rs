@@ -2,7 +2,8 @@
 //!
 //! Until its signature has been checked a batch could be anyone's, so the name on it cannot decide
 //! its place in a queue. Its connection does. A connection belongs to the bonded party whose ticket
-//! it has shown, or else to the first that has signed on it. All that it carries comes out of that party's share.
+//! it has shown, or else to the first that has signed on it. All that it carries comes out of that
+//! party's share.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

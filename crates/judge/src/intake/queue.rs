@@ -3,12 +3,13 @@
 //! It is self-clocked fair queueing, on two levels: between classes by weight, and inside a class
 //! equally between owners. An item is tagged with the service that its flow will have had once the
 //! item is served, and the lowest tag goes first. So a small item of a quiet owner is served almost
-//! at once, however much the others have waiting.
+//! at once, however much the others have waiting. Items that log time is waiting for are
+//! [expedited](FairQueue::expedite) inside their class, or each tick would wait for a whole round.
 //!
 //! The queue refuses nothing. [Credit](super::credit) bounds what each session has in it, and an
 //! item leaves as soon as nobody waits for its result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,7 +58,8 @@ struct State<T> {
 struct Class<T> {
     items: BTreeMap<Key, Item<T>>,
     flows: BTreeMap<Flow, Backlog>,
-    /// The tag of the item that was served last.
+    expedited: BTreeSet<Key>,
+    /// The tag of the item that was last served in its turn.
     tag: u64,
     /// The service that it has had, divided by its weight.
     served: u64,
@@ -79,7 +81,7 @@ struct Item<T> {
 #[derive(Default)]
 struct Backlog {
     last_tag: u64,
-    items: usize,
+    keys: BTreeSet<Key>,
 }
 
 /// Keeps an item in its queue. Dropping it withdraws the item, if that has yet to be served.
@@ -100,12 +102,20 @@ impl<T> FairQueue<T> {
         }
         let backlog = class.flows.entry(flow).or_default();
         backlog.last_tag = backlog.last_tag.max(class.tag) + cost;
-        backlog.items += 1;
         let key = Key { tag: backlog.last_tag, number: state.pushed };
+        backlog.keys.insert(key);
         class.items.insert(key, Item { flow, cost, queued_at: Instant::now(), value });
         state.pushed += 1;
         state.cost += cost;
         Place { queue: self.clone(), class: flow.class(), key }
+    }
+
+    /// Puts the first item of `flow` ahead of all in their class that are not expedited.
+    pub fn expedite(&self, flow: Flow) {
+        let class = &mut self.0.lock().classes[flow.class()];
+        if let Some(backlog) = class.flows.get(&flow) {
+            class.expedited.extend(backlog.keys.first());
+        }
     }
 
     /// The item whose turn it is.
@@ -113,13 +123,16 @@ impl<T> FairQueue<T> {
         let state = &mut *self.0.lock();
         let heads =
             state.classes.iter().zip(WEIGHTS).enumerate().filter_map(|(at, (class, weight))| {
-                let (&key, item) = class.items.first_key_value()?;
-                Some((class.served + item.cost * (WEIGHT_SCALE / weight), at, key))
+                let &key = class.expedited.first().or(class.items.keys().next())?;
+                Some((class.served + class.items[&key].cost * (WEIGHT_SCALE / weight), at, key))
             });
         let (served, at, key) = heads.min()?;
         state.served = served;
-        state.classes[at].served = served;
-        state.classes[at].tag = key.tag;
+        let class = &mut state.classes[at];
+        class.served = served;
+        if class.expedited.is_empty() {
+            class.tag = key.tag;
+        }
         state.remove(at, key)
     }
 
@@ -151,8 +164,9 @@ impl<T> State<T> {
         let class = &mut self.classes[class];
         let Item { flow, cost, value, .. } = class.items.remove(&key)?;
         let backlog = class.flows.get_mut(&flow).expect("every item is in its flow's backlog");
-        backlog.items -= 1;
-        if backlog.items == 0 {
+        class.expedited.remove(&key);
+        backlog.keys.remove(&key);
+        if backlog.keys.is_empty() {
             class.flows.remove(&flow);
         }
         self.cost -= cost;
@@ -162,7 +176,13 @@ impl<T> State<T> {
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        let class = |_| Class { items: [].into(), flows: [].into(), tag: 0, served: 0 };
+        let class = |_| Class {
+            items: [].into(),
+            flows: [].into(),
+            expedited: [].into(),
+            tag: 0,
+            served: 0,
+        };
         Self(Arc::new(State { classes: WEIGHTS.map(class), served: 0, pushed: 0, cost: 0 }.into()))
     }
 }
@@ -205,6 +225,15 @@ mod tests {
         let _mob = Vec::from_iter((1..=200).map(|n| fill(&queue, party(n, Lane::Moves), FULL, 9)));
         let _quiet = fill(&queue, party(0, Lane::Moves), LONE, 1);
         assert_eq!(queue.pop(), Some(party(0, Lane::Moves)));
+    }
+
+    #[test]
+    fn an_expedited_item_goes_first_and_leaves_the_rest_in_their_order() {
+        let (light, heavy) = (party(0, Lane::Moves), party(1, Lane::Moves));
+        let queue = FairQueue::default();
+        let _places = [fill(&queue, light, LONE, 100), fill(&queue, heavy, FULL, 3)];
+        queue.expedite(heavy);
+        assert_eq!(serve(&queue, 4), [heavy, light, light, light]);
     }
 
     #[test]

@@ -10,14 +10,15 @@ use openraft::type_config::alias::CommittedLeaderIdOf;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{Lane, encode};
+use tollgate_protocol::{Lane, LogTime, encode};
 use tollgate_rules::Entry;
 
 use super::guarantee::{Guarantees, Hold};
 use super::pipeline::{ENTRY_WEIGHT, Pipeline};
 use super::queue::{FairQueue, Flow};
-use super::{Applied, Checked, Fate};
+use super::{Applied, Checked, Fate, Intake};
 use crate::ReplicaId;
+use crate::host::Job;
 use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
 use crate::state::{Command, Machine};
 use crate::ticker::Ticker;
@@ -29,14 +30,17 @@ const SPACING: Duration = Duration::from_millis(2);
 const LIGHT_WEIGHT: u64 = ENTRY_WEIGHT / 16;
 /// How often the tick rule is consulted when nothing else happens.
 const POLL: Duration = Duration::from_millis(4);
-/// How many ticks of no length an entry carries while the rules have chores.
-const CHORE_TICKS: usize = 8;
+/// What a tick of no length takes the rules while they have chores. An entry carries as much of
+/// those as it may of batches.
+const CHORE_WEIGHT: u64 = ENTRY_WEIGHT / 8;
 
 #[derive(Clone)]
 pub struct Sequencer(Arc<Shared>);
 
 struct Shared {
     queue: FairQueue<Waiting>,
+    /// The stage before, where batches can hold the clock too.
+    signatures: FairQueue<Job>,
     guarantees: Guarantees,
     admitted: Notify,
     /// When the proposer means to look again. Its timer can be over a millisecond late.
@@ -52,9 +56,10 @@ pub struct Waiting {
 }
 
 impl Sequencer {
-    pub fn new(machine: Arc<Machine>) -> Self {
+    pub fn new(machine: Arc<Machine>, intake: &Intake) -> Self {
         Self(Arc::new(Shared {
             queue: FairQueue::default(),
+            signatures: intake.signatures.clone(),
             guarantees: Guarantees::new(machine.genesis.settings),
             admitted: Notify::new(),
             again_at: Instant::now().into(),
@@ -71,7 +76,7 @@ impl Sequencer {
         self.0.guarantees.hold(flow, cost)
     }
 
-    /// Stops log time until the result is dropped, on the judge's own account. That is never paid up.
+    /// Stops log time, within a tick, until the result is dropped. It is on the judge's own account.
     pub fn stop_clock(&self) -> impl Send + use<> {
         self.hold(Flow::Bonded(self.0.machine.genesis.judge, Lane::Moves), 0)
     }
@@ -155,8 +160,9 @@ struct Flight {
     fates: Vec<oneshot::Sender<Applied>>,
     proposed_at: Instant,
     weight: u64,
-    has_tick: bool,
-    has_chores: bool,
+    /// The log time that its tick leads to, if it has one.
+    ticks_to: Option<LogTime>,
+    chore_ticks: u64,
 }
 
 async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landed> {
@@ -186,7 +192,16 @@ impl Proposer {
         self.flights.iter().map(|flight| flight.weight).sum()
     }
 
+    fn arrears(&self) -> Vec<(Flow, Instant)> {
+        let ticks_to = self.flights.iter().find_map(|flight| flight.ticks_to);
+        self.shared.guarantees.arrears(ticks_to.unwrap_or_else(|| self.shared.machine.now()))
+    }
+
     async fn propose_entry(&mut self, term: u64) -> bool {
+        for (flow, _) in self.arrears() {
+            self.shared.signatures.expedite(flow);
+            self.shared.queue.expedite(flow);
+        }
         let (mut batches, mut weight) = (vec![], 0);
         while weight < self.pipeline.entry_weight()
             && let Some(batch) = self.shared.queue.pop()
@@ -203,26 +218,27 @@ impl Proposer {
             fates.push(batch.fate);
         }
         let now = Instant::now();
-        let oldest = self.shared.guarantees.oldest_hold(self.shared.machine.now());
+        let oldest = self.arrears().into_iter().map(|(_, since)| since).min();
         let step_ms = self.ticker.poll(now.into_std(), Some(term), oldest.map(Instant::into_std));
         let has_chores = self.shared.machine.progress().borrow().has_chores
-            && !self.flights.iter().any(|flight| flight.has_chores);
-        let chores = std::iter::repeat_n(0, if has_chores { CHORE_TICKS } else { 0 });
-        for step_ms in step_ms.into_iter().chain(chores) {
+            && !self.flights.iter().any(|flight| flight.chore_ticks > 0);
+        let chore_ticks =
+            if has_chores { self.pipeline.entry_weight().div_ceil(CHORE_WEIGHT) } else { 0 };
+        for step_ms in step_ms.into_iter().chain((0..chore_ticks).map(|_| 0)) {
             commands.extend(encode(&Command::Rules(Entry::Tick { step_ms })));
         }
         if commands.is_empty() {
             return false;
         }
         let (responder, landing) = Responder::new();
-        let has_tick = step_ms.is_some();
+        let ticks_to = step_ms.map(|step_ms| self.shared.machine.now().after(step_ms));
         self.flights.push_back(Flight {
             landing,
             fates,
             proposed_at: now,
             weight,
-            has_tick,
-            has_chores,
+            ticks_to,
+            chore_ticks,
         });
         self.proposed_at = now;
         // The cache keeps what it is given, spare capacity included.
@@ -233,12 +249,13 @@ impl Proposer {
 
     fn land(&mut self, landed: Option<Landed>) {
         let flight = self.flights.pop_front().expect("only a flight can land");
-        if flight.has_tick {
+        if flight.ticks_to.is_some() {
             self.ticker.handle_settled();
         }
         if let Some(Landing { result: Ok(applied), delays }) = landed {
             if let Some(delays) = delays {
-                self.pipeline.handle_applied(flight.weight, delays);
+                self.pipeline
+                    .handle_applied(flight.weight + flight.chore_ticks * CHORE_WEIGHT, delays);
             }
             let in_log_us = flight.proposed_at.elapsed().as_micros() as u64;
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
