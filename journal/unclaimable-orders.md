@@ -25,6 +25,9 @@ lower it to risk nothing. An order at a stale price is declined with the right o
 | Ask only about long orders | Saves the query where it costs most, but leaves a second rule to get wrong |
 | **Always ask** | One more linearizable read for each purchase |
 
+Side by side on a busy machine, a purchase's median went from 15 and 17 ms to 19 and 21. That is all of the change since `81b9cd0`, and a debug build against a
+release one, so it only bounds this read's cost.
+
 The queries of funded orders have places of their own, and a spent nonce counts as 512 unpaid tokens, so nobody fills those places for nothing.
 
 ## Every field of an order
