@@ -11,7 +11,7 @@ and `tollgate watcher --threads 1 --cache-mib 0`. The machine was heavily loaded
 
 | | Before | After |
 |---|---|---|
-| Ties, 36 to 44 decoys | Timed out on all three lies | Picks within 1 s, and the allowance is whole; two runs of two |
+| Ties, 36 to 44 decoys | Timed out on all three lies, which became final | Picks within 1 s, and the allowance is whole; two runs of two |
 | Ties, about 70 decoys | Picks after 22 to 33 s | Picks within 12 s, the first look. That run's two batches came in the other order |
 | Unaffordable games | Timed out after 52 s, and the lie became final | Pick after 6 s, behind only the games that it had; overturned |
 

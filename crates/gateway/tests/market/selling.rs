@@ -261,15 +261,21 @@ async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
     challenger.act(Act::Challenge { answer: receipt.body.answer }).await.unwrap();
     let defence = work.recv().await.unwrap();
     eventually("the run is paused", async || job.is_paused.load(Ordering::Relaxed)).await;
-    runs.release(job);
-    // The lanes go on with other work, and leave this run alone.
-    let (progress, mut reports) = mpsc::unbounded_channel();
-    let order = square.order(&user, &listing, |_| {}).body;
-    let prompt = PROMPT.into();
-    runs.release(Job { id: receipt.body.id, order, prompt, progress, is_paused: Arc::default() });
-    while reports.recv().await.is_some() {}
-    assert!(!second.is_finished());
+    // The lanes go on with other work, and leave alone whatever is paused.
+    let start_twin = |is_paused| {
+        let (progress, reports) = mpsc::unbounded_channel();
+        let (order, prompt) = (job.order.clone(), job.prompt.clone());
+        runs.release(Job { id: job.id, order, prompt, progress, is_paused });
+        reports
+    };
+    let paused = start_twin(job.is_paused.clone());
+    for _ in 0..8 {
+        let mut reports = start_twin(Arc::default());
+        while reports.recv().await.is_some() {}
+    }
+    assert!(paused.is_empty());
 
+    runs.release(job);
     tokio::task::spawn_blocking(defence).await.unwrap();
     assert!(matches!(second.await.unwrap(), Some(Delivery::Receipt(_))));
 }
