@@ -311,6 +311,19 @@ async fn an_unacknowledged_claim_takes_4_bytes_a_token_and_512_more_and_survives
     fs::write(outbox.join("00".repeat(32)), b"torn").unwrap();
     (0..5).for_each(|replica| square.judge.restart(replica).unwrap());
     assert_eq!(square.status(id).await, None);
+
+    // A server of another model could not defend the answer, and so must not claim it.
+    let copy = square.dir.path().join("other");
+    let mut other = square.config(&Provider { name: "other".to_owned(), ..provider.clone() });
+    fs::copy(outbox.join(id.to_string()), copy.join(id.to_string())).unwrap();
+    other.manifest.image.root = tokens_root(&[1]);
+    let operator = square.client.party(square.judge.operator().clone());
+    operator.register(other.manifest.clone()).await.unwrap();
+    let other = Server::open(other, vec![provider.clone()]).await.unwrap();
+    eventually("its copy is dropped", async || fs::read_dir(&copy).unwrap().count() == 0).await;
+    assert_eq!(square.status(id).await, None);
+    drop(other);
+
     let _server = Server::open(square.config(&provider), vec![provider]).await.unwrap();
     eventually("the outbox is emptied", async || fs::read_dir(&outbox).unwrap().count() == 0).await;
     assert!(square.status(id).await.is_some());

@@ -5,6 +5,7 @@ mod decoys;
 mod evidence;
 mod explorer;
 mod failover;
+mod floods;
 mod games;
 mod local;
 mod monitoring;
