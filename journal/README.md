@@ -51,6 +51,8 @@ and [rejoining](rejoining.md).
 | [selling](selling.md) | How a server batches buyers, and what it keeps |
 | [unclaimable-orders](unclaimable-orders.md) | What a buyer can make a server risk |
 | [routing](routing.md) | Choosing a server, when anyone can post an offer |
+| [ports](ports.md) | Bounds on every port, and a defence that outlives the sales |
+| [obligations](obligations.md) | Refusing a start that would abandon answers or games |
 | [paying-once](paying-once.md) | Failing over between servers |
 | [watching](watching.md) | What to check when there is too much |
 | [explorer](explorer.md) | Showing a storm without slowing it |

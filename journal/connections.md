@@ -39,7 +39,7 @@ HTTP/2 does not say how much it holds of a stream that is not being read. Chargi
 room for 64 of them. So a session's frames are taken as they come, up to 1 MiB, and only one that is further behind is
 charged for the window.
 
-The ports for peers and for HTTP have the same door, with room for 128 connections.
+The ports for peers and for HTTP have room for up to 128 connections each. [Other roles](ports.md) listen in the same way.
 
 ## What is left
 
