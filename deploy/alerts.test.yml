@@ -107,6 +107,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="LogTimeSlow"}', value: 1}
 
+  - name: a jammed port
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_judge_door_held_clock_seconds{instance="judge"}', values: 0+30x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="PartiesKeptOut"}', value: 1}
+
   - name: slow checks, on a quiet machine and on a noisy one
     interval: 1m
     input_series:

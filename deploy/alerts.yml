@@ -121,6 +121,14 @@ groups:
           summary: Log time runs at less than half speed, so every payment is late
           action: The judge is overloaded, or a disk is slow.
 
+      - alert: PartiesKeptOut
+        expr: rate(tollgate_judge_door_held_clock_seconds[2m]) > 0.1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Bonded parties cannot get in at {{ $labels.instance }}, so it holds log time"
+          action: If parties_crowded_out rises, there are too many. If not, filter the flood, and see that the replica can dial its own port.
+
       - alert: CheckOverLimit
         expr: tollgate_judge_metered_check_seconds > 0.001 or tollgate_judge_disk_reads_in_checks_total > 0
         labels: {severity: warning}

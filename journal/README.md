@@ -36,6 +36,7 @@ and [rejoining](rejoining.md).
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [admission](admission.md) | Who is served under overload |
 | [connections](connections.md) | Whom to hang up on |
+| [bonded-parties-first](bonded-parties-first.md) | Floods at the parties' port: tickets, turns, and a clock that waits |
 | [feed](feed.md) | Telling parties what happened |
 | [backlog](backlog.md) | Fourteen million answers in level memory |
 | [slow-checks](slow-checks.md) | What lands inside the 1 ms, and how to measure it |

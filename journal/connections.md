@@ -44,4 +44,5 @@ The ports for peers and for HTTP have room for up to 128 connections each. [Othe
 ## What is left
 
 There is room for about 3,300 idle parties with a connection each; past that they take turns, which has not been run.
-Socket buffers are the kernel's, and bounded by its `tcp_mem`. The rate of handshakes is not limited.
+Socket buffers are the kernel's, and bounded by its `tcp_mem`.
+Processor time, handshakes and the clock came [later](bonded-parties-first.md), with tickets in place of a first batch and an eighth of the room for strangers.

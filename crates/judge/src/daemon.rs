@@ -194,11 +194,10 @@ fn run(
     let replica = parties.block_on(Replica::start(config, host))?;
 
     let for_peers = Listener::for_few(register(&consensus, listeners.peers)?);
-    let for_parties = register(&lobby, listeners.parties)?;
     let for_http = Listener::for_few(register(&operators, listeners.http)?);
     let open_door = async {
         let door = Door::new(&replica, directory.clone(), &secrets, PARTIES_ROOM_BYTES)?;
-        door.open(for_parties, lobby.handle())
+        door.open(listeners.parties, lobby.handle())
     };
     parties.block_on(open_door).map_err(misconfigured)?;
     let peers = consensus.spawn(serve_peers(

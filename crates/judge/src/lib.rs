@@ -13,7 +13,7 @@
 //! | `halt`, `meters` | how a replica stops, and what it counts |
 //! | `timing` | what each check costs and takes |
 //! | [`host`] | all that the above need from a machine |
-//! | `os`, `daemon`, `door`, `http` | the real machine, the listeners, and who may stay connected |
+//! | `os`, `daemon`, `door`, `http` | the real machine, the listeners, and who gets in first |
 //!
 //! A [`Replica`] is everything above the last row, and runs on any [`Host`]. A [`Daemon`] is one on
 //! this machine, and a [`LocalJudge`] is five of those.

@@ -71,9 +71,9 @@ meters! {
     connections, true, "Connections accepted at the parties' port";
     handshakes, true, "TLS handshakes finished there";
     strangers_refused, true, "Connections without a ticket that found the line for a handshake full";
-    parties_refused, true, "Bonded parties' connections that found their own line, or all parties', full";
+    parties_refused, true, "Bonded parties' connections that were refused because the same party had others waiting for a handshake";
     parties_crowded_out, true, "Bonded parties' connections that were closed because there were too many parties";
-    door_held_clock_ms, true, "Time for which this replica, as leader, held log time because bonded parties could not get in";
+    door_held_clock_ms, false, "Time for which this replica, as leader, held log time because bonded parties could not get in";
     connection_bytes, false, "What parties' connections are charged for holding";
     dispute_bytes, false, "The memory that disputes take";
     largest_check_bytes, false, "The largest act applied";

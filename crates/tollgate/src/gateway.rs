@@ -31,6 +31,9 @@ pub struct Args {
     /// A JSON object that maps each API key to the key file of the user who pays
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
+    /// A key with a stake. Replicas then serve the gateway ahead of strangers, whose floods would slow it
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
     /// The model to offer: tiny, smollm2, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
@@ -54,6 +57,8 @@ pub type ApiKeys = BTreeMap<String, PathBuf>;
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
     let (directory, users) = (link::directory(&args.cluster, None)?, read_users(&args.api_keys)?);
+    let owner = args.key.as_deref().map(read_key).transpose()?;
+    let directory = owner.map(|owner| directory.as_party(&owner)).unwrap_or(directory);
     // A gateway has no weights and so no root: it takes the operator's word for the name.
     let (tokenizer, title) = (Catalog::from_env().tokenizer(&args.model)?, args.model.title());
     tollgate_node::run_probed(args.http, async |probes, stop| {

@@ -8,8 +8,8 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::FutureExt;
+use futures::future::{BoxFuture, select_all};
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -22,10 +22,10 @@ use crate::cluster::tls_name;
 use crate::remote::tuned;
 use crate::{ReplicaId, TicketKey};
 
-/// A flooded port drops some requests to connect, and the kernel would repeat one only after a
-/// second. So further attempts are started beside the first, this far apart.
-const ATTEMPT_SPACING: Duration = Duration::from_millis(150);
-const ATTEMPTS: u32 = 6;
+/// A flooded port's kernel drops some requests to connect, and the hellos of some that it seemed to
+/// grant. TCP would repeat them ever more slowly, so further attempts are started beside the first.
+const ATTEMPT_SPACING: Duration = Duration::from_millis(200);
+const ATTEMPTS: u32 = 10;
 
 /// Connects to `replica` at `address`, and shows a ticket if there is a `key` to make one with.
 pub(crate) async fn channel(
@@ -39,9 +39,11 @@ pub(crate) async fn channel(
     let endpoint = endpoint.origin(format!("https://{address}").parse()?);
     let (name, address) = (ServerName::try_from(tls_name(replica))?, Arc::<str>::from(address));
     let connector = tower::service_fn(move |_| {
-        let socket = Socket::open(address.clone(), replica, key.clone());
-        let (tls, name) = (tls.clone(), name.clone());
-        async move { tls.connect(name, socket.await?).await.map(TokioIo::new) }
+        first_attempt(|| {
+            let socket = Socket::open(address.clone(), replica, key.clone());
+            let (tls, name) = (tls.clone(), name.clone());
+            async move { tls.connect(name, socket.await?).await }
+        })
     });
     Ok(endpoint.connect_with_connector(connector).await?)
 }
@@ -55,8 +57,22 @@ pub fn channel_with_tickets(
     key: Option<TicketKey>,
 ) -> Channel {
     let address = Arc::<str>::from(address);
-    let connect = move |_| Socket::open(address.clone(), replica, key.clone()).map_ok(TokioIo::new);
+    let connect = move |_| first_attempt(|| Socket::open(address.clone(), replica, key.clone()));
     endpoint.connect_with_connector_lazy(tower::service_fn(connect))
+}
+
+/// What comes of whichever attempt ends first.
+fn first_attempt<T: 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
+    attempt: impl Fn() -> F,
+) -> BoxFuture<'static, io::Result<TokioIo<T>>> {
+    let delayed = |number| match number {
+        0 => attempt().boxed(),
+        _ => {
+            let attempt = attempt();
+            sleep(number * ATTEMPT_SPACING).then(|()| attempt).boxed()
+        }
+    };
+    select_all((0..ATTEMPTS).map(delayed)).map(|(first, ..)| first.map(TokioIo::new)).boxed()
 }
 
 /// Puts a ticket in front of the first thing written, which is the TLS hello.
@@ -77,15 +93,7 @@ impl Socket {
         replica: ReplicaId,
         key: Option<TicketKey>,
     ) -> io::Result<Self> {
-        let address = &*address;
-        let attempt = |number| async move {
-            if number > 0 {
-                sleep(number * ATTEMPT_SPACING).await;
-            }
-            TcpStream::connect(address).await
-        };
-        let mut attempts: FuturesUnordered<_> = (0..ATTEMPTS).map(attempt).collect();
-        let stream = attempts.next().await.expect("there is at least one attempt")?;
+        let stream = TcpStream::connect(&*address).await?;
         stream.set_nodelay(true)?;
         Ok(Self { stream, replica, key, opening: Bytes::new() })
     }

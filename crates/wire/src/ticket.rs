@@ -60,7 +60,7 @@ impl TicketKey {
     }
 
     fn derive(party: PartyKey, shared: [u8; 32]) -> Self {
-        Self { party, secret: blake3::derive_key("tollgate ticket v1", &encode(&(party, shared))) }
+        Self { party, secret: blake3::derive_key("tollgate 1 ticket", &encode(&(party, shared))) }
     }
 
     /// `hello`, with a new ticket for `replica` in front of it.

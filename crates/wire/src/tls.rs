@@ -14,7 +14,7 @@ use crate::{Cluster, ReplicaSecrets};
 
 const HTTP2: &[u8] = b"h2";
 
-/// By default a client begins with P-384, which costs a replica some twenty times as much as X25519.
+/// By default a client begins with P-384, which costs a replica many times as much as X25519.
 fn provider() -> CryptoProvider {
     #[expect(deprecated, reason = "it has no post-quantum key exchange, and is what tonic uses")]
     let provider = ring::default_provider();

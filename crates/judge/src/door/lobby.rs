@@ -5,11 +5,15 @@
 //! there is no place is hung up on, before any cryptography has been done for it.
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
+use std::net::{IpAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpStream};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, listen, recv};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncReadExt, Interest};
+use tokio::task::coop;
 use tokio::time::sleep;
 use tollgate_listener::Owner;
 use tollgate_wire::Opening;
@@ -23,39 +27,60 @@ const BACKLOG: i32 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 
 impl Door {
-    /// A client speaks as soon as it has connected. One that has not, by the time that half as many
-    /// again as the room holds have come after it, is hung up on.
-    pub(super) async fn accept_all(self: Arc<Self>, socket: TcpListener) {
+    /// A client speaks as soon as it has connected. Of those that have yet to, the oldest is hung up
+    /// on once there have been half as many as the room holds.
+    pub(super) async fn accept_all(self: Arc<Self>, socket: AsyncFd<TcpListener>) {
         // The standard library asks for 128, which a flood fills in a millisecond.
-        let _ = rustix::net::listen(&socket, BACKLOG);
-        let mut latest = VecDeque::new();
+        let _ = listen(&socket, BACKLOG);
+        let (mut silent, mut buffer) = (VecDeque::new(), [0; Opening::MAX_BYTES]);
         loop {
-            let Ok((stream, from)) = socket.accept().await else {
+            coop::consume_budget().await;
+            let Ok((stream, from)) = socket.async_io(Interest::READABLE, TcpListener::accept).await
+            else {
                 sleep(ACCEPT_PAUSE).await;
                 continue;
             };
             self.replica.machine.meters.connections.add(1);
-            latest.push_back(tokio::spawn(self.clone().greet(stream, from.ip())).abort_handle());
-            if latest.len() > self.room.capacity() / 2 {
-                latest.pop_front().inspect(|oldest| oldest.abort());
+            // When the lobby is behind, the bytes are there already, and no task need wait for them.
+            let bytes = match recv(&stream, &mut buffer, RecvFlags::DONTWAIT) {
+                Err(Errno::AGAIN) => &[],
+                Ok((0, _)) | Err(_) => continue,
+                Ok((length, _)) => &buffer[..length],
+            };
+            if let Some(opening) = Opening::parse(bytes) {
+                self.line_up(stream, from.ip(), opening);
+                continue;
+            }
+            let waiting = self.clone().wait_for_opening(stream, from.ip(), bytes.to_vec());
+            silent.push_back(tokio::spawn(waiting).abort_handle());
+            if silent.len() > self.room.capacity() / 2 {
+                silent.pop_front().inspect(|oldest| oldest.abort());
             }
         }
     }
 
-    async fn greet(self: Arc<Self>, mut stream: TcpStream, from: IpAddr) -> Option<()> {
+    async fn wait_for_opening(
+        self: Arc<Self>,
+        stream: TcpStream,
+        from: IpAddr,
+        bytes: Vec<u8>,
+    ) -> Option<()> {
+        stream.set_nonblocking(true).ok()?;
+        let mut stream = tokio::net::TcpStream::from_std(stream).ok()?;
         stream.readable().await.ok()?;
-        let opening = Opening::read(&mut stream).await?;
+        let opening = Opening::read(&mut bytes.as_slice().chain(&mut stream)).await?;
+        self.line_up(stream.into_std().ok()?, from, opening)
+    }
+
+    fn line_up(self: &Arc<Self>, stream: TcpStream, from: IpAddr, opening: Opening) -> Option<()> {
         let party = opening.ticket.as_ref().and_then(|ticket| self.tickets.admit(ticket));
-        let address = Owner::at(from);
+        let (address, meters) = (Owner::at(from), &self.replica.machine.meters);
         let Some(place) = self.shares.place_in_line(party.map_or(address, Owner::Party)) else {
-            let meters = &self.replica.machine.meters;
-            let refused =
-                if party.is_some() { &meters.parties_refused } else { &meters.strangers_refused };
-            refused.add(1);
+            party.map_or(&meters.strangers_refused, |_| &meters.parties_refused).add(1);
             return None;
         };
-        let arrival = Arrival { stream: stream.into_std().ok()?, address, opening, place };
-        self.runtime.spawn(self.clone().serve(arrival));
+        stream.set_nonblocking(true).ok()?;
+        self.runtime.spawn(self.clone().serve(Arrival { stream, address, opening, place }));
         Some(())
     }
 }

@@ -22,10 +22,11 @@ mod tests;
 mod tickets;
 
 use std::io;
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::net::TcpListener;
+use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
 use tollgate_listener::{Room, Scheduler};
@@ -75,14 +76,17 @@ impl Door {
         }))
     }
 
-    /// Serves whoever comes to `socket`, until the replica stops. The socket belongs to the runtime
-    /// `lobby`, which should have nothing else to do.
+    /// Serves whoever comes to `socket`, until the replica stops. Connections are accepted on the
+    /// runtime `lobby`, which should have nothing else to do.
     pub fn open(self: &Arc<Self>, socket: TcpListener, lobby: &Handle) -> io::Result<()> {
         let halt = &self.replica.halt;
         halt.spawn(self.clone().report());
         halt.spawn(self.clone().probe(socket.local_addr()?));
         halt.spawn(self.clone().hold_clock_while_crowded());
+        socket.set_nonblocking(true)?;
         let _lobby = lobby.enter();
+        #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]
+        let socket = AsyncFd::new(socket)?;
         halt.spawn(self.clone().accept_all(socket));
         Ok(())
     }

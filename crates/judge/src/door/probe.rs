@@ -25,9 +25,10 @@ const PATIENCE: Duration = Duration::from_millis(300);
 /// A probe gives up, and tries again, about when a client does.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
-/// How long a party that was evicted through no fault of its own has to come back.
-const RETURN: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(50);
+/// For how many polls a party that was evicted through no fault of its own is waited for. They are
+/// counted in place of time, since it cannot come back while this thread is stalled.
+const RETURN_POLLS: u32 = 10;
 
 impl Door {
     /// Keeps dialling `address` whenever this replica leads.
@@ -64,9 +65,10 @@ impl Door {
             sleep(POLL).await;
             if is_crowded() {
                 self.hold_clock_during(async {
-                    sleep(RETURN).await;
-                    while is_crowded() {
-                        sleep(RETURN).await;
+                    let mut quiet_polls = 0;
+                    while quiet_polls < RETURN_POLLS {
+                        sleep(POLL).await;
+                        quiet_polls = if is_crowded() { 0 } else { quiet_polls + 1 };
                     }
                 })
                 .await;

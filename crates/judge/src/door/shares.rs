@@ -34,7 +34,8 @@ pub(super) struct Places {
 /// A place in line for a handshake.
 pub(super) struct Place {
     pub share: Arc<Share>,
-    _permits: [OwnedSemaphorePermit; 2],
+    _own: OwnedSemaphorePermit,
+    _of_side: Option<OwnedSemaphorePermit>,
 }
 
 impl Shares {
@@ -57,14 +58,19 @@ impl Shares {
         })
     }
 
-    /// None if the owner, or its whole side, has too many waiting already.
+    /// None if the owner, or its whole side, has too many waiting already. But there is always one
+    /// place for each party, so none is ever turned away for what others do.
     pub fn place_in_line(&self, owner: Owner) -> Option<Place> {
         let is_party = matches!(owner, Owner::Party(_));
         let side = if is_party { &self.parties_handshakes } else { &self.strangers_handshakes };
-        let of_side = side.clone().try_acquire_owned().ok()?;
+        let take_of_side = || side.clone().try_acquire_owned().ok();
+        // Most of a flood ends here, before a share is made for its address.
+        (is_party || side.available_permits() > 0).then_some(())?;
         let share = self.of(owner);
-        let own = share.handshakes.clone().try_acquire_owned().ok()?;
-        Some(Place { share, _permits: [of_side, own] })
+        let is_party_s_first = is_party && share.handshakes.available_permits() == PARTY_HANDSHAKES;
+        let _of_side = if is_party_s_first { None } else { Some(take_of_side()?) };
+        let _own = share.handshakes.clone().try_acquire_owned().ok()?;
+        Some(Place { share, _own, _of_side })
     }
 }
 
@@ -85,14 +91,19 @@ mod tests {
     }
 
     #[test]
-    fn a_full_line_of_strangers_or_of_one_party_takes_no_other_party_s_place() {
+    fn a_full_line_of_strangers_or_of_parties_takes_no_other_party_s_place() {
         let shares = Shares::new(1200);
         let one_address = Vec::from_iter(std::iter::from_fn(|| shares.place_in_line(stranger(0))));
         let others = Vec::from_iter((1..).map_while(|it| shares.place_in_line(stranger(it))));
         let one_party = Vec::from_iter(std::iter::from_fn(|| shares.place_in_line(party(0))));
         assert_eq!([one_address.len(), others.len(), one_party.len()], [64, 36, 8]);
         assert!(shares.place_in_line(party(1)).is_some());
-        drop((one_address, others, one_party));
+        let all_places =
+            |number| Vec::from_iter((0..8).filter_map(|_| shares.place_in_line(party(number))));
+        let many_parties = Vec::from_iter((1..=200).map(all_places));
+        assert!(many_parties.iter().all(|places| !places.is_empty()));
+        assert_eq!(many_parties[199].len(), 1);
+        drop((one_address, others, one_party, many_parties));
         assert!(shares.by_owner.is_empty());
     }
 }

@@ -42,12 +42,8 @@ impl Bench {
         judge.ready().await;
         let (mut cluster, mut doors) = (judge.cluster().clone(), vec![]);
         for id in 0..REPLICAS as ReplicaId {
-            let socket = TcpListener::bind("127.0.0.1:0").await.unwrap().into_std().unwrap();
+            let socket = TcpListener::bind("127.0.0.1:0").unwrap();
             cluster.replicas[id as usize].parties = socket.local_addr().unwrap().to_string();
-            let socket = {
-                let _lobby = lobby.enter();
-                socket.try_into().unwrap()
-            };
             let door = Door::new(
                 judge.replica(id).unwrap(),
                 cluster.clone().into(),
@@ -324,4 +320,35 @@ async fn endless_handshakes_by_strangers_and_by_one_party_hold_no_clock_and_evic
     }
     assert_eq!(room.parties_crowded_out(), 0);
     assert_beating(&mut pulses).await;
+}
+
+#[tokio::test]
+async fn a_ticket_that_arrives_in_pieces_counts_against_its_party_s_line() {
+    let bench = Bench::new().await;
+    let (door, operator) = (&bench.doors[0], bench.judge.operator());
+    let owner = Owner::Party(operator.key());
+    let _line = Vec::from_iter(std::iter::from_fn(|| door.shares.place_in_line(owner)));
+    let key = TicketKey::of_party(operator, bench.cluster.genesis.judge).unwrap();
+
+    let mut stream = TcpStream::connect(&bench.cluster.replicas[0].parties).await.unwrap();
+    stream.set_nodelay(true).unwrap();
+    for piece in key.open_with(0, HELLO).chunks(7) {
+        stream.write_all(piece).await.unwrap();
+        tokio::task::yield_now().await;
+    }
+    until(|| door.replica.machine.meters.parties_refused.get() == 1).await;
+}
+
+#[tokio::test]
+async fn a_dial_whose_first_attempts_go_unanswered_gets_in_with_a_later_one() {
+    let bench = Bench::new().await;
+    let flooded = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = flooded.local_addr().unwrap().to_string();
+    let door = bench.cluster.replicas[0].parties.clone();
+    tokio::spawn(async move {
+        let _unanswered = [flooded.accept().await, flooded.accept().await];
+        let (mut caller, _) = flooded.accept().await?;
+        tokio::io::copy_bidirectional(&mut caller, &mut TcpStream::connect(door).await?).await
+    });
+    bench.cluster.dial_at(0, &address, None).await.unwrap().pulses().next().await.unwrap();
 }
