@@ -36,6 +36,11 @@ pub trait Cpu: Send + Sync + 'static {
         Duration::ZERO
     }
 
+    /// How many page faults the calling thread has taken, and how often it has lost its processor.
+    fn faults_and_switches(&self) -> (i64, i64) {
+        (0, 0)
+    }
+
     /// How much wall time should pass between two readings of that clock.
     fn resolution(&self) -> Duration {
         Duration::ZERO

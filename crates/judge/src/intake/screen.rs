@@ -75,10 +75,11 @@ impl Replica {
     /// Checks the signature, and then each act.
     fn sift(&self, batch: &Signed<Batch>) -> Result<Vec<(usize, Refusal)>, Refusal> {
         let Machine { hints, genesis, .. } = &*self.machine;
-        let mut stopwatch = self.machine.stopwatch();
+        let mut stopwatch = self.machine.stopwatch("the signature of a batch");
         let verified = batch.verify(genesis.cluster);
         stopwatch.lap();
         verified?;
+        stopwatch.subject = "an act before the log";
         let mut refusals = vec![];
         for (place, act) in batch.body.acts.iter().enumerate() {
             let refusal =

@@ -112,6 +112,15 @@ impl Cpu for Queues {
         Duration::from_micros(50)
     }
 
+    #[cfg(target_os = "linux")]
+    fn faults_and_switches(&self) -> (i64, i64) {
+        use nix::sys::resource::{UsageWho, getrusage};
+        getrusage(UsageWho::RUSAGE_THREAD).map_or((0, 0), |usage| {
+            let faults = usage.minor_page_faults() + usage.major_page_faults();
+            (faults, usage.voluntary_context_switches() + usage.involuntary_context_switches())
+        })
+    }
+
     fn thread_time(&self) -> Duration {
         let time = clock_gettime(ClockId::ThreadCPUTime);
         Duration::new(time.tv_sec as u64, time.tv_nsec as u32)

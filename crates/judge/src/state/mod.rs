@@ -27,7 +27,7 @@ use crate::feed::Feed;
 use crate::halt::{Halt, Stopped};
 use crate::host::{LogEntry, Pool};
 use crate::meters::Meters;
-use crate::timing::Stopwatch;
+use crate::timing::{self, Stopwatch};
 use crate::{Config, Host, Position};
 
 /// How many tables the rules have.
@@ -114,8 +114,8 @@ impl Machine {
         self.durable.subscribe()
     }
 
-    pub fn stopwatch(&self) -> Stopwatch<'_> {
-        Stopwatch::start(&*self.host.cpu, &self.meters)
+    pub fn stopwatch(&self, subject: &'static str) -> Stopwatch<'_> {
+        Stopwatch::start(&*self.host.cpu, &self.meters, subject)
     }
 
     fn rules(&self) -> MutexGuard<'_, Rules<Buffer>> {
@@ -198,7 +198,7 @@ impl Machine {
         let mut rules = self.rules();
         match command {
             Entry::Tick { step_ms } => {
-                rules.tick_observed(*step_ms, &mut self.stopwatch());
+                rules.tick_observed(*step_ms, &mut self.stopwatch("a step of deferred work"));
                 vec![]
             }
             Entry::Acts { signer, acts } => {
@@ -206,8 +206,9 @@ impl Machine {
                 self.meters.largest_check_bytes.raise(largest_bytes as u64);
                 self.meters.acts.add(acts.len() as u64);
                 let mut effects = Vec::with_capacity(acts.len());
-                let mut stopwatch = self.stopwatch();
+                let mut stopwatch = self.stopwatch("an act");
                 for act in acts {
+                    stopwatch.subject = timing::subject(act);
                     effects.push(rules.act_observed(*signer, act, &mut stopwatch));
                 }
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));

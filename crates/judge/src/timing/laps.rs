@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
+use tollgate_meter::LIMIT_NS;
 
 use crate::host::Cpu;
 
@@ -18,19 +19,42 @@ pub struct Laps<'a> {
     /// The thread's clock, and when it was read.
     used: Duration,
     used_at: Instant,
+    /// As of the first lap. To ask at each would take another system call.
+    faults_and_switches: (i64, i64),
 }
 
 impl<'a> Laps<'a> {
     pub fn start(cpu: &'a dyn Cpu) -> Self {
+        let faults_and_switches = cpu.faults_and_switches();
         let (used, now) = (cpu.thread_time(), Instant::now());
-        Self { cpu, resolution: cpu.resolution(), began_at: now, used, used_at: now }
+        Self {
+            cpu,
+            resolution: cpu.resolution(),
+            began_at: now,
+            used,
+            used_at: now,
+            faults_and_switches,
+        }
     }
 
-    /// Ends a lap and begins the next. Returns the reading.
-    pub fn lap(&mut self) -> Duration {
+    /// Ends a lap of `what` and begins the next. Returns the reading, and logs one that is over 1 ms.
+    pub fn lap(&mut self, what: &str) -> Duration {
         let used_before = self.used;
         let wall_time = self.skip();
-        if wall_time < self.resolution { wall_time } else { self.used.saturating_sub(used_before) }
+        if wall_time < self.resolution {
+            return wall_time;
+        }
+        let reading = self.used.saturating_sub(used_before);
+        if reading > Duration::from_nanos(LIMIT_NS) {
+            let (before, now) = (self.faults_and_switches, self.cpu.faults_and_switches());
+            let (faults, switches) = (now.0 - before.0, now.1 - before.1);
+            tracing::warn!(
+                "{what} was billed {reading:.1?} in {wall_time:.1?} of wall time; \
+                 its batch has had {faults} page faults and {switches} context switches"
+            );
+            self.skip();
+        }
+        reading
     }
 
     /// Begins the lap again. Returns the wall time that had passed.

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_meter::Meter;
+use tollgate_protocol::Act;
 use tollgate_rules::Observer;
 
 pub use self::histogram::Histogram;
@@ -35,8 +36,24 @@ pub fn note_disk_read() {
     DISK_READS.set(DISK_READS.get() + 1);
 }
 
+/// What to call a check of `act` by the rules.
+pub fn subject(act: &Act) -> &'static str {
+    match act {
+        Act::Claim(_) => "a piece of a claim",
+        Act::Challenge { .. } => "a challenge",
+        Act::Dissect { .. } => "a dissection",
+        Act::Pick { .. } => "a pick",
+        Act::Prove { .. } => "a step proof",
+        Act::Contradict(_) => "a contradiction",
+        Act::Stake { .. } | Act::Unstake { .. } | Act::Offer { .. } => "a change to an account",
+        Act::Issue { .. } | Act::Register(_) | Act::Amend { .. } => "an act of the operator's",
+    }
+}
+
 /// Measures a series of checks on one thread. Each begins where the one before ended.
 pub struct Stopwatch<'a> {
+    /// What is being checked, for the log.
+    pub subject: &'static str,
     meters: &'a Arc<Meters>,
     laps: Laps<'a>,
     work: Meter,
@@ -48,8 +65,9 @@ pub struct Stopwatch<'a> {
 }
 
 impl<'a> Stopwatch<'a> {
-    pub fn start(cpu: &'a dyn Cpu, meters: &'a Arc<Meters>) -> Self {
+    pub fn start(cpu: &'a dyn Cpu, meters: &'a Arc<Meters>, subject: &'static str) -> Self {
         Self {
+            subject,
             meters,
             laps: Laps::start(cpu),
             work: Meter::start(),
@@ -62,7 +80,7 @@ impl<'a> Stopwatch<'a> {
 
     /// A check has ended.
     pub fn lap(&mut self) {
-        let reading = self.laps.lap();
+        let reading = self.laps.lap(self.subject);
         self.meters.checks.record(reading);
         self.total += reading;
         self.dearest_ns = self.dearest_ns.max(self.work.lap());

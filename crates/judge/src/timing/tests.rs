@@ -40,7 +40,7 @@ async fn a_reading_is_never_too_low_and_leaves_out_only_time_off_the_processor()
         for preempted_us in [0, 5000] {
             clock.work(us).await;
             advance(preempted_us * US).await;
-            let reading = laps.lap();
+            let reading = laps.lap("a check");
             assert!((us * US..(us + 50) * US).contains(&reading), "{reading:?} for {us} us");
         }
     }
@@ -49,7 +49,7 @@ async fn a_reading_is_never_too_low_and_leaves_out_only_time_off_the_processor()
 #[tokio::test(start_paused = true)]
 async fn the_disk_may_be_read_before_a_check_and_not_in_it() {
     let (clock, meters) = (Clock::default(), Arc::default());
-    let mut stopwatch = Stopwatch::start(&clock, &meters);
+    let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
     note_disk_read();
     clock.work(3000).await;
     stopwatch.loaded();
@@ -69,7 +69,7 @@ async fn the_disk_may_be_read_before_a_check_and_not_in_it() {
 #[tokio::test(start_paused = true)]
 async fn slow_loading_counts_against_a_check_unless_it_read_the_disk() {
     let (clock, meters) = (Clock::default(), Arc::default());
-    let mut stopwatch = Stopwatch::start(&clock, &meters);
+    let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
     clock.work(3000).await;
     stopwatch.loaded();
     stopwatch.checked();
@@ -79,7 +79,7 @@ async fn slow_loading_counts_against_a_check_unless_it_read_the_disk() {
 #[test]
 fn the_work_meter_counts_loading_too() {
     let (clock, meters) = (Clock::default(), Arc::default());
-    let mut stopwatch = Stopwatch::start(&clock, &meters);
+    let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
     note_disk_read();
     charge(Unit::Row, 1000);
     stopwatch.loaded();
@@ -88,18 +88,36 @@ fn the_work_meter_counts_loading_too() {
     assert!(meters.metered_check_us.get() > 1000);
 }
 
-#[test]
-fn the_control_waits_for_an_idle_thread_but_not_for_ever() {
-    let threads = crate::os::Threads::start().unwrap();
-    let (cpu, meters) = (threads.cpu(), Arc::<Meters>::default());
-    let run_us = |is_idle| {
+/// Each reading of this clock is 10 us later than the last, and every lap takes one.
+#[derive(Default)]
+struct Ticking(Mutex<Duration>);
+
+impl Cpu for Ticking {
+    fn spawn(&self, _: Pool, job: Job) {
+        job();
+    }
+
+    fn thread_time(&self) -> Duration {
+        let mut time = self.0.lock();
+        *time += 10 * US;
+        *time
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_control_gets_an_eighth_of_a_busy_threads_checks_and_all_of_a_quiet_ones() {
+    let (cpu, meters) = (Ticking::default(), Arc::<Meters>::default());
+    let run_ms = |is_idle| {
         control::run(&cpu, || is_idle);
-        meters.control.summary().total_us
+        meters.control.summary().total_us / 1000
     };
     control::owe(&meters, 8000 * US);
-    assert_eq!(run_us(false), 0);
-    let idle_us = run_us(true);
-    assert!(idle_us >= 1000);
+    assert_eq!(run_ms(false), 0);
+    assert_eq!(run_ms(true), 1);
+    advance(32_000 * US).await;
+    assert_eq!(run_ms(true), 3);
+    advance(Duration::from_secs(9)).await;
+    assert_eq!(run_ms(true), 8);
     control::owe(&meters, Duration::from_secs(1));
-    assert!(run_us(false) > idle_us);
+    assert_eq!(run_ms(false), 8 + 25, "no more than 100 ms of the 125 may wait");
 }
