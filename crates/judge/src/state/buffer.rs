@@ -73,6 +73,8 @@ impl Buffer {
         let value = match place.and_then(|place| loaded.remove(place)) {
             Some((.., value)) => value,
             None => {
+                // Or the check would try again for the row that failed to load.
+                self.halt.check().ok()?;
                 timing::note_disk_read();
                 self.halt.disk(self.disk.get(table as TableNo, &key)).ok()?
             }
