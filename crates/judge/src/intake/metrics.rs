@@ -46,7 +46,7 @@ impl Intake {
         let Latencies { waits, totals } = &self.latencies;
         let help = "How long batches took from being read until they were answered";
         probes.register("judge_batch_seconds", help, totals.clone());
-        let help = "How long batches waited before the leader proposed them";
+        let help = "How long batches waited for a processor, which is all but their replication";
         probes.register("judge_batch_wait_seconds", help, waits.clone());
     }
 }

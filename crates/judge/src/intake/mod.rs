@@ -71,8 +71,8 @@ impl Checked {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Applied {
     effects: Effects,
-    /// From being proposed until it was applied.
-    in_log_us: u64,
+    /// From being proposed until it was committed. All its other waits were for a processor.
+    trip_us: u64,
 }
 
 /// None if the leader changed or could not be reached. The batch may yet be applied.
@@ -102,7 +102,7 @@ impl Intake {
 }
 
 impl Replica {
-    /// The response to a batch that was sent in `term`, and how long the log had it.
+    /// The response to a batch that was sent in `term`, and how long its replication took.
     async fn answer(
         &self,
         batch: Signed<Batch>,
@@ -111,7 +111,7 @@ impl Replica {
         origin: &Origin,
     ) -> (Response, Duration) {
         match self.outcomes(batch, cost, term, origin).await.filter(|_| self.halt.check().is_ok()) {
-            Some(Ok((outcomes, in_log))) => (Response::Outcomes(outcomes), in_log),
+            Some(Ok((outcomes, trip))) => (Response::Outcomes(outcomes), trip),
             Some(Err(refusal)) => (Response::Refused(refusal), Duration::ZERO),
             None => (self.elsewhere(), Duration::ZERO),
         }
@@ -146,18 +146,19 @@ impl Replica {
             Ok(screened) => screened,
             Err(refusal) => return Some(Err(refusal)),
         };
-        let Applied { effects, in_log_us } = match rest {
+        let Applied { effects, trip_us } = match rest {
             Some(mut rest) => {
                 if origin.owner().is_none() && self.machine.is_bonded(signer).await.ok()? {
                     origin.identify(signer);
-                    rest.flow = origin.flow(lane, &self.machine);
                 }
+                // Another batch may have shown whose the connection is while this one waited.
+                rest.flow = origin.flow(lane, &self.machine);
                 self.commit_batch(rest, term, hold).await?
             }
             None => Applied::default(),
         };
         let outcomes = refusals.among(self.seal(flow, effects).await?);
-        Some(Ok((outcomes, Duration::from_micros(in_log_us))))
+        Some(Ok((outcomes, Duration::from_micros(trip_us))))
     }
 
     /// Checks the first batch's signature alone, which is cheap whatever the batch holds.

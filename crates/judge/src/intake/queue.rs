@@ -166,8 +166,10 @@ impl<T> State<T> {
         let backlog = class.flows.get_mut(&flow).expect("every item is in its flow's backlog");
         class.expedited.remove(&key);
         backlog.keys.remove(&key);
-        if backlog.keys.is_empty() {
-            class.flows.remove(&flow);
+        match backlog.keys.last() {
+            // What is withdrawn from the end of a flow must not delay what comes after it.
+            Some(last) => backlog.last_tag = last.tag,
+            None => drop(class.flows.remove(&flow)),
         }
         self.cost -= cost;
         Some(value)
@@ -234,6 +236,16 @@ mod tests {
         let _places = [fill(&queue, light, LONE, 100), fill(&queue, heavy, FULL, 3)];
         queue.expedite(heavy);
         assert_eq!(serve(&queue, 4), [heavy, light, light, light]);
+    }
+
+    #[test]
+    fn what_an_owner_has_withdrawn_does_not_count_against_it() {
+        let (fickle, steady) = (party(0, Lane::Moves), party(1, Lane::Moves));
+        let queue = FairQueue::default();
+        let _first = [fill(&queue, fickle, LONE, 1), fill(&queue, steady, LONE, 100)];
+        drop(fill(&queue, fickle, FULL, 9));
+        let _second = fill(&queue, fickle, LONE, 1);
+        assert_eq!(serve(&queue, 4), [fickle, steady, steady, fickle]);
     }
 
     #[test]

@@ -158,7 +158,6 @@ struct Flight {
     landing: oneshot::Receiver<Landed>,
     /// One for each of its first commands.
     fates: Vec<oneshot::Sender<Applied>>,
-    proposed_at: Instant,
     weight: u64,
     /// The log time that its tick leads to, if it has one.
     ticks_to: Option<LogTime>,
@@ -232,14 +231,7 @@ impl Proposer {
         }
         let (responder, landing) = Responder::new();
         let ticks_to = step_ms.map(|step_ms| self.shared.machine.now().after(step_ms));
-        self.flights.push_back(Flight {
-            landing,
-            fates,
-            proposed_at: now,
-            weight,
-            ticks_to,
-            chore_ticks,
-        });
+        self.flights.push_back(Flight { landing, fates, weight, ticks_to, chore_ticks });
         self.proposed_at = now;
         // The cache keeps what it is given, spare capacity included.
         let write =
@@ -253,13 +245,13 @@ impl Proposer {
             self.ticker.handle_settled();
         }
         if let Some(Landing { result: Ok(applied), delays }) = landed {
+            let trip_us = delays.as_ref().map_or(0, |it| it.trip.as_micros() as u64);
             if let Some(delays) = delays {
                 self.pipeline
                     .handle_applied(flight.weight + flight.chore_ticks * CHORE_WEIGHT, delays);
             }
-            let in_log_us = flight.proposed_at.elapsed().as_micros() as u64;
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
-                let _ = fate.send(Applied { effects, in_log_us });
+                let _ = fate.send(Applied { effects, trip_us });
             }
         }
     }

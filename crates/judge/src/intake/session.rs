@@ -117,9 +117,9 @@ impl Session {
         let (replica, origin, read_at) =
             (self.replica.clone(), self.origin.clone(), Instant::now());
         self.jobs.spawn(async move {
-            let (response, in_log) = replica.answer(batch, charge.cost, term, &origin).await;
+            let (response, trip) = replica.answer(batch, charge.cost, term, &origin).await;
             let took = read_at.elapsed();
-            let waited = took.saturating_sub(in_log);
+            let waited = took.saturating_sub(trip);
             replica.intake.latencies.observe(charge.lane, waited, took);
             (charge, response, waited)
         });
