@@ -5,6 +5,7 @@
 #     crates/sim/planted/catch.sh [NAME...]     all of them by default
 #     crates/sim/planted/catch.sh --check       only that each can still be planted; builds nothing
 #
+# A patch may name the kind of run that is to catch it; the default is `faults`.
 # RUNS is how many runs a bug may survive, and THREADS how many are made at once.
 set -euo pipefail
 planted=$(cd "$(dirname "$0")" && pwd)
@@ -27,9 +28,10 @@ git init --quiet
 missed=0
 for bug in "$@"; do
     git apply "$planted/$bug.patch"
-    cargo build --quiet -p tollgate 2>build.log || { cat build.log >&2; exit 2; }
-    "$CARGO_TARGET_DIR/debug/tollgate" sim --runs "${RUNS:-1000}" --stop-early \
-        ${THREADS:+--threads "$THREADS"} >summary.txt 2>/dev/null || true
+    cargo build --quiet -p tollgate-sim --example hunt 2>build.log || { cat build.log >&2; exit 2; }
+    kind=$(sed -n 's/^Kind of run: //p' "$planted/$bug.patch")
+    "$CARGO_TARGET_DIR/debug/examples/hunt" "${kind:-faults}" "${RUNS:-1000}" "${THREADS:-$(nproc)}" \
+        >summary.txt 2>/dev/null || true
     runs=$(tail -n 1 summary.txt | cut -d ' ' -f 1)
     if broken=$(grep -m 1 '^seed .* broke ' summary.txt); then
         printf '%-32s caught in run %-4s %.150s\n' "$bug" "$runs" "${broken#* broke }"

@@ -19,7 +19,7 @@ pub struct Campaign {
     pub seed: u64,
     /// How many.
     pub runs: u64,
-    /// The kind of them all. By default it is [`Kind::Faults`].
+    /// The kind of them all. Otherwise each seed has [its own](Kind::of).
     pub kind: Option<Kind>,
     /// How many at once. It makes no difference to the result.
     pub threads: NonZeroUsize,
@@ -98,7 +98,7 @@ impl Campaign {
     fn make(self, run: u64) -> Outcome {
         let seed = self.seed.wrapping_add(run);
         let thread = thread::Builder::new().name(format!("seed {seed}"));
-        let kind = self.kind.unwrap_or(Kind::Faults);
+        let kind = self.kind.unwrap_or(Kind::of(seed));
         let running = thread.spawn(move || simulate(seed, kind)).expect("a thread can be started");
         let Story { digest, violation, tally, account, .. } =
             running.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));

@@ -64,7 +64,7 @@ pub fn simulate(seed: u64, kind: Kind) -> Story {
     Node::all().for_each(|node| run.kill(node, Outage::PowerCut));
     run.world.network.close();
     let mut story = std::mem::take(&mut run.world.history.lock().story);
-    story.tell(format_args!("log time's longest freeze was {} ms", run.survey.longest_freeze_ms));
+    story.tell(format_args!("log time's longest freeze was {} ms", run.survey.freezes.longest_ms));
     story.count_many("simulated seconds", story.now_ms / 1000);
     story
 }
@@ -199,11 +199,13 @@ impl Run {
         self.in_force.push(spell);
     }
 
-    fn hand_over(&self, heir: Node) {
+    fn hand_over(&mut self, heir: Node) {
         if let Some(leader) = self.survey.leader
             && let Some(replica) = self.world.network.service::<Replica>(leader)
             && let Some(process) = &self.machines[leader.index()].process
+            && leader != heir
         {
+            self.survey.freezes.handle_hand_over(self.world.now_ms());
             process.spawn(async move { drop(replica.hand_over(heir.replica()).await) });
         }
     }

@@ -14,11 +14,18 @@ fn cores() -> NonZeroUsize {
     std::thread::available_parallelism().unwrap()
 }
 
+/// A run in which nothing happened has shown nothing.
+fn assert_holds_through(summary: &Summary, events: &[&str]) {
+    assert_eq!(summary.violations, 0, "\n{summary}");
+    for event in events {
+        assert!(summary.tally.get(event) > Some(&0), "no {event} in\n{summary}");
+    }
+}
+
 #[test]
 fn every_promise_holds_under_every_kind_of_fault() {
     let summary = conduct(Kind::Faults, 300, cores());
-    assert_eq!(summary.violations, 0, "\n{summary}");
-    for event in [
+    let events = [
         "batches sent elsewhere",
         "changes of leader",
         "claims in pieces",
@@ -37,21 +44,40 @@ fn every_promise_holds_under_every_kind_of_fault() {
         "partitions",
         "pauses",
         "snapshots installed",
-    ] {
-        assert!(summary.tally.get(event) > Some(&0), "no {event} in\n{summary}");
-    }
+    ];
+    assert_holds_through(&summary, &events);
+}
+
+#[test]
+fn slow_and_poor_parties_keep_their_deadlines_and_their_bonds_against_a_schemer() {
+    let events = [
+        "hand-overs",
+        "overturned by a contradiction",
+        "overturned by a step",
+        "overturned by a timeout",
+        "waits for stake",
+    ];
+    assert_holds_through(&conduct(Kind::Deadlines, 32, cores()), &events);
+}
+
+#[test]
+fn log_time_goes_on_under_floods_and_hand_overs() {
+    let events = ["batches sent elsewhere", "floods", "hand-overs", "rogue streams"];
+    assert_holds_through(&conduct(Kind::Overload, 8, cores()), &events);
 }
 
 #[test]
 fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
-    let [alone, together] =
-        [1, 5].map(|threads| conduct(Kind::Faults, 10, threads.try_into().unwrap()));
-    assert_eq!(alone, together);
+    for (kind, runs) in [(Kind::Faults, 10), (Kind::Deadlines, 4), (Kind::Overload, 2)] {
+        let [alone, together] = [1, 5].map(|it| conduct(kind, runs, it.try_into().unwrap()));
+        assert_eq!(alone, together);
+    }
 }
 
 #[test]
 #[ignore = "takes an hour or two of processor time"]
-fn every_promise_holds_in_ten_thousand_runs() {
-    let summary = conduct(Kind::Faults, 10_000, cores());
-    assert_eq!(summary.violations, 0, "\n{summary}");
+fn every_promise_holds_in_thousands_of_runs() {
+    for (kind, runs) in [(Kind::Faults, 10_000), (Kind::Deadlines, 2000), (Kind::Overload, 500)] {
+        assert_holds_through(&conduct(kind, runs, cores()), &[]);
+    }
 }

@@ -27,6 +27,12 @@ pub trait Cpu: Send + Sync + 'static {
     /// Runs `job` now or later. Callers bound how many jobs they have waiting.
     fn spawn(&self, pool: Pool, job: Job);
 
+    /// Runs `job`, and then the one that it returns, which hands over its result. A simulated machine
+    /// lets the first one's time pass between the two.
+    fn spawn_with_result(&self, pool: Pool, job: Box<dyn FnOnce() -> Job + Send>) {
+        self.spawn(pool, Box::new(|| job()()));
+    }
+
     /// Touches memory that the calling thread's next checks may need, as is done before each job.
     /// The work does not depend on what they are.
     fn prepare_for_checks(&self) {}
@@ -55,7 +61,11 @@ impl dyn Cpu {
         job: F,
     ) -> impl Future<Output = io::Result<T>> + use<T, F> {
         let (done, result) = oneshot::channel();
-        self.spawn(pool, Box::new(move || drop(done.send(job()))));
+        let job = move || -> Job {
+            let output = job();
+            Box::new(move || drop(done.send(output)))
+        };
+        self.spawn_with_result(pool, Box::new(job));
         async { result.await.map_err(|_| io::Error::other("a worker thread has stopped")) }
     }
 }

@@ -1,17 +1,23 @@
-//! A crowd that sends the judge all that its clients let it.
+//! A crowd that sends the judge all that its clients let it, and rogues that send more.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
 use tollgate_adversary::{Mob, Play};
 use tollgate_advocate::{Advocate, PartyNo};
-use tollgate_client::{News, Party};
+use tollgate_client::{Client, News, Party, Standing};
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, Event, Interval, NodeIndex, Root, Settings, StepIndex, Topics,
-    encoded_len,
+    Act, AnswerId, AnswerNo, Batch, ClusterId, Contradiction, Event, Excerpt, Identity, Interval,
+    NodeIndex, Root, Settings, StepIndex, Topics, encode, encoded_len,
 };
+use tollgate_wire::Submission;
 
 use super::{Actor, sleep_ms};
-use crate::scenario::{Flood, Junk};
+use crate::scenario::{Flood, Junk, Rogue};
+use crate::world::Node;
 
 /// How many full batches each party keeps waiting for an answer.
 const OUTSTANDING_BATCHES: usize = 48;
@@ -33,18 +39,43 @@ impl Actor {
                 tokio::spawn(self.clone().challenge_everything(parties));
             }
         }
+        let client = self.client();
+        for (&rogue, party) in flood.rogues.iter().zip(identities.iter().step_by(share).cycle()) {
+            let stranger = Identity::from_secret(self.world.luck.bytes());
+            let signer = if rogue.is_bonded { party } else { &stranger };
+            let batch = signer.sign(client.cluster(), Batch { acts: rogue.junk.full_batch() });
+            tokio::spawn(self.clone().go_rogue(client.clone(), rogue, encode(&batch).into()));
+        }
         self.milestones.lock().has_attack_ended = true;
     }
 
     async fn send_junk(self, party: Party, junk: Junk) {
-        let act = junk.act();
-        let acts = vec![act.clone(); Batch::ROOM / Batch::room_for(encoded_len(&act))];
+        let acts = junk.full_batch();
         while self.milestones.lock().healed_at_ms.is_none() {
             if self.world.conditions.lock().is_flooded {
                 party.act_all(acts.clone()).await;
             } else {
                 sleep_ms(200).await;
             }
+        }
+    }
+
+    /// `client` only says who leads.
+    async fn go_rogue(self, client: Client, rogue: Rogue, batch: Bytes) {
+        while self.milestones.lock().healed_at_ms.is_none() {
+            let leader = client.standings().iter().position(|it| *it == Standing::Leader);
+            let Some(leader) = leader.filter(|_| self.world.conditions.lock().is_flooded) else {
+                sleep_ms(200).await;
+                continue;
+            };
+            let (batches, for_ms) =
+                if rogue.hangs_up { (8, 100) } else { (OUTSTANDING_BATCHES, 2000) };
+            let submit = |id| Submission { id: id as u64, term: None, batch: batch.clone() };
+            let submissions = stream::iter(Vec::from_iter((0..batches).map(submit)));
+            let judge = self.interface().judge(Node::REPLICAS[leader]);
+            let acks = judge.submit(submissions.chain(stream::pending()).boxed());
+            _ = timeout(Duration::from_millis(for_ms), acks.take(batches).count()).await;
+            self.world.history.lock().story.count("rogue streams");
         }
     }
 
@@ -69,6 +100,12 @@ impl Actor {
 }
 
 impl Junk {
+    fn full_batch(self) -> Vec<Act> {
+        let act = self.act();
+        let count = Batch::ROOM / Batch::room_for(encoded_len(&act));
+        vec![act; count]
+    }
+
     pub(super) fn act(self) -> Act {
         let answer = AnswerNo(u64::MAX);
         match self {
@@ -79,6 +116,13 @@ impl Junk {
             },
             Self::Picks => Act::Pick { answer, round: 0, segment: 0 },
             Self::Challenges => Act::Challenge { answer },
+            Self::Contradictions => {
+                let excerpt = Excerpt { id: AnswerId([0; 32]), start: 0, tokens: vec![0] };
+                // It is signed for another cluster, which takes a whole check to find out.
+                let excerpt =
+                    Identity::from_secret([0; 32]).sign(ClusterId(<_>::default()), excerpt);
+                Act::Contradict(Box::new(Contradiction { answer, excerpt, chunk: None }))
+            }
         }
     }
 }

@@ -4,6 +4,7 @@
 //! was sent and what came back. Nothing here looks inside a replica or calls the rules.
 
 mod answers;
+mod freezes;
 mod history;
 mod settlement;
 mod story;
@@ -43,7 +44,7 @@ pub enum Promise {
     Response,
     /// A wrong answer that a watcher could challenge is never final.
     Soundness,
-    /// An honest watcher that has lost no game stays bonded.
+    /// An honest watcher that has lost no game stays bonded, and ends no poorer than it began.
     Vigilance,
     /// While no fault is in force, log time does not stand still for long, however busy the judge is.
     Pace,

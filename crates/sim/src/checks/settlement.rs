@@ -25,6 +25,14 @@ pub fn check_books(
         if node == Node::GATEWAY {
             check_user(&mut history.story, account, answers);
         }
+        let is_unbeaten = Node::WATCHERS.contains(&node) && account.record.challenges_lost == 0;
+        let loss = funds.total_issued.0.saturating_sub(wealth(funds).0);
+        require!(
+            history.story,
+            Vigilance,
+            !is_unbeaten || loss == 0,
+            "{node} has only won, and is {loss} poorer"
+        );
     }
     for answer in answers {
         let is_honest = history.hosts[&answer.server] == Node::SERVER;

@@ -1,11 +1,10 @@
 //! The checks that need to know which faults were in force, and not only what parties saw.
 
-use std::collections::VecDeque;
-
 use tollgate_judge::{Replica, Role, Status};
 use tollgate_meter::LIMIT_NS;
 use tollgate_protocol::LogTime;
 
+use super::freezes::Freezes;
 use super::require;
 use crate::world::{Conditions, Node, World};
 
@@ -14,11 +13,8 @@ const FASTEST_CLOCK: u64 = 120;
 /// How many ticks can land at once: those of a deposed leader and of its successor that were under
 /// way, and one more each for a jump and for the survey's own interval.
 const BURST_TICKS: u64 = 4;
-/// How long a replica with no fault to blame may take over a batch.
+/// How long a replica with no fault to blame may take over a batch, beside what a flood has left.
 const ANSWER_MS: u64 = 5000;
-
-/// The longest in which log time may gain less than a second, with no fault to blame.
-const LONGEST_FREEZE_MS: u64 = 5000;
 
 /// Follows what each replica says of itself, as `/v1/status` would.
 #[derive(Default)]
@@ -29,9 +25,7 @@ pub struct Survey {
     now: LogTime,
     /// How far log time has got ahead of the time for which the judge could work.
     lead_ms: u64,
-    /// The true time and the log time of each survey since log time was a second behind the present.
-    recent: VecDeque<(u64, LogTime)>,
-    pub longest_freeze_ms: u64,
+    pub freezes: Freezes,
 }
 
 impl Survey {
@@ -52,7 +46,7 @@ impl Survey {
         let passed_ms = now.since(std::mem::replace(&mut self.now, now));
         let conditions = world.conditions.lock().clone();
         self.check_pace(world, &conditions, passed_ms);
-        self.check_freeze(world, &conditions);
+        self.freezes.check(world, &conditions, now);
 
         let history = &mut *world.history.lock();
         for party in Node::all().filter(|&node| !self.is_in_touch(&conditions, node)) {
@@ -61,7 +55,8 @@ impl Survey {
         if let Some(calm_ms) = calm_since_ms
             && let Some((sent_ms, [party, replica])) = history.unanswered.values().min()
         {
-            let is_recent = world.now_ms() < calm_ms.max(*sent_ms) + ANSWER_MS;
+            let patience_ms = ANSWER_MS + world.scenario.burden().reign_ms;
+            let is_recent = world.now_ms() < calm_ms.max(*sent_ms) + patience_ms;
             let story = &mut history.story;
             require!(
                 story,
@@ -96,22 +91,6 @@ impl Survey {
             LogTime,
             lead_ms <= BURST_TICKS * tick_ms,
             "{lead_ms} ms of log time have passed in which the judge could serve nobody"
-        );
-    }
-
-    fn check_freeze(&mut self, world: &World, conditions: &Conditions) {
-        if conditions.is_judge_impaired {
-            self.recent.clear();
-        }
-        self.recent.push_back((world.now_ms(), self.now));
-        while self.recent.pop_front_if(|(_, then)| self.now.since(*then) >= 1000).is_some() {}
-        let freeze_ms = world.now_ms() - self.recent[0].0;
-        self.longest_freeze_ms = self.longest_freeze_ms.max(freeze_ms);
-        require!(
-            world.history.lock().story,
-            Pace,
-            freeze_ms <= LONGEST_FREEZE_MS,
-            "log time has gained less than a second in {freeze_ms} ms, with no fault to blame"
         );
     }
 

@@ -15,9 +15,20 @@ pub struct Flood {
     pub plays_games: bool,
     /// Each party sends one of these.
     pub junk: Vec<Junk>,
+    pub rogues: Vec<Rogue>,
 }
 
-/// Acts that pass every check before the log, and that the rules refuse.
+/// One more connection, which heeds neither its credit nor the term.
+#[derive(Clone, Copy, Debug)]
+pub struct Rogue {
+    /// Whether one of the parties signs for it. If not, a key with no account does.
+    pub is_bonded: bool,
+    /// Whether it resets each stream before the answers come.
+    pub hangs_up: bool,
+    pub junk: Junk,
+}
+
+/// Acts that change nothing, and that the judge must work to refuse.
 #[derive(Clone, Copy, Debug)]
 pub enum Junk {
     /// The most bytes to a batch.
@@ -26,6 +37,8 @@ pub enum Junk {
     Picks,
     /// As many, in the other lane that log time waits for.
     Challenges,
+    /// The most signatures, all forged.
+    Contradictions,
 }
 
 /// What each replica runs on.
@@ -37,7 +50,48 @@ pub struct JudgeMachine {
     pub slowness: u32,
 }
 
+/// The work that a flooded judge cannot put off, in milliseconds of its weak machine. It depends on
+/// how many owners flood it, and with what, but not on how much they send.
+#[derive(Clone, Copy, Default)]
+pub struct Burden {
+    /// In each second of log time: every owner's guarantee, and what is in hand when a tick falls due.
+    pub log_second_ms: u64,
+    /// When a reign begins: every owner's first batches, and what is proposed before the leader has
+    /// learned how slow it is.
+    pub reign_ms: u64,
+}
+
+impl Junk {
+    /// What a full batch takes a real machine, as `world::weak_cpu` charges for it.
+    fn batch_us(self) -> u64 {
+        match self {
+            Self::Dissections => 200,
+            Self::Picks | Self::Challenges => 700,
+            Self::Contradictions => 5500,
+        }
+    }
+}
+
 impl Flood {
+    pub(super) fn burden(&self, machine: JudgeMachine, max_tick_ms: u64) -> Burden {
+        /// The narrowest pipeline, and the batch that overfills it.
+        const BATCHES_IN_HAND: u64 = 4;
+        /// A new leader's pipeline holds this many batches of picks, or twice as many dissections.
+        const FIRST_BATCHES: u64 = 27;
+
+        let largest_us = self.junk.iter().map(|junk| junk.batch_us()).max().unwrap_or(0);
+        let rogue_us = self.rogues.iter().map(|rogue| rogue.junk.batch_us()).max().unwrap_or(0);
+        let (owners, ticks) = (self.connections as u64, 1000 / max_tick_ms);
+        // An owner is guaranteed a batch of dissections in each tick, or one of picks in each second.
+        let guarantee_us = (ticks * Junk::Dissections.batch_us()).max(2 * largest_us);
+        let in_hand_us = BATCHES_IN_HAND * largest_us + rogue_us;
+        let ms = |us| us * u64::from(machine.slowness) / 1000;
+        Burden {
+            log_second_ms: ms(owners * guarantee_us + ticks * in_hand_us),
+            reign_ms: ms((FIRST_BATCHES + 2 * owners) * largest_us),
+        }
+    }
+
     pub fn draw(luck: &Luck) -> Self {
         let parties = luck.choose(&[2, 4, 8, 16]);
         Self {
@@ -45,7 +99,20 @@ impl Flood {
             connections: luck.choose(&[1, parties]),
             plays_games: luck.one_in(2),
             junk: luck.some_of(&[Junk::Dissections, Junk::Picks, Junk::Challenges]),
+            rogues: vec![],
         }
+    }
+}
+
+impl Rogue {
+    pub fn draw_some(luck: &Luck) -> Vec<Self> {
+        let junk = luck.some_of(&[Junk::Dissections, Junk::Picks, Junk::Contradictions]);
+        let rogue = |_| Self {
+            is_bonded: luck.one_in(2),
+            hangs_up: luck.one_in(2),
+            junk: luck.choose(&junk),
+        };
+        (0..luck.choose(&[0, 0, 1, 4])).map(rogue).collect()
     }
 }
 

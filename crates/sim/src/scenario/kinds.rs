@@ -8,7 +8,7 @@ use tollgate_adversary::Play;
 use tollgate_protocol::{Credits, FloorSpeed, Identity, Lengths, Side};
 
 use super::scheme::DECOY_TOKENS;
-use super::{Attack, Flood, JudgeMachine, Scenario, Scheme};
+use super::{Attack, Flood, JudgeMachine, Rogue, Scenario, Scheme};
 use crate::luck::Luck;
 use crate::world::Node;
 
@@ -43,6 +43,15 @@ pub struct PartyMachine {
 
 impl Kind {
     const ALL: [Self; 3] = [Self::Faults, Self::Deadlines, Self::Overload];
+
+    /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
+    pub fn of(seed: u64) -> Self {
+        match seed % 8 {
+            3 | 5 => Self::Deadlines,
+            7 => Self::Overload,
+            _ => Self::Faults,
+        }
+    }
 }
 
 impl fmt::Display for Kind {
@@ -100,7 +109,8 @@ impl Scenario {
     }
 
     pub(super) fn overload_the_judge(&mut self, luck: &Luck) {
-        let flood = Flood::draw(luck);
+        let rogues = Rogue::draw_some(&Luck::new(self.seed, "rogues"));
+        let flood = Flood { rogues, ..Flood::draw(luck) };
         self.make_room_for_attackers(flood.parties, luck);
         self.attack = Some(Attack::Flood(flood));
         self.judge_machine = Some(JudgeMachine::draw(luck));

@@ -17,7 +17,7 @@ use tollgate_protocol::{
 use tollgate_rules::Quote;
 use tollgate_vm::tokens_root;
 
-pub use self::flood::{Flood, JudgeMachine, Junk};
+pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
 pub use self::kinds::{Kind, PartyMachine};
 pub use self::scheme::{Ending, MoveOrder, Scheme};
 use crate::luck::Luck;
@@ -169,6 +169,15 @@ impl Scenario {
 
     pub fn course(&self) -> Course<'_> {
         Course::new(&self.manifest.graph, self.genesis.settings.arity)
+    }
+
+    pub fn burden(&self) -> Burden {
+        match (&self.attack, self.judge_machine) {
+            (Some(Attack::Flood(flood)), Some(machine)) => {
+                flood.burden(machine, self.genesis.settings.max_tick_ms)
+            }
+            _ => Burden::default(),
+        }
     }
 
     /// The stake that a challenge of such an answer locks.

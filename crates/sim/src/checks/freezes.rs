@@ -1,0 +1,53 @@
+//! A freeze is a span of true time in which log time gains less than a second.
+//!
+//! While no fault impairs the judge, only two things excuse a long one. Log time waits for the
+//! [work that the judge cannot put off](crate::scenario::Burden), and it pauses after a change of
+//! leader that the operator has asked for. How much more a flood sends excuses nothing.
+
+use std::collections::VecDeque;
+
+use tollgate_protocol::LogTime;
+
+use super::require;
+use crate::world::{Conditions, World};
+
+/// The longest with no excuse. It has room for an election after the last fault.
+const LONGEST_MS: u64 = 5000;
+/// A new leader's grace, and its election.
+const HAND_OVER_MS: u64 = 600;
+
+#[derive(Default)]
+pub struct Freezes {
+    pub longest_ms: u64,
+    /// The true time and the log time of each survey in the present freeze.
+    surveys: VecDeque<(u64, LogTime)>,
+    hand_overs_at_ms: Vec<u64>,
+}
+
+impl Freezes {
+    pub fn handle_hand_over(&mut self, now_ms: u64) {
+        self.hand_overs_at_ms.push(now_ms);
+    }
+
+    pub fn check(&mut self, world: &World, conditions: &Conditions, now: LogTime) {
+        if conditions.is_judge_impaired {
+            self.surveys.clear();
+        }
+        self.surveys.push_back((world.now_ms(), now));
+        while self.surveys.pop_front_if(|(_, then)| now.since(*then) >= 1000).is_some() {}
+        let began_at_ms = self.surveys[0].0;
+        let freeze_ms = world.now_ms() - began_at_ms;
+        self.longest_ms = self.longest_ms.max(freeze_ms);
+
+        let burden = world.scenario.burden();
+        self.hand_overs_at_ms.retain(|&at_ms| at_ms + HAND_OVER_MS >= began_at_ms);
+        let hand_overs = self.hand_overs_at_ms.len() as u64;
+        let excused_ms = burden.log_second_ms + hand_overs * (HAND_OVER_MS + burden.reign_ms);
+        require!(
+            world.history.lock().story,
+            Pace,
+            freeze_ms <= LONGEST_MS + excused_ms,
+            "log time has gained under a second in {freeze_ms} ms, of which {excused_ms} are excused"
+        );
+    }
+}
