@@ -45,6 +45,7 @@ fn botched(due: &Act) -> Act {
         | Act::Contradict(_)
         | Act::Stake { .. }
         | Act::Unstake { .. }
+        | Act::Declare { .. }
         | Act::Offer { .. }
         | Act::Issue { .. }
         | Act::Register(_)

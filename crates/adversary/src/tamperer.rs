@@ -86,6 +86,7 @@ fn holds_up(duty: &Duty, act: &Act) -> bool {
         | Act::Challenge { .. }
         | Act::Stake { .. }
         | Act::Unstake { .. }
+        | Act::Declare { .. }
         | Act::Offer { .. }
         | Act::Issue { .. }
         | Act::Register(_)

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AnswerNo, Batch, ClusterId, Contradiction, Credits, Interval, Manifest, NodeIndex, PartyKey,
-    Piece, Refusal, Root, StepIndex, Tariff, Terms,
+    Piece, Refusal, Root, Speed, StepIndex, Tariff, Terms,
 };
 
 /// The most that one act, and so any one check, may take up.
@@ -92,6 +92,14 @@ pub enum Act {
         /// The new terms.
         terms: Box<Terms>,
     },
+    /// A party says how fast it is. It may raise its speed at any time, and lower it only when it has
+    /// no answer pending and no game open.
+    Declare {
+        /// Higher than that of its last declaration.
+        version: u64,
+        /// The new speed.
+        speed: Speed,
+    },
 }
 
 /// As Borsh would, but in one copy and not one for each root: they are most of a storm's bytes.
@@ -162,6 +170,7 @@ impl Act {
             Self::Claim(_) => Lane::Claims,
             Self::Stake { .. }
             | Self::Unstake { .. }
+            | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Issue { .. }
             | Self::Register(_)
@@ -179,6 +188,7 @@ impl Act {
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
+            | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Issue { .. }
             | Self::Register(_)
@@ -197,6 +207,7 @@ impl Act {
             Self::Claim(_)
             | Self::Stake { .. }
             | Self::Unstake { .. }
+            | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Issue { .. }
             | Self::Register(_)
@@ -226,6 +237,7 @@ impl Act {
             | Self::Prove { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
+            | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::Issue { .. } => Ok(()),
         }

@@ -21,6 +21,7 @@ mod query;
 mod sale;
 mod settings;
 mod signed;
+mod speed;
 mod tokens;
 mod units;
 
@@ -40,6 +41,7 @@ pub use query::{
 pub use sale::{CROWDING, Decline, Delivery};
 pub use settings::{Genesis, Settings, Terms};
 pub use signed::{Identity, Signable, Signed};
+pub use speed::Speed;
 pub use tokens::{CHUNK_TOKENS, Chunk, Stream};
 pub use tollgate_merkle::Root;
 pub use tollgate_vm::{NodeIndex, Sampling, StepIndex, Task, Token};

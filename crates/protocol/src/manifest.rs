@@ -1,9 +1,10 @@
 //! All that the judge knows of a model.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_vm::{Graph, Image, MAX_STOP_TOKENS, MAX_TOKENS};
+use tollgate_meter::{Unit, charge};
+use tollgate_vm::{Graph, Image, MAX_STOP_TOKENS, MAX_TOKENS, StepBound};
 
-use crate::{Refusal, Root, Task, Token, Work};
+use crate::{Course, Refusal, Root, Task, Token, Work};
 
 /// The operator's description of a model. The judge holds orders and claims against it, so that no
 /// user can frame a server with a run that traps.
@@ -64,6 +65,12 @@ impl Lengths {
 }
 
 impl FloorSpeed {
+    /// The most positions that a party is expected to replay before it looks for more urgent work.
+    pub const BATCH_POSITIONS: u32 = 96;
+
+    /// A week. No honest manifest comes near it; it keeps a mistaken one from overflowing a clock.
+    const MOST_WORK: Work = Work(7 * 24 * 3600 * 1_000_000);
+
     /// What `side` needs to compute a move that takes `steps` in the VM, with nothing cached.
     ///
     /// An honest server knows that its output is right, and replays it as one batch. A challenger
@@ -71,15 +78,19 @@ impl FloorSpeed {
     pub fn work(&self, side: Side, lengths: Lengths, steps: u32) -> Work {
         let positions = u64::from(lengths.positions());
         let decoded = if side == Side::Challenger { u64::from(lengths.output) - 1 } else { 0 };
-        let ns = [
+        Self::sum(&[
             (self.prefill_ns, positions - decoded),
             (self.decode_ns, decoded),
             (self.attention_ns, positions * positions / 2),
             (self.step_ns, steps.into()),
             (self.move_ns, 1),
-        ];
-        let ns = ns.iter().map(|&(each, count)| each.saturating_mul(count));
-        Work(ns.fold(0, u64::saturating_add).div_ceil(1000))
+        ])
+    }
+
+    /// Adds up `(nanoseconds each, count)`.
+    fn sum(parts: &[(u64, u64)]) -> Work {
+        let ns = parts.iter().map(|&(each, count)| each.saturating_mul(count));
+        Work(ns.fold(0, u64::saturating_add).div_ceil(1000)).min(Self::MOST_WORK)
     }
 }
 
@@ -87,6 +98,30 @@ impl Manifest {
     /// The root by which orders name the model.
     pub fn root(&self) -> Root {
         self.image.root
+    }
+
+    /// The most that `side` has to compute for any one move on an answer of these lengths.
+    pub fn worst_move(&self, side: Side, lengths: Lengths) -> Work {
+        self.floor.work(side, lengths, self.most_steps(lengths))
+    }
+
+    /// The longest that a thread is kept by work on any answer before it can turn to other work: by
+    /// one batch of a replay, or by the part of a move that comes after the replay.
+    pub fn longest_stretch(&self) -> Work {
+        let floor = &self.floor;
+        let context = u64::from(self.context);
+        let positions = context.min(FloorSpeed::BATCH_POSITIONS.into());
+        let batch = [(floor.prefill_ns, positions), (floor.attention_ns, positions * context)];
+        let steps = self.most_steps(Lengths { prompt: self.context - 1, output: 1 });
+        let rest = [(floor.move_ns, 1), (floor.step_ns, steps.into())];
+        FloorSpeed::sum(&batch).max(FloorSpeed::sum(&rest))
+    }
+
+    fn most_steps(&self, lengths: Lengths) -> u32 {
+        let nodes: usize = self.graph.stages.iter().map(|stage| stage.nodes.len()).sum();
+        charge(Unit::CodedByte, nodes * size_of::<StepBound>());
+        // It is the same at every arity.
+        Course::new(&self.graph, 2).most_steps(lengths)
     }
 
     /// Checks that an honest run of `task` cannot trap, whatever its prompt's tokens are, so long

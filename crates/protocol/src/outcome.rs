@@ -4,7 +4,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AnswerId, ClusterId, Credits, Identity, Receipt, SequenceNo, Side, Signed};
+use crate::{AnswerId, ClusterId, Credits, Identity, Receipt, SequenceNo, Side, Signed, Speed};
 
 /// What became of one act, as a party gets it.
 pub type Outcome = Result<Done<Signed<Receipt>>, Refusal>;
@@ -117,6 +117,21 @@ pub enum Refusal {
     /// The excerpt agrees with the claim, or is about something else.
     #[error("the excerpt does not contradict this answer's claim")]
     NoContradiction,
+    /// The claim would take its server's load past what its speed gets through in the horizon.
+    #[error(
+        "the server has too much pending for its speed; \
+         declare at least {needed}, or wait until answers are settled"
+    )]
+    OverCap {
+        /// The least speed at which the claim would be taken.
+        needed: Speed,
+    },
+    /// Deadlines and fees rest on the signer's speed.
+    #[error("a speed cannot be lowered with an answer or a game open; declare at least {declared}")]
+    SpeedInUse {
+        /// The speed in force.
+        declared: Speed,
+    },
 }
 
 impl Refusal {

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AnswerId, AnswerNo, Credits, Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Receipt,
-    Root, SequenceNo, Settings, Status, Terms, Transcript, Verdict, Work,
+    Root, SequenceNo, Settings, Speed, Status, Terms, Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -145,6 +145,12 @@ pub struct AccountView {
     pub owed_moves: u64,
     /// Their work.
     pub owed_work: Work,
+    /// The speed that its deadlines are set for.
+    pub speed: Speed,
+    /// The version of its last declaration.
+    pub speed_version: u64,
+    /// One [worst move](Manifest::worst_move) for each of its pending answers and open games.
+    pub load: Work,
     /// What it must stay online for: one entry for each model on which it has anything open.
     pub obligations: Vec<Obligation>,
     /// The version of its last offer.

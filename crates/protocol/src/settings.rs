@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, ClusterId, Credits, PartyKey, Refusal, Work};
+use crate::{Batch, ClusterId, Credits, PartyKey, Refusal, Speed, Work};
 
 /// What all five replicas must agree on before the first entry.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub struct Settings {
     pub max_tick_ms: u64,
     /// How long after its window has closed an answer's tokens can still be read.
     pub retention_ms: u64,
+    /// The most that a server's [load](crate::AccountView::load) may come to, in time at its declared
+    /// speed. It bounds the computing in each of its deadlines, and refuses only claims.
+    pub horizon_ms: u64,
 }
 
 impl Default for Settings {
@@ -52,6 +55,7 @@ impl Default for Settings {
             allowance_ms: 4 * HOUR_MS,
             max_tick_ms: 40,
             retention_ms: HOUR_MS,
+            horizon_ms: Self::usual_horizon_ms(7 * 24 * HOUR_MS),
         }
     }
 }
@@ -59,6 +63,24 @@ impl Default for Settings {
 impl Settings {
     /// The widest dissection that fits in an act.
     pub const MAX_ARITY: u8 = 120;
+
+    /// A horizon that no load reaches. It is the largest number that TOML can hold.
+    pub const NO_HORIZON_MS: u64 = i64::MAX as u64;
+
+    /// The horizon under which a server that declares half of its speed can sell all the time.
+    pub fn usual_horizon_ms(challenge_window_ms: u64) -> u64 {
+        challenge_window_ms.saturating_mul(2).min(Self::NO_HORIZON_MS)
+    }
+
+    /// The most load at which a server of this speed has a claim taken.
+    pub fn cap(&self, speed: Speed) -> Work {
+        Work(self.horizon_ms.saturating_mul(1000).saturating_mul(speed.floors()))
+    }
+
+    /// The least speed whose [cap](Self::cap) holds `load`, or the highest if none does.
+    pub fn least_speed(&self, load: Work) -> Speed {
+        Speed::new(load.0.div_ceil(self.cap(Speed::FLOOR).0.max(1)))
+    }
 
     /// How much log time may pass a replica by before parties should turn to another. Long windows
     /// could afford more, but a claim that is stuck on a paused follower waits this long.
@@ -74,6 +96,10 @@ impl Settings {
         let shortest_window_ms = self.challenge_window_ms.min(self.response_window_ms);
         if self.max_tick_ms == 0 || shortest_window_ms / 10 < self.max_tick_ms {
             return Err(Refusal::malformed("each window must last at least ten ticks"));
+        }
+        if self.horizon_ms / 10 < self.max_tick_ms {
+            let least_ms = self.max_tick_ms * 10;
+            return Err(Refusal::Malformed(format!("the horizon must be at least {least_ms} ms")));
         }
         Ok(())
     }

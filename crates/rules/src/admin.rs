@@ -1,7 +1,7 @@
-//! Stakes, offers and the operator's acts.
+//! Stakes, speeds, offers and the operator's acts.
 
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{Credits, Fund, Funds, Manifest, Offer, PartyKey, Refusal, Terms};
+use tollgate_protocol::{Credits, Fund, Funds, Manifest, Offer, PartyKey, Refusal, Speed, Terms};
 
 use crate::court::Court;
 use crate::ledger::AccountNo;
@@ -24,6 +24,28 @@ impl<S: Store> Court<S> {
             return Err(Refusal::NotBonded { min_stake });
         }
         self.ledger.unstake(party, amount);
+        Ok(())
+    }
+
+    pub fn declare(
+        &mut self,
+        signer: Option<AccountNo>,
+        version: u64,
+        speed: Speed,
+    ) -> Result<(), Refusal> {
+        let party = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        let account = &self.ledger[party];
+        let declared = account.clock.speed;
+        if version <= account.clock.speed_version {
+            return Err(Refusal::Repeated);
+        }
+        // Or a cheater would sell at one speed and defend at another.
+        if speed < declared && !account.obligations.is_empty() {
+            return Err(Refusal::SpeedInUse { declared });
+        }
+        let clock = &mut self.ledger[party].clock;
+        clock.speed_version = version;
+        clock.speed = speed;
         Ok(())
     }
 
@@ -81,6 +103,7 @@ impl<S: Store> Court<S> {
         // Each stage is an allocation of its own.
         charge(Unit::CodedByte, manifest.graph.stages.len() * 128);
         self.head.models.push(manifest.clone());
+        self.head.stretches.push(manifest.longest_stretch());
         Ok(())
     }
 

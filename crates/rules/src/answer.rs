@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Refusal, Root, Status, Task, Token,
-    Transcript,
+    AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Refusal, Root, Side, Status, Task,
+    Token, Transcript, Work,
 };
 
 use crate::court::{Court, ModelNo};
@@ -20,6 +20,8 @@ pub(crate) struct Answer {
     pub server: AccountNo,
     pub model: ModelNo,
     pub lengths: Lengths,
+    /// The server's and a challenger's: see [`worst_move`](Self::worst_move).
+    pub worst_moves: [Work; 2],
     /// The state that the order implies, as the judge derived it.
     pub start_root: Root,
     /// The state that the server claims.
@@ -46,6 +48,11 @@ pub(crate) struct Tokens {
 impl Answer {
     pub fn key(&self) -> [u8; 8] {
         self.no.0.to_be_bytes()
+    }
+
+    /// What it adds to the load of its server, or of each challenger.
+    pub fn worst_move(&self, side: Side) -> Work {
+        self.worst_moves[usize::from(side == Side::Challenger)]
     }
 
     /// Its status, given that no game on it is open. Finality is a comparison, and no write.

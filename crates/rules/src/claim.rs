@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    AnswerNo, Done, Fund, Manifest, Piece, Refusal, Side, Status, Stream, Task, Token,
+    AnswerNo, Done, Fund, Manifest, Piece, Refusal, Side, Status, Stream, Task, Token, Work,
 };
 
 use crate::answer::Answer;
@@ -53,6 +53,8 @@ impl<S: Store> Court<S> {
             server,
             model,
             lengths,
+            worst_moves: [Side::Server, Side::Challenger]
+                .map(|side| manifest.worst_move(side, lengths)),
             start_root: manifest.image.start_root(&order.task),
             root: claim.root,
             output_root: claim.output_root,
@@ -63,11 +65,24 @@ impl<S: Store> Court<S> {
             settled: Status::Pending,
             is_overdue: false,
         };
+        self.check_cap(&answer)?;
         let Some(tokens) = self.drafts.add(now, server, id, piece)? else {
             return Ok(Done::Partial);
         };
         self.file(&answer, tokens);
         Ok(Done::Claimed(Box::new(answer.receipt())))
+    }
+
+    /// Whoever sells much must have declared much, so that no deadline of its can be far away.
+    fn check_cap(&self, answer: &Answer) -> Result<(), Refusal> {
+        let settings = &self.genesis.settings;
+        let server = &self.ledger[answer.server];
+        let added = answer.worst_move(Side::Server);
+        let load = Work(server.obligations.load().0.saturating_add(added.0));
+        if load > settings.cap(server.clock.speed) {
+            return Err(Refusal::OverCap { needed: settings.least_speed(load) });
+        }
+        Ok(())
     }
 
     fn file(&mut self, answer: &Answer, tokens: Bytes) {

@@ -1,11 +1,16 @@
 //! Deadlines.
 //!
 //! ```text
-//! deadline  = now + response window + work of all moves owed + largest of them again + allowance
+//! deadline  = now + response window + stretch + (owed - largest) / speed + 2 * largest
+//!                 + delivery owed + allowance
 //! allowance = min(allowance, deadline - now) when a move is made; 0 when one is missed
 //! ```
 //!
-//! A party that works through its moves at floor speed is therefore never late, however many it
+//! `owed` is the computing of all the party's moves at floor speed, and `speed` is what it has declared.
+//! Its threads are free of other work after one `stretch`. They share the moves out, but one move is
+//! one thread's, so the `largest` is not divided: it counts once for being last, and once for a crash.
+//!
+//! A party that has its declared speed is therefore never late, however many moves it
 //! owes, and has its whole allowance in hand for being cut off. What a move takes from the allowance
 //! is gone for the next, so stalling buys one allowance and not one a move.
 //!
@@ -20,7 +25,9 @@
 //! by side, so none waits any longer for that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{LogTime, Settings, Work};
+use tollgate_protocol::{LogTime, Settings, Speed, Work};
+
+use crate::effort::Effort;
 
 /// An allowance grows back by one millisecond for every this many.
 const REFILL_RATIO: u64 = 100;
@@ -29,13 +36,21 @@ const REFILL_RATIO: u64 = 100;
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Clock {
     pub owed_moves: u64,
-    /// Wider than [`Work`], because opponents choose how many moves are owed.
-    owed_us: u128,
-    /// The largest move owed since the party last owed nothing. It is counted twice, since a crash
-    /// can lose all the work on the move in hand.
-    largest: Work,
+    backlog: Backlog,
+    pub speed: Speed,
+    pub speed_version: u64,
     /// Every late move is taken from this, so it is also the least that any of its answers has.
     pub allowance: Allowance,
+}
+
+/// What the moves that a party owes come to. The sums are wider than [`Work`], because opponents
+/// choose how many moves are owed.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Backlog {
+    pub computing_us: u128,
+    pub delivery_us: u128,
+    /// The most computing in one move since the party last owed nothing.
+    pub largest: Work,
 }
 
 /// The cut-off that can still be survived. It starts out whole.
@@ -50,7 +65,7 @@ pub(crate) struct Allowance {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Debt {
     pub deadline: LogTime,
-    pub work: Work,
+    pub effort: Effort,
 }
 
 impl Allowance {
@@ -69,28 +84,41 @@ impl Allowance {
     }
 }
 
+impl Backlog {
+    /// The time that is given for its newest move, but for the allowance.
+    pub fn time_ms(&self, settings: &Settings, speed: Speed, stretch: Work) -> u64 {
+        let crash_us = u128::from(self.largest.0);
+        let last_us = crash_us.min(self.computing_us);
+        let shared_us = (self.computing_us - last_us).div_ceil(speed.floors().into());
+        let us = u128::from(stretch.0) + shared_us + last_us + crash_us + self.delivery_us;
+        settings.response_window_ms.saturating_add(narrow(us).ms())
+    }
+}
+
 impl Clock {
-    /// The work of all the moves that are owed.
+    /// The work of all the moves that are owed, at floor speed.
     pub fn owed_work(&self) -> Work {
-        Work(self.owed_us.try_into().unwrap_or(u64::MAX))
+        narrow(self.backlog.computing_us + self.backlog.delivery_us)
     }
 
-    /// The party comes to owe a move, for which it may draw on `allowance`.
+    /// The party comes to owe a move, for which it may draw on `allowance`. `stretch` is the
+    /// [longest](tollgate_protocol::Manifest::longest_stretch) of the move's model.
     pub fn owe(
         &mut self,
         settings: &Settings,
         now: LogTime,
-        work: Work,
+        effort: Effort,
+        stretch: Work,
         allowance: Allowance,
     ) -> Debt {
         self.owed_moves += 1;
-        self.owed_us += u128::from(work.0);
-        self.largest = self.largest.max(work);
+        self.backlog.computing_us += u128::from(effort.computing.0);
+        self.backlog.delivery_us += u128::from(effort.delivery.0);
+        self.backlog.largest = self.backlog.largest.max(effort.computing);
         let deadline = now
-            .after(settings.response_window_ms)
-            .after(Work(self.owed_work().0.saturating_add(self.largest.0)).ms())
+            .after(self.backlog.time_ms(settings, self.speed, stretch))
             .after(allowance.left_ms(settings, now));
-        Debt { deadline, work }
+        Debt { deadline, effort }
     }
 
     /// The party makes the move.
@@ -101,15 +129,22 @@ impl Clock {
     }
 
     /// The move is no longer needed.
-    pub fn waive(&mut self, debt: Debt) {
-        assert!(self.owed_moves > 0 && debt.work <= self.largest, "only what is owed is waived");
+    pub fn waive(&mut self, Debt { effort, .. }: Debt) {
+        let is_owed = self.owed_moves > 0 && effort.computing <= self.backlog.largest;
+        assert!(is_owed, "only what is owed is waived");
         self.owed_moves -= 1;
-        self.owed_us -= u128::from(debt.work.0);
+        self.backlog.computing_us -= u128::from(effort.computing.0);
+        self.backlog.delivery_us -= u128::from(effort.delivery.0);
         if self.owed_moves == 0 {
-            assert_eq!(self.owed_us, 0, "a move is waived at the work that it was owed at");
-            self.largest = Work(0);
+            assert_eq!(self.owed_work().0, 0, "a move is waived at the work that it was owed at");
+            self.backlog.largest = Work(0);
         }
     }
+}
+
+/// So many microseconds, or as many as a [`Work`] can count.
+pub(crate) fn narrow(us: u128) -> Work {
+    Work(us.try_into().unwrap_or(u64::MAX))
 }
 
 #[cfg(test)]
@@ -119,8 +154,9 @@ mod tests {
     #[test]
     fn more_can_be_owed_than_a_work_can_count() {
         let (mut clock, settings, now) = (Clock::default(), Settings::default(), LogTime(0));
+        let effort = Effort { computing: Work(1 << 63), delivery: Work(1 << 63) };
         let debts =
-            [(); 3].map(|()| clock.owe(&settings, now, Work(1 << 63), Allowance::default()));
+            [(); 3].map(|()| clock.owe(&settings, now, effort, Work(0), Allowance::default()));
         assert!(debts.is_sorted_by_key(|debt| debt.deadline));
         debts.into_iter().for_each(|debt| clock.discharge(&settings, now, debt));
         assert_eq!(clock.owed_work(), Work(0));

@@ -4,19 +4,20 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerNo, Counts, Course, Genesis, LogTime, Manifest, Refusal, Root, SequenceNo, Terms, Work,
-    encode,
+    AnswerNo, Counts, Course, Genesis, LogTime, Manifest, Refusal, Root, SequenceNo, Side, Terms,
+    Work, encode,
 };
 
+use crate::ForeignStore;
 use crate::dispute::Dispute;
 use crate::drafts::Drafts;
+use crate::effort::Effort;
 use crate::ledger::{AccountNo, Ledger};
 use crate::news::News;
 use crate::store::{FIRST_TOKENS, Metered, Rows, Store, Table};
-use crate::{ForeignStore, quote};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 15;
+pub const FORMAT: u32 = 16;
 
 pub(crate) struct Court<S> {
     pub store: Metered<S>,
@@ -38,6 +39,8 @@ pub(crate) struct Head {
     pub terms: Terms,
     pub terms_version: u64,
     pub models: Vec<Manifest>,
+    /// The [longest stretch](Manifest::longest_stretch) of each, which every deadline needs.
+    pub stretches: Vec<Work>,
     pub counts: Counts,
     /// That of the latest move to be counted.
     pub sequence: SequenceNo,
@@ -91,6 +94,10 @@ impl<S: Store> Court<S> {
         &self.head.models[model.0 as usize]
     }
 
+    pub fn stretch(&self, model: ModelNo) -> Work {
+        self.head.stretches[model.0 as usize]
+    }
+
     pub fn course(&self, model: ModelNo) -> Course<'_> {
         Course::new(&self.manifest(model).graph, self.genesis.settings.arity)
     }
@@ -108,7 +115,8 @@ impl<S: Store> Court<S> {
             return Work(0);
         }
         let manifest = self.manifest(dispute.answer.model);
-        quote::longest_proof(&self.genesis.settings, manifest, dispute.answer.lengths)
+        Effort::worst(&self.genesis.settings, manifest, dispute.answer.lengths, Side::Challenger)
+            .total()
     }
 
     /// The signer's account, if it has the stake to take on new risks.

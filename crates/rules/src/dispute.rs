@@ -248,7 +248,7 @@ impl Dispute {
 
     /// The move that a challenger's clock is running for.
     pub fn debt(&self, game: Game) -> Option<Debt> {
-        game.deadline().map(|deadline| Debt { deadline, work: self[game.spot].work })
+        game.deadline().map(|deadline| Debt { deadline, effort: self[game.spot].effort })
     }
 
     /// The sequence number of the move that a game owes, whether or not its clock has been started.

@@ -14,13 +14,14 @@ use tollgate_vm::{entry_root, halted_root};
 
 use crate::court::Court;
 use crate::dispute::{Dispute, Game, Standing, Wager};
+use crate::effort::Effort;
 use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::roll::Item;
 use crate::spot::{Branch, Queue, Spot, SpotNo, SpotState};
 use crate::store::{Rows, Store, Table};
 use crate::tick::Budget;
-use crate::{Observer, Quote, Rules, quote};
+use crate::{Observer, Quote, Rules};
 
 impl<S: Store> Rules<S> {
     /// Makes a move in the dispute over answer `no`, once `load` has fetched what that needs.
@@ -235,13 +236,15 @@ impl<S: Store> Court<S> {
         let sequence = interval.lone_step().map_or_else(|| self.next_sequence(), |_| SequenceNo(0));
         let (no, answer) = (SpotNo(dispute.spots.len()), &dispute.answer);
         let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
-        let [server_work, work] = [Side::Server, Side::Challenger]
-            .map(|side| quote::work(settings, manifest, answer.lengths, side, interval));
+        let [dissection, effort] = [Side::Server, Side::Challenger]
+            .map(|side| Effort::of_move(settings, manifest, answer.lengths, side, interval));
         let state = if interval.lone_step().is_some() {
             SpotState::Unproven
         } else {
+            let stretch = self.stretch(answer.model);
             let server = &mut self.ledger[answer.server];
-            let debt = server.clock.owe(settings, self.head.now, server_work, dispute.allowance);
+            let debt =
+                server.clock.owe(settings, self.head.now, dissection, stretch, dispute.allowance);
             let (answer, server, deadline) = (answer.no, server.key, debt.deadline);
             self.events.push(Event::Demanded { answer, server, interval, deadline, sequence });
             SpotState::Demanded(debt)
@@ -260,7 +263,7 @@ impl<S: Store> Court<S> {
             branches: Few::default(),
             round,
             picks,
-            work,
+            effort,
             first,
             arrivals: 0,
             present: 0,
@@ -286,7 +289,7 @@ impl<S: Store> Court<S> {
 
     /// Brings a game that is in no queue up to date with the spot that it is at.
     pub fn prompt(&mut self, dispute: &mut Dispute, mut game: Game) {
-        let Spot { state, work, .. } = dispute[game.spot];
+        let Spot { state, effort, .. } = dispute[game.spot];
         game.standing = Standing::Playing;
         if matches!(state, SpotState::Demanded(_) | SpotState::Unproven) {
             dispute.enqueue(&mut game);
@@ -294,8 +297,15 @@ impl<S: Store> Court<S> {
         match state {
             SpotState::Demanded(_) => {}
             SpotState::Dissected | SpotState::Unproven => {
+                let stretch = self.stretch(dispute.answer.model);
                 let clock = &mut self.ledger[game.challenger].clock;
-                let debt = clock.owe(&self.genesis.settings, self.head.now, work, clock.allowance);
+                let debt = clock.owe(
+                    &self.genesis.settings,
+                    self.head.now,
+                    effort,
+                    stretch,
+                    clock.allowance,
+                );
                 game.start_clock(debt.deadline.after(self.unclocked_work.ms()));
             }
             SpotState::Upheld => return self.dismiss(dispute, game, By::Step),

@@ -27,12 +27,14 @@ mod court;
 mod dispute;
 mod dissections;
 mod drafts;
+mod effort;
 mod few;
 mod game;
 mod ledger;
 mod loading;
 mod news;
 mod obligations;
+mod outlook;
 mod packed;
 mod query;
 mod quote;
@@ -52,6 +54,7 @@ use crate::court::Court;
 pub use crate::court::FORMAT;
 use crate::dispute::Dispute;
 pub use crate::loading::Observer;
+pub use crate::outlook::Outlook;
 pub use crate::quote::Quote;
 use crate::shelf::Shelf;
 pub use crate::store::{FIRST_TOKENS, LOADED_ROWS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
@@ -178,6 +181,7 @@ impl<S: Store> Rules<S> {
             Act::Stake { total } => self.court.stake(party, *total),
             Act::Unstake { total } => self.court.unstake(party, *total),
             Act::Offer { version, offer } => self.court.offer(party, *version, offer.as_deref()),
+            Act::Declare { version, speed } => self.court.declare(party, *version, *speed),
             Act::Issue { to, total } => self.court.issue(signer, *to, *total),
             Act::Register(manifest) => self.court.register(signer, manifest),
             Act::Amend { version, terms } => self.court.amend(signer, *version, **terms),

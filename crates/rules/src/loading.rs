@@ -67,6 +67,7 @@ impl<S: Store> Court<S> {
             | Act::Claim(_)
             | Act::Stake { .. }
             | Act::Unstake { .. }
+            | Act::Declare { .. }
             | Act::Offer { .. }
             | Act::Issue { .. }
             | Act::Register(_)

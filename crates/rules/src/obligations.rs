@@ -5,15 +5,19 @@
 //! come and go.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{LogTime, Obligation, Root, Side};
+use tollgate_protocol::{LogTime, Obligation, Root, Side, Work};
 
 use crate::answer::Answer;
+use crate::clock::narrow;
 use crate::court::ModelNo;
 use crate::few::Few;
 
 /// One party's. It has an entry only for the models on which something is open.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Obligations(Few<Entry>);
+pub(crate) struct Obligations {
+    entries: Few<Entry>,
+    load_us: u128,
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Entry {
@@ -37,22 +41,33 @@ impl Obligations {
     pub fn open(&mut self, side: Side, answer: &Answer) {
         let place = self.place(answer.model).unwrap_or_else(|| {
             let (model, last_window_closes_at) = (answer.model, answer.window_closes_at);
-            self.0.push(Entry { model, answers: 0, games: 0, last_window_closes_at });
-            self.0.len() - 1
+            self.entries.push(Entry { model, answers: 0, games: 0, last_window_closes_at });
+            self.entries.len() - 1
         });
-        let entry = &mut self.0[place];
+        let entry = &mut self.entries[place];
         *entry.count(side) += 1;
+        self.load_us += u128::from(answer.worst_move(side).0);
         entry.last_window_closes_at = entry.last_window_closes_at.max(answer.window_closes_at);
     }
 
     /// The party's `answer` is settled, or its game on it is over.
     pub fn close(&mut self, side: Side, answer: &Answer) {
         let place = self.place(answer.model).expect("only what was opened is closed");
-        let entry = &mut self.0[place];
+        let entry = &mut self.entries[place];
         *entry.count(side) -= 1;
+        self.load_us -= u128::from(answer.worst_move(side).0);
         if entry.answers + entry.games == 0 {
-            self.0.remove(place);
+            self.entries.remove(place);
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    /// One worst move for each pending answer and each open game, at floor speed.
+    pub fn load(&self) -> Work {
+        narrow(self.load_us)
     }
 
     pub fn view(&self, root_of: impl Fn(ModelNo) -> Root) -> Vec<Obligation> {
@@ -62,10 +77,10 @@ impl Obligations {
             games,
             last_window_closes_at,
         };
-        self.0.iter().map(view).collect()
+        self.entries.iter().map(view).collect()
     }
 
     fn place(&self, model: ModelNo) -> Option<usize> {
-        self.0.iter().position(|entry| entry.model == model)
+        self.entries.iter().position(|entry| entry.model == model)
     }
 }

@@ -1,48 +1,8 @@
-//! What moves take in time, and what claims and challenges put at risk.
+//! What claims and challenges put at risk.
 
-use tollgate_protocol::{
-    Course, Credits, Interval, Lengths, Manifest, NodeIndex, Root, Settings, Side, StepIndex,
-    Terms, Work,
-};
-use tollgate_vm::MAX_PROOF_BYTES;
+use tollgate_protocol::{Course, Credits, Lengths, Manifest, Root, Settings, Side, Terms};
 
-/// More than any move takes beside its roots or its proof.
-const FRAMING_BYTES: usize = 28;
-
-/// A week. No honest manifest comes near it; the cap keeps a mistaken one from overflowing a clock.
-const MOST_WORK: Work = Work(7 * 24 * 3600 * 1_000_000);
-
-/// The work of `side`'s move at `interval`: computing it with nothing cached, and delivering it.
-pub(crate) fn work(
-    settings: &Settings,
-    manifest: &Manifest,
-    lengths: Lengths,
-    side: Side,
-    interval: Interval,
-) -> Work {
-    let steps = match interval {
-        Interval::Nodes { .. } => 0,
-        Interval::Steps { end, .. } => end.0,
-    };
-    let payload_bytes = match side {
-        Side::Server => {
-            let cuts = Course::new(&manifest.graph, settings.arity).segments(interval) - 1;
-            usize::from(cuts) * size_of::<Root>()
-        }
-        Side::Challenger if interval.lone_step().is_some() => MAX_PROOF_BYTES,
-        Side::Challenger => 0,
-    };
-    let computing = manifest.floor.work(side, lengths, steps);
-    let delivering = settings.delivery(FRAMING_BYTES + payload_bytes);
-    Work(computing.0.saturating_add(delivering.0)).min(MOST_WORK)
-}
-
-/// The work of proving the last step of the longest node. No move of a challenger's takes more.
-pub(crate) fn longest_proof(settings: &Settings, manifest: &Manifest, lengths: Lengths) -> Work {
-    let steps = Course::new(&manifest.graph, settings.arity).most_steps(lengths);
-    let last = Interval::of_step(NodeIndex(0), StepIndex(steps - 1));
-    work(settings, manifest, lengths, Side::Challenger, last)
-}
+use crate::effort::FRAMING_BYTES;
 
 /// The amounts at stake on one answer. Parties can work them out before they act.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,9 +2,10 @@
 //! belongs to a spot, so the server makes it once for all who come there.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AnswerNo, Interval, LogTime, Root, SequenceNo, Work};
+use tollgate_protocol::{AnswerNo, Interval, LogTime, Root, SequenceNo};
 
 use crate::clock::Debt;
+use crate::effort::Effort;
 use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::roll::Item;
@@ -30,8 +31,8 @@ pub(crate) struct Spot {
     /// How many picks lead here.
     pub round: u8,
     pub picks: Picks,
-    /// The work of a challenger's move from here.
-    pub work: Work,
+    /// That of a challenger's move from here.
+    pub effort: Effort,
     /// Whose move made the spot.
     pub first: AccountNo,
     /// How many games have ever arrived.

@@ -23,6 +23,7 @@ const BRISK: Settings = Settings {
     allowance_ms: 0,
     max_tick_ms: 40,
     retention_ms: 3_600_000,
+    horizon_ms: Settings::NO_HORIZON_MS,
 };
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
-    Act, Claim, Credits, Done, Manifest, Offer, Outcome, PartyKey, Receipt, Refusal, Signed, Token,
+    Act, Claim, Credits, Done, Manifest, Offer, Outcome, PartyKey, Receipt, Refusal, Signed, Speed,
+    Token,
 };
 
 use super::{Listener, Party};
@@ -117,6 +118,23 @@ impl Party {
             match self.act(act).await {
                 // The version was taken, by this offer or by another: look again.
                 Err(Refusal::Repeated) => is_posted = true,
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    /// Sees that the party's declared speed is `speed`.
+    pub async fn declare(&self, speed: Speed) -> Result<(), Refusal> {
+        loop {
+            let account = self.client().account(self.key()).await;
+            let (version, declared) =
+                account.map_or((0, Speed::FLOOR), |it| (it.speed_version, it.speed));
+            if declared == speed {
+                return Ok(());
+            }
+            match self.act(Act::Declare { version: version + 1, speed }).await {
+                // The version was taken, by this declaration or by another: look again.
+                Err(Refusal::Repeated) => {}
                 outcome => return outcome.map(drop),
             }
         }

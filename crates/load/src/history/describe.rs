@@ -72,6 +72,7 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
         Act::Contradict(evidence) => json!({ "act": "contradict", "answer": evidence.answer }),
         Act::Stake { .. }
         | Act::Unstake { .. }
+        | Act::Declare { .. }
         | Act::Offer { .. }
         | Act::Issue { .. }
         | Act::Register(_)
@@ -113,6 +114,8 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::OutOfTurn => "out_of_turn",
         Refusal::BadProof => "bad_proof",
         Refusal::NoContradiction => "no_contradiction",
+        Refusal::OverCap { .. } => "over_cap",
+        Refusal::SpeedInUse { .. } => "speed_in_use",
     };
     json!({ "refusal": name })
 }

@@ -1,7 +1,7 @@
 use tollgate_protocol::{Act, By, LogTime, Refusal, Settings, Side, Status, Verdict};
 
 use crate::courtroom::*;
-use crate::toy::Run;
+use crate::toy::{Run, TOY};
 
 const GRACE_MS: u64 = SETTINGS.response_window_ms + SETTINGS.allowance_ms;
 
@@ -58,7 +58,8 @@ fn a_silent_server_loses_just_after_its_deadline() {
     let answer = room.sell(&Run::honest());
     room.challenge(WATCHER, answer);
     let deadline = room.deadline(SERVER, answer);
-    assert!((GRACE_MS..GRACE_MS + 50).contains(&deadline.0));
+    let least_ms = GRACE_MS + TOY.manifest.longest_stretch().ms();
+    assert!((least_ms..least_ms + 50).contains(&deadline.0));
     room.wait_until(deadline);
     assert_eq!(room.status(answer), Status::Pending);
     room.wait(1);
@@ -109,7 +110,9 @@ fn stalling_buys_one_allowance_and_takes_no_time_from_the_other_side() {
         rounds += 1;
     }
     assert!(
-        room.rules.now().0 < SETTINGS.allowance_ms + rounds * (SETTINGS.response_window_ms + 50)
+        room.rules.now().0
+            < SETTINGS.allowance_ms
+                + rounds * (SETTINGS.response_window_ms + TOY.manifest.longest_stretch().ms() + 50)
     );
 }
 

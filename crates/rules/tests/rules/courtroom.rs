@@ -18,6 +18,7 @@ pub const SETTINGS: Settings = Settings {
     allowance_ms: 30_000,
     max_tick_ms: 40,
     retention_ms: 5000,
+    horizon_ms: Settings::NO_HORIZON_MS,
 };
 pub const STAKE: Credits = Credits(1_000_000_000);
 pub const PRICE: Credits = Credits(3 + 3 * 4);
@@ -264,7 +265,7 @@ impl<S: Store> Courtroom<S> {
             let left = [account.funds.locked.0, account.funds.escrowed.0, account.owed_work.0];
             assert_eq!(account.recent.challenged, 0);
             assert_eq!((left, account.owed_moves), ([0; 3], 0), "{account:?}");
-            assert_eq!(account.obligations, []);
+            assert_eq!((account.obligations, account.load.0), (vec![], 0));
         }
     }
 }

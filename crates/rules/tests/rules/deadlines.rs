@@ -22,11 +22,14 @@ pub const FLOOR: FloorSpeed = FloorSpeed {
 /// Five positions in a batch, which attend to twelve between them.
 pub const SERVER_MS: u64 = 5 * 10 + 12 * 7 + 500;
 /// The same, but two of the positions wait for their tokens.
-const CHALLENGER_MS: u64 = 3 * 10 + 2 * 300 + 12 * 7 + 500;
+pub const CHALLENGER_MS: u64 = 3 * 10 + 2 * 300 + 12 * 7 + 500;
+const CONTEXT: u32 = 10;
+/// The whole context as one batch, which outlasts the rest of a move.
+const STRETCH_MS: u64 = 10 * (10 + 10 * 7);
 pub const FRAMING_BYTES: usize = 28;
 
 pub fn room_at(floor: FloorSpeed) -> Courtroom {
-    let manifest = Manifest { floor, ..TOY.manifest.clone() };
+    let manifest = Manifest { floor, context: CONTEXT, ..TOY.manifest.clone() };
     Courtroom::for_model(&manifest, MemoryStore::default(), SLOW, 200)
 }
 
@@ -34,13 +37,13 @@ fn work(computing_ms: u64, payload_bytes: usize) -> Work {
     Work(1000 * computing_ms + SLOW.delivery(FRAMING_BYTES + payload_bytes).0)
 }
 
-/// What `party` is given for its move, beyond the response window.
-fn given_ms(room: &Courtroom, party: Party, answer: AnswerNo) -> u64 {
-    room.deadline(party, answer).since(room.rules.now()) - SLOW.response_window_ms
+/// What `party` is given for its move, beyond the response window and the stretch.
+pub fn given_ms(room: &Courtroom, party: Party, answer: AnswerNo) -> u64 {
+    room.deadline(party, answer).since(room.rules.now()) - SLOW.response_window_ms - STRETCH_MS
 }
 
 #[test]
-fn every_move_of_a_game_is_given_a_window_twice_its_work_and_the_allowance() {
+fn every_move_of_a_game_is_given_a_window_a_stretch_twice_its_computing_and_the_allowance() {
     let mut room = room_at(FLOOR);
     let (honest, lie) = (Run::honest(), Run::lying(6, 9));
     let answer = room.sell(&lie);
@@ -55,14 +58,18 @@ fn every_move_of_a_game_is_given_a_window_twice_its_work_and_the_allowance() {
             Interval::Steps { end, .. } => STEP_MS * u64::from(end.0),
         };
         let roots = lie.roots(room.course(), duty.interval).len();
-        let expected = match duty.turn {
-            Turn::Dissect => work(SERVER_MS + stepping_ms, 32 * roots),
-            Turn::Pick(_) => work(CHALLENGER_MS + stepping_ms, 0),
-            Turn::Prove => work(CHALLENGER_MS + stepping_ms, MAX_PROOF_BYTES),
+        let (computing_ms, payload_bytes) = match duty.turn {
+            Turn::Dissect => (SERVER_MS + stepping_ms, 32 * roots),
+            Turn::Pick(_) => (CHALLENGER_MS + stepping_ms, 0),
+            Turn::Prove => (CHALLENGER_MS + stepping_ms, MAX_PROOF_BYTES),
             Turn::Wait => panic!("somebody owes a move"),
         };
+        let expected = work(computing_ms, payload_bytes);
         assert_eq!(room.account(party).owed_work, expected, "{duty:?}");
-        assert_eq!(given_ms(&room, party, answer), Work(2 * expected.0).ms() + SLOW.allowance_ms);
+        assert_eq!(
+            given_ms(&room, party, answer),
+            expected.ms() + computing_ms + SLOW.allowance_ms
+        );
         if duty.turn == Turn::Prove {
             return;
         }
@@ -78,17 +85,18 @@ fn a_deadline_counts_all_that_is_owed_and_the_largest_move_since_nothing_was() {
     room.challenge(WATCHER, proven);
     let proof = room.play_to_proof(proven, &lie, (WATCHER, &honest));
     let (large, small) = (room.account(WATCHER).owed_work.0, work(CHALLENGER_MS, 0).0);
+    let crash = large - work(0, MAX_PROOF_BYTES).0;
     let owe_pick = |room: &mut Courtroom, answer| {
         room.challenge(WATCHER, answer);
         room.make_move(SERVER, answer, &lie);
         given_ms(room, WATCHER, answer) - SLOW.allowance_ms
     };
 
-    assert_eq!(owe_pick(&mut room, picked[0]), Work(large + small + large).ms());
+    assert_eq!(owe_pick(&mut room, picked[0]), Work(large + small + crash).ms());
     room.must(WATCHER, proof);
-    assert_eq!(owe_pick(&mut room, picked[1]), Work(2 * small + large).ms());
+    assert_eq!(owe_pick(&mut room, picked[1]), Work(2 * small + crash).ms());
     picked[..2].iter().for_each(|&answer| _ = room.make_move(WATCHER, answer, &honest));
-    assert_eq!(owe_pick(&mut room, picked[2]), Work(small + small).ms());
+    assert_eq!(owe_pick(&mut room, picked[2]), Work(small).ms() + CHALLENGER_MS);
 }
 
 #[test]
@@ -102,7 +110,8 @@ fn a_late_move_leaves_what_it_had_to_spare_to_a_challengers_games_or_to_a_server
             if room.duties(party, answer).first().is_none_or(|duty| duty.deadline.is_none()) {
                 room.make_move(opponent, answer, &honest);
             }
-            given_ms(room, party, answer) - Work(2 * room.account(party).owed_work.0).ms()
+            let crash_ms = if party == SERVER { SERVER_MS } else { CHALLENGER_MS };
+            given_ms(room, party, answer) - room.account(party).owed_work.ms() - crash_ms
         };
         room.challenge(WATCHER, late);
         assert_eq!(await_move(&mut room, late), SLOW.allowance_ms);
@@ -127,8 +136,16 @@ fn while_a_crowds_clocks_are_still_to_start_a_challenger_is_given_the_longest_pr
     room.make_move(SERVER, lone, &lie);
 
     let longest = work(CHALLENGER_MS + STEP_MS * most_steps(), MAX_PROOF_BYTES);
-    let own = Work(2 * work(CHALLENGER_MS, 0).0);
+    let own = work(2 * CHALLENGER_MS, 0);
     assert_eq!(given_ms(&room, WATCHER, lone), own.ms() + longest.ms() + SLOW.allowance_ms);
+}
+
+#[test]
+fn the_stretch_is_a_batch_at_the_end_of_the_context_or_the_rest_of_a_move_if_that_is_longer() {
+    let stretch_ms = |floor| Manifest { floor, ..TOY.manifest.clone() }.longest_stretch().ms();
+    assert_eq!(stretch_ms(FLOOR), 96 * (10 + u64::from(TOY.manifest.context) * 7));
+    let no_batch = FloorSpeed { prefill_ns: 0, attention_ns: 0, ..FLOOR };
+    assert_eq!(stretch_ms(no_batch), 500 + STEP_MS * most_steps());
 }
 
 #[test]
@@ -137,7 +154,7 @@ fn no_move_is_given_more_than_a_week_of_work() {
     room.amend(|terms| terms.fee_per_work_ms.0 = 0);
     let answer = room.sell(&Run::honest());
     room.challenge(WATCHER, answer);
-    assert_eq!(room.account(SERVER).owed_work.ms(), 7 * 24 * 3_600_000);
+    assert_eq!(room.account(SERVER).owed_work.0 / 1_000_000, 7 * 24 * 3600);
 }
 
 pub fn most_steps() -> u64 {

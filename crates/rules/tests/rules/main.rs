@@ -21,4 +21,5 @@ mod offers;
 mod operator;
 mod properties;
 mod reference;
+mod speeds;
 mod toy;

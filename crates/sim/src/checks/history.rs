@@ -151,6 +151,7 @@ impl History {
             | Act::Contradict(_)
             | Act::Stake { .. }
             | Act::Unstake { .. }
+            | Act::Declare { .. }
             | Act::Offer { .. }
             | Act::Issue { .. }
             | Act::Register(_)

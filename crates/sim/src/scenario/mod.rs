@@ -242,5 +242,6 @@ fn settings(luck: &Luck) -> Settings {
         allowance_ms: ALLOWANCE_MS,
         max_tick_ms: luck.choose(&[80, 200, 200, 200]),
         retention_ms: luck.choose(&[1000, 3_600_000]),
+        horizon_ms: Settings::NO_HORIZON_MS,
     }
 }

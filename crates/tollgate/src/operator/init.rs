@@ -68,6 +68,7 @@ pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
         allowance_ms: args.allowance.as_millis().try_into()?,
         max_tick_ms: args.max_tick.as_millis().try_into()?,
         retention_ms: args.retention.as_millis().try_into()?,
+        horizon_ms: Settings::default().horizon_ms,
     };
     let founding = tollgate_wire::found(args.hosts, settings, Terms::default())?;
     founding.write(dir)?;

@@ -101,6 +101,8 @@ macro_rules! refusals {
                     Self::Busy { retry_after_ms } => Kind::Busy(*retry_after_ms),
                     Self::NotBonded { min_stake } => Kind::NotBonded(min_stake.0),
                     Self::Superseded { by } => Kind::Superseded(by.to_proto()),
+                    Self::OverCap { needed } => Kind::OverCap(needed.to_proto()),
+                    Self::SpeedInUse { declared } => Kind::SpeedInUse(declared.to_proto()),
                     Self::Settled(status) => Kind::Settled(status.to_proto()),
                     Self::Unfunded { fund, needed, available } => Kind::Unfunded(proto::Unfunded {
                         fund: fund.to_proto(),
@@ -118,6 +120,8 @@ macro_rules! refusals {
                     Kind::Busy(retry_after_ms) => Self::Busy { retry_after_ms },
                     Kind::NotBonded(min_stake) => Self::NotBonded { min_stake: get(min_stake)? },
                     Kind::Superseded(by) => Self::Superseded { by: get(by)? },
+                    Kind::OverCap(needed) => Self::OverCap { needed: get(needed)? },
+                    Kind::SpeedInUse(declared) => Self::SpeedInUse { declared: get(declared)? },
                     Kind::Settled(status) => Self::Settled(get(status)?),
                     Kind::Unfunded(proto::Unfunded { fund, needed, available }) => Self::Unfunded {
                         fund: get(fund)?,

@@ -13,7 +13,8 @@ use crate::proto::{self, Nothing, answer_query, duty, query, reply};
 messages! {
     Overview => Overview { now, settings, terms, terms_version, counts, first_open, issued, burned }
     Settings => Settings {
-        arity, challenge_window_ms, response_window_ms, allowance_ms, max_tick_ms, retention_ms
+        arity, challenge_window_ms, response_window_ms, allowance_ms, max_tick_ms, retention_ms,
+        horizon_ms
     }
     Terms => Terms {
         min_stake, bond, collateral_multiple, fee_per_work_ms, burn_percent, offer_lifetime_ms
@@ -29,7 +30,8 @@ messages! {
     FloorSpeed => FloorSpeed { prefill_ns, decode_ns, attention_ns, step_ns, move_ns }
 
     AccountView => AccountView {
-        key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, obligations, offer_version, offer,
+        key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, speed, speed_version, load,
+        obligations, offer_version, offer,
         offer_expires_at, recent
     }
     Obligation => Obligation { model, answers, games, last_window_closes_at }

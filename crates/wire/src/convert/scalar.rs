@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollgate_protocol::{
     AnswerId, AnswerNo, By, Credits, Fund, Interval, LogTime, NodeIndex, PartyKey, Root,
-    SequenceNo, Side, Status, StepIndex, Work,
+    SequenceNo, Side, Speed, Status, StepIndex, Work,
 };
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
@@ -120,3 +120,14 @@ impl Convert<proto::Roots> for Arc<[Root]> {
 
 required!(Interval => Interval);
 required!(Arc<[Root]> => Roots);
+
+impl Convert<u64> for Speed {
+    fn to_proto(&self) -> u64 {
+        self.floors()
+    }
+
+    fn from_proto(floors: u64) -> Converted<Self> {
+        let speed = Some(Self::new(floors)).filter(|speed| speed.floors() == floors);
+        speed.ok_or(BadMessage("a speed is out of range"))
+    }
+}

@@ -1,0 +1,98 @@
+//! Declared speeds, and the cap that the horizon puts on a server's load.
+
+use tollgate_protocol::{Act, Manifest, Refusal, Settings, Speed, Work};
+use tollgate_rules::MemoryStore;
+
+use crate::courtroom::*;
+use crate::deadlines::*;
+use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+
+fn declaration(version: u64, floors: u64) -> Act {
+    Act::Declare { version, speed: Speed::new(floors) }
+}
+
+fn worst_ms(replay_ms: u64) -> u64 {
+    replay_ms + STEP_MS * most_steps()
+}
+
+/// One whose horizon holds exactly two answers at floor speed.
+fn capped_room() -> Courtroom {
+    let manifest = Manifest { floor: FLOOR, context: 10, ..TOY.manifest.clone() };
+    let settings = Settings { horizon_ms: 2 * worst_ms(SERVER_MS), ..SLOW };
+    Courtroom::for_model(&manifest, MemoryStore::default(), settings, 5)
+}
+
+fn next_claim(room: &mut Courtroom) -> Act {
+    claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0)
+}
+
+#[test]
+fn a_speed_divides_what_is_owed_but_neither_the_largest_move_nor_delivery() {
+    let given = |floors| {
+        let mut room = room_at(FLOOR);
+        room.must(SERVER, declaration(1, floors));
+        let answers = [(); 5].map(|()| room.sell(&Run::honest()));
+        answers.iter().for_each(|&answer| room.challenge(WATCHER, answer));
+        let delivery_ms = room.account(SERVER).owed_work.ms() - 5 * SERVER_MS;
+        given_ms(&room, SERVER, answers[4]) - SLOW.allowance_ms - delivery_ms
+    };
+    assert_eq!([1, 2, 4].map(given), [6, 4, 3].map(|moves| moves * SERVER_MS));
+}
+
+#[test]
+fn a_claim_past_the_cap_is_refused_with_the_least_speed_that_admits_it() {
+    let mut room = capped_room();
+    for floors in 2..5 {
+        (0..2).for_each(|_| _ = room.sell(&Run::honest()));
+        let claim = next_claim(&mut room);
+        assert_eq!(room.refusal(SERVER, &claim), Refusal::OverCap { needed: Speed::new(floors) });
+        room.must(SERVER, declaration(floors, floors));
+    }
+}
+
+#[test]
+fn a_full_server_still_gets_its_receipts_again_and_has_room_once_answers_are_settled() {
+    let mut room = capped_room();
+    let claims = [(); 3].map(|()| next_claim(&mut room));
+    [0, 1, 1].iter().for_each(|&place| _ = room.must(SERVER, claims[place].clone()));
+    room.restart();
+    assert!(matches!(room.refusal(SERVER, &claims[2]), Refusal::OverCap { .. }));
+    room.wait(SLOW.challenge_window_ms);
+    assert_eq!(room.account(SERVER).load, Work(0));
+    room.must(SERVER, claims[2].clone());
+}
+
+#[test]
+fn no_challenge_is_refused_for_the_load_of_either_party() {
+    let mut room = capped_room();
+    room.must(SERVER, declaration(1, 3));
+    for _ in 0..6 {
+        let answer = room.sell(&Run::honest());
+        room.challenge(WATCHER, answer);
+    }
+    assert_eq!(room.account(SERVER).load.ms(), 6 * worst_ms(SERVER_MS));
+    assert_eq!(room.account(WATCHER).load.ms(), 6 * worst_ms(CHALLENGER_MS));
+}
+
+#[test]
+fn a_speed_is_raised_at_any_time_and_lowered_only_with_nothing_open() {
+    let mut room = room_at(FLOOR);
+    let answer = room.sell(&Run::honest());
+    room.challenge(WATCHER, answer);
+    let deadline = room.deadline(SERVER, answer);
+    for party in [SERVER, WATCHER] {
+        room.must(party, declaration(1, 9));
+        let in_use = Refusal::SpeedInUse { declared: Speed::new(9) };
+        assert_eq!(room.refusal(party, &declaration(2, 8)), in_use);
+    }
+    assert_eq!(room.deadline(SERVER, answer), deadline);
+
+    room.wait_until(deadline.after(1));
+    for party in [SERVER, WATCHER] {
+        room.must(party, declaration(2, 1));
+        assert_eq!(room.refusal(party, &declaration(2, 9)), Refusal::Repeated);
+        assert_eq!(room.account(party).speed, Speed::FLOOR);
+    }
+    room.assert_at_rest();
+    assert!(matches!(room.refusal(STRANGER, &declaration(1, 2)), Refusal::NotBonded { .. }));
+}
