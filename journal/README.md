@@ -26,6 +26,7 @@ and [rejoining](rejoining.md).
 | [log-time](log-time.md) | A clock that stalls and floods cannot cheat |
 | [bonds](bonds.md) | What is locked, burned and rewarded |
 | [least-stake](least-stake.md) | Why winning cannot unbond a watcher |
+| [refunds](refunds.md) | A challenger buys the purchase, and one finder takes the reward |
 | [dispute-memory](dispute-memory.md) | Paging games, so that no challenge is refused for want of room |
 
 | The judge | |

@@ -6,6 +6,8 @@ Every way of wasting someone's time must cost more than it gains, even when the 
 are one person, and an honest party must never be priced out in mid-game. All of this is reasoned
 and then tested (`crates/rules/tests/rules/money.rs`); nothing here is a measurement.
 
+[refunds.md](refunds.md) has since replaced the winning path by one finder.
+
 ## The amounts
 
 They all follow from one number, the **fee**: the worst dissection's work for this answer, in

@@ -75,7 +75,7 @@ fn game(server: &Run, challengers: &Run) -> Vec<(Party, Act)> {
     let (mut room, answer) = (room(), AnswerNo(0));
     let piece = claim(room.order(task()), &OUTPUT, server).pieces(&PROMPT, &OUTPUT).remove(0);
     let mut script = vec![(SERVER, piece)];
-    script.extend([WATCHER, RIVAL].map(|party| (party, Act::Challenge { answer })));
+    script.extend([WATCHER, RIVAL].map(|party| (party, Act::challenge(answer))));
     script.iter().for_each(|(party, act)| _ = room.must(*party, act.clone()));
     let players = [(SERVER, server), (RIVAL, challengers), (WATCHER, challengers)];
     while let Some((party, act)) =

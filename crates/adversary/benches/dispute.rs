@@ -81,7 +81,7 @@ fn play(
     let whole = course.whole(transcript.lengths());
     let mut traces =
         [cheat as &dyn Strategy, &Honest(model.clone())].map(|it| replay(it, transcript, whole));
-    arena.act(&parties[1], Act::Challenge { answer })?;
+    arena.act(&parties[1], Act::challenge(answer))?;
     let next = |arena: &Arena| {
         (0..2).find_map(|n| Some((n, arena.duties(parties[n].key(), answer).pop()?)))
     };

@@ -58,7 +58,7 @@ impl Arena {
         challenger: &mut Duellist,
     ) -> Result<Chronicle, Refusal> {
         let (answer, key) = (transcript.answer, challenger.identity.key());
-        match self.act(&challenger.identity, Act::Challenge { answer }) {
+        match self.act(&challenger.identity, Act::challenge(answer)) {
             Ok(_) | Err(Refusal::Repeated) => {}
             Err(refusal) => return Err(refusal),
         }

@@ -57,7 +57,7 @@ fn botched(due: &Act) -> Act {
 /// A challenger's challenge once more, or a server's dissection in a game that does not exist.
 fn replayed(answer: AnswerNo, due: &Act) -> Act {
     let Act::Dissect { interval, roots, .. } = due.clone() else {
-        return Act::Challenge { answer };
+        return Act::challenge(answer);
     };
     Act::Dissect { answer: AnswerNo(u64::MAX), interval, roots }
 }

@@ -137,7 +137,7 @@ fn dossiers(log: &Log) -> BTreeMap<AnswerNo, Dossier<'_>> {
         answers.entry(view.receipt.answer).or_default().views.push((span, view));
     }
     for attempt in attempts(log) {
-        if let Deed::Challenge { answer }
+        if let Deed::Challenge { answer, .. }
         | Deed::Dissect { answer, .. }
         | Deed::Pick { answer, .. }
         | Deed::Prove { answer }

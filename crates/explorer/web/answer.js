@@ -46,7 +46,8 @@ export function standing(answer) {
     ? `Pending: it can be challenged for another ${span(leftMs)}.`
     : "Pending: its window has closed, and it waits for its games.";
   const open = answer.open_games > 0 && ` In dispute now, in ${plural(answer.open_games, "game")}.`;
-  return h("p.banner.pending", words, open, h("span.meter", { "--share": share }));
+  const refund = answer.refunded && " A challenger has refunded the user already.";
+  return h("p.banner.pending", words, open, refund, h("span.meter", { "--share": share }));
 }
 
 export function games(answer) {
@@ -75,6 +76,7 @@ function receipt(answer) {
     ["Claimed root", hash(answer.root)],
     ["Output's root", hash(answer.output_root)],
     ["Price", plural(answer.price, "credit")],
+    ...(answer.refunded_by ? [["Refunded by", party(answer.refunded_by)]] : []),
     ["Collateral", plural(answer.collateral, "credit")],
     [
       "Window",

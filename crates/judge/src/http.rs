@@ -149,6 +149,8 @@ fn describe_answer(view: &AnswerView) -> Value {
         "model": view.model.to_string(),
         "root": view.receipt.root.to_string(),
         "price": view.receipt.price,
+        "refunded": view.is_refunded(),
+        "refunded_by": view.refunded_by,
         "claimed_at_ms": view.receipt.claimed_at,
         "window_closes_at_ms": view.receipt.window_closes_at,
         "log_time_ms": view.now,

@@ -84,6 +84,11 @@ pub enum Note {
         at: Moment,
         is_overturned: bool,
     },
+    /// A user has learned that a challenger has refunded it for a wrong answer.
+    Refunded {
+        ticket: Ticket,
+        at: Moment,
+    },
     /// The false challengers have learned that all their games on an answer have ended.
     Cleared {
         ticket: Ticket,

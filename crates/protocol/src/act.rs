@@ -25,6 +25,10 @@ pub enum Act {
     Challenge {
         /// The answer.
         answer: AnswerNo,
+        /// Whether it offers to buy the purchase: to pay the user the price now, and be paid out of
+        /// the escrow if the answer falls. The offer is taken if nobody has refunded the user yet,
+        /// and the challenger's balance covers it. The challenge stands either way.
+        refunds: bool,
     },
     /// A server states roots inside an interval, for every game that is there or arrives later.
     Dissect {
@@ -162,6 +166,11 @@ impl Lane {
 }
 
 impl Act {
+    /// A challenge that offers the user no refund.
+    pub fn challenge(answer: AnswerNo) -> Self {
+        Self::Challenge { answer, refunds: false }
+    }
+
     /// The queue that it waits in.
     pub fn lane(&self) -> Lane {
         match self {
@@ -199,7 +208,7 @@ impl Act {
     /// The answer that it disputes or defends.
     pub fn answer(&self) -> Option<AnswerNo> {
         match self {
-            Self::Challenge { answer }
+            Self::Challenge { answer, .. }
             | Self::Dissect { answer, .. }
             | Self::Pick { answer, .. }
             | Self::Prove { answer, .. } => Some(*answer),

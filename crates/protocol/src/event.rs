@@ -41,6 +41,15 @@ pub enum Event {
         /// that comes later is told its own in [`Done::Arrived`](crate::Done::Arrived).
         sequence: SequenceNo,
     },
+    /// A challenger has bought the purchase, so the user's balance holds the price again.
+    Refunded {
+        /// The answer, which is still pending.
+        answer: AnswerNo,
+        /// Its id.
+        id: AnswerId,
+        /// Who paid.
+        challenger: PartyKey,
+    },
     /// A challenger has lost its game.
     Dismissed {
         /// The answer.
@@ -77,6 +86,7 @@ impl Event {
             Self::Claimed(ref transcript) => transcript.answer,
             Self::Demanded { answer, .. }
             | Self::Dissected { answer, .. }
+            | Self::Refunded { answer, .. }
             | Self::Dismissed { answer, .. }
             | Self::Cleared { answer, .. }
             | Self::Settled { answer, .. } => answer,
@@ -123,6 +133,8 @@ pub struct Topics {
     pub games: bool,
     /// Every answer that is settled, either way.
     pub settlements: bool,
+    /// Every refund that a challenger pays.
+    pub refunds: bool,
     /// What these servers need: demands on their answers, and their clearing and settling.
     pub servers: BTreeSet<PartyKey>,
 }
@@ -134,6 +146,7 @@ impl Topics {
             Event::Claimed(_) => self.claims,
             Event::Demanded { server, .. } => self.games || self.servers.contains(server),
             Event::Dissected { .. } | Event::Dismissed { .. } => self.games,
+            Event::Refunded { .. } => self.refunds,
             Event::Cleared { server, .. } => self.games || self.servers.contains(server),
             Event::Settled { server, status, .. } => {
                 self.settlements

@@ -188,9 +188,9 @@ pub struct Obligation {
 /// A party's credits. The first four hold all that it has; the rest are the totals that acts name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Funds {
-    /// Free to spend or to stake. Refunds, payments and rewards come here.
+    /// Free to spend, to stake, or to refund users with. Refunds and payments come here.
     pub balance: Credits,
-    /// The price of its pending answers.
+    /// The price of the pending answers that it has bought, as a user or as a challenger.
     pub escrowed: Credits,
     /// Staked and not at risk.
     pub stake: Credits,
@@ -236,10 +236,19 @@ pub struct AnswerView {
     pub lengths: Lengths,
     /// What the server stands to lose.
     pub collateral: Credits,
+    /// The challenger who has paid the user the price, and owns the escrow in its place.
+    pub refunded_by: Option<PartyKey>,
     /// The log time at which all this was so.
     pub now: LogTime,
     /// Its games.
     pub games: Page<GameView>,
+}
+
+impl AnswerView {
+    /// Whether the user has had the price back, from a challenger or by the verdict.
+    pub fn is_refunded(&self) -> bool {
+        self.refunded_by.is_some() || matches!(self.status, Status::Overturned(_))
+    }
 }
 
 /// One game.

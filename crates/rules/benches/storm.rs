@@ -32,7 +32,7 @@ fn main() {
         let (honest, lie) = (Run::honest(), Run::lying(9, 20));
         (0..ANSWERS).for_each(|_| _ = room.sell(&lie));
         let mut tallies = BTreeMap::<_, Tally>::new();
-        let mut next = Some(Act::Challenge { answer: AnswerNo(0) });
+        let mut next = Some(Act::challenge(AnswerNo(0)));
         while let Some(act) = next {
             let (kind, parties) = match act {
                 Act::Challenge { .. } => ("challenge", 3..3 + WATCHERS),
@@ -56,7 +56,7 @@ fn main() {
 fn for_every_answer(room: &mut Courtroom, party: Party, mut act: Act, tally: &mut Tally) {
     let (key, started) = (party.key(), Instant::now());
     for no in 0..ANSWERS {
-        if let Act::Challenge { answer }
+        if let Act::Challenge { answer, .. }
         | Act::Dissect { answer, .. }
         | Act::Pick { answer, .. }
         | Act::Prove { answer, .. } = &mut act

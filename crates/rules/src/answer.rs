@@ -29,6 +29,9 @@ pub(crate) struct Answer {
     pub output_root: Root,
     pub price: Credits,
     pub collateral: Credits,
+    /// The challenger who has bought the purchase. Until the answer is settled, only the copy in its
+    /// dispute says so.
+    pub refunded_by: Option<AccountNo>,
     pub claimed_at: LogTime,
     pub window_closes_at: LogTime,
     /// The status as far as money has moved. An answer can be final for a moment before it is paid.
@@ -53,6 +56,11 @@ impl Answer {
     /// What it adds to the load of its server, or of each challenger.
     pub fn worst_move(&self, side: Side) -> Work {
         self.worst_moves[usize::from(side == Side::Challenger)]
+    }
+
+    /// Whose escrow holds the price.
+    pub fn payer(&self) -> AccountNo {
+        self.refunded_by.unwrap_or(self.user)
     }
 
     /// Its status, given that no game on it is open. Finality is a comparison, and no write.

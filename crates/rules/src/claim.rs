@@ -60,6 +60,7 @@ impl<S: Store> Court<S> {
             output_root: claim.output_root,
             price,
             collateral,
+            refunded_by: None,
             claimed_at: now,
             window_closes_at: now.after(settings.challenge_window_ms),
             settled: Status::Pending,

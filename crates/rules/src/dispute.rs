@@ -62,8 +62,8 @@ pub(crate) struct Game {
     behind: AccountNo,
     wager: u16,
     pub fees_paid: u8,
-    /// How many of them have been repaid for leading the way to the server's defeat.
-    pub fees_repaid: u8,
+    /// How many games on its answer started before it.
+    pub earlier_games: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -231,7 +231,7 @@ impl Dispute {
             behind: AccountNo::default(),
             wager: (self.wagers.len() - 1) as u16,
             fees_paid: 1,
-            fees_repaid: 0,
+            earlier_games: self.games.len(),
         }
     }
 
@@ -241,9 +241,9 @@ impl Dispute {
         Wager { reserve: wager.reserve - wager.fee.times(game.fees_paid.into()), ..wager }
     }
 
-    /// What a game has paid in fees, and not had back.
+    /// What a game has paid in fees.
     pub fn fees_of(&self, game: Game) -> Credits {
-        self.wager(game).fee.times((game.fees_paid - game.fees_repaid).into())
+        self.wager(game).fee.times(game.fees_paid.into())
     }
 
     /// The move that a challenger's clock is running for.
@@ -259,9 +259,8 @@ impl Dispute {
     }
 
     /// Takes a game off its spot, and gives back the move that it owed there.
-    pub fn leave(&mut self, game: &mut Game) -> Option<Debt> {
+    pub fn leave(&self, game: &mut Game) -> Option<Debt> {
         let debt = self.debt(*game);
-        self[game.spot].present -= 1;
         game.deadline = None;
         debt
     }

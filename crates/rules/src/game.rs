@@ -56,6 +56,7 @@ impl<S: Store> Court<S> {
         &mut self,
         dispute: &mut Dispute,
         signer: Option<AccountNo>,
+        refunds: bool,
     ) -> Result<Done, Refusal> {
         if let Some(signer) = signer
             && let Some(game) = dispute.games.find(&self.store, signer.0)?
@@ -82,10 +83,13 @@ impl<S: Store> Court<S> {
         if dispute.is_empty() {
             let whole = self.course(answer.model).whole(answer.lengths);
             let ends = (answer.start_root, answer.root);
-            self.reach(dispute, None, whole, ends, challenger);
+            self.reach(dispute, None, whole, ends);
         }
         if dispute.open_games == 0 {
             self.ledger[dispute.answer.server].recent.challenge(dispute.answer.no);
+        }
+        if refunds {
+            self.refund(&mut dispute.answer, challenger);
         }
         let game = dispute.enter(challenger, wager);
         self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
@@ -185,7 +189,7 @@ impl<S: Store> Court<S> {
             dispute[spot].state = SpotState::Upheld;
             dispute.stir(spot);
         } else {
-            self.overturn_at(dispute, spot, By::Step);
+            self.defeat(dispute, By::Step);
         }
         Ok(())
     }
@@ -213,7 +217,7 @@ impl<S: Store> Court<S> {
         };
         dispute.spots.page_with(&self.store, dispute.spots.len())?;
 
-        let to = self.reach(dispute, Some((from, segment)), interval, ends, game.challenger);
+        let to = self.reach(dispute, Some((from, segment)), interval, ends);
         dispute[from].branches.push(Branch { segment, to });
         if interval.lone_step().is_none() {
             let fee = dispute.wager(*game).fee;
@@ -231,7 +235,6 @@ impl<S: Store> Court<S> {
         pick: Option<(SpotNo, u8)>,
         interval: Interval,
         (agreed, disputed): (Root, Root),
-        first: AccountNo,
     ) -> SpotNo {
         let sequence = interval.lone_step().map_or_else(|| self.next_sequence(), |_| SequenceNo(0));
         let (no, answer) = (SpotNo(dispute.spots.len()), &dispute.answer);
@@ -264,9 +267,7 @@ impl<S: Store> Court<S> {
             round,
             picks,
             effort,
-            first,
             arrivals: 0,
-            present: 0,
             queue: Queue::default(),
         };
         dispute.add(&mut self.store, spot);
@@ -277,7 +278,6 @@ impl<S: Store> Court<S> {
         let spot = &mut dispute[game.spot];
         let ahead = spot.arrivals;
         spot.arrivals += 1;
-        spot.present += 1;
         let sequence = spot.state.is_challengers_turn().then(|| self.next_sequence());
         game.set_own_sequence(sequence);
         match game.standing {

@@ -185,9 +185,15 @@ impl Ledger {
         self.transfer((user, BALANCE), (user, ESCROWED), price);
     }
 
-    /// Pays out of a user's escrow: to the server, or back to the user.
-    pub fn release(&mut self, user: AccountNo, to: AccountNo, price: Credits) {
-        self.transfer((user, ESCROWED), (to, BALANCE), price);
+    /// A challenger pays a user for what that has in escrow.
+    pub fn buy_escrow(&mut self, challenger: AccountNo, user: AccountNo, price: Credits) {
+        self.transfer((challenger, BALANCE), (user, BALANCE), price);
+        self.transfer((user, ESCROWED), (challenger, ESCROWED), price);
+    }
+
+    /// Pays out of an escrow: to the server, or back to its owner.
+    pub fn release(&mut self, payer: AccountNo, to: AccountNo, price: Credits) {
+        self.transfer((payer, ESCROWED), (to, BALANCE), price);
     }
 
     pub fn lock(&mut self, party: AccountNo, amount: Credits) {

@@ -159,8 +159,9 @@ impl<S: Store> Rules<S> {
         let load = |court: &Court<S>, dispute: &Dispute| _ = court.load_for(dispute, party, act);
         match act {
             Act::Claim(piece) => return self.court.claim(party, piece, observer),
-            Act::Challenge { answer } => {
-                return self.play(*answer, observer, load, |court, d| court.challenge(d, party));
+            Act::Challenge { answer, refunds } => {
+                return self
+                    .play(*answer, observer, load, |court, d| court.challenge(d, party, *refunds));
             }
             Act::Pick { answer, round, segment } => {
                 return self.play(*answer, observer, load, |court, d| {

@@ -85,10 +85,12 @@ impl<S: Store> Rules<S> {
         let disputed = self.shelf.read(&court.store, answer.no, |dispute| {
             let games = dispute.games.iter_from(&court.store, account_from(games_from).0);
             let games = games.map(|&game| (game.challenger.0.into(), game));
-            (dispute.status(self.now()), page(games, |game| (1, self.game(dispute, game))))
+            let games = page(games, |game| (1, self.game(dispute, game)));
+            (dispute.status(self.now()), dispute.answer.refunded_by, games)
         });
         let no_games = Page { items: Vec::new(), next: None };
-        let (status, games) = disputed.unwrap_or((answer.undisputed_status(self.now()), no_games));
+        let (status, refunded_by, games) =
+            disputed.unwrap_or((answer.undisputed_status(self.now()), None, no_games));
         Some(AnswerView {
             receipt: answer.receipt(),
             status,
@@ -97,6 +99,7 @@ impl<S: Store> Rules<S> {
             model: court.manifest(answer.model).root(),
             lengths: answer.lengths,
             collateral: answer.collateral,
+            refunded_by: refunded_by.map(|challenger| court.ledger[challenger].key),
             now: self.now(),
             games,
         })
@@ -110,7 +113,7 @@ impl<S: Store> Rules<S> {
         };
         let spot = dispute.spots.fetch(&self.court.store, game.spot.0).ok()?;
         let challenger = self.court.ledger[game.challenger].key;
-        let fees = dispute.wager(game).fee.times(game.fees_paid.into());
+        let fees = dispute.fees_of(game);
         Some(GameView { challenger, rounds: spot.round, interval: spot.interval, verdict, fees })
     }
 

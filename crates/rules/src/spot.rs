@@ -33,12 +33,8 @@ pub(crate) struct Spot {
     pub picks: Picks,
     /// That of a challenger's move from here.
     pub effort: Effort,
-    /// Whose move made the spot.
-    pub first: AccountNo,
     /// How many games have ever arrived.
     pub arrivals: u32,
-    /// How many open games are here now.
-    pub present: u32,
     /// The games to tell when `state` changes. Some may have left since.
     pub queue: Queue,
 }

@@ -1,14 +1,13 @@
 //! What happens because time has passed, in portions of bounded size.
 
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{By, LogTime, Refusal, Side, Status};
+use tollgate_protocol::{By, Credits, LogTime, Refusal, Side, Status};
 
 use crate::answer::Answer;
 use crate::court::Court;
 use crate::dispute::Dispute;
-use crate::spot::{Spot, SpotNo};
+use crate::spot::SpotNo;
 use crate::store::{Rows, Store, Table};
-use crate::unwinding::Unwinding;
 use crate::{Observer, Rules};
 
 /// One step of the work that a dispute has deferred.
@@ -208,7 +207,7 @@ impl<S: Store> Court<S> {
             Chore::Pay => {
                 self.pay(&mut dispute.answer);
                 self.record(&dispute.answer);
-                self.close(dispute, Unwinding::default());
+                self.close(dispute, Credits::ZERO);
                 return Ok(Budget::ROW);
             }
             Chore::Forfeit(side) => {
@@ -224,11 +223,11 @@ impl<S: Store> Court<S> {
     fn forfeit(&mut self, dispute: &mut Dispute, side: Side) -> Result<(), Refusal> {
         let deadline = dispute.earliest();
         let loser = if side == Side::Server {
-            let Some(&Spot { no, .. }) = dispute.spots.first_due(&self.store)? else {
+            if dispute.spots.first_due(&self.store)?.is_none() {
                 dispute.spots.tighten_earliest();
                 return Ok(());
-            };
-            self.overturn_at(dispute, no, By::Timeout);
+            }
+            self.defeat(dispute, By::Timeout);
             dispute.answer.server
         } else {
             let Some(&game) = dispute.games.first_due(&self.store)? else {

@@ -5,13 +5,25 @@ use tollgate_protocol::{By, Contradiction, Credits, Event, Refusal, Side, Status
 use crate::answer::Answer;
 use crate::court::Court;
 use crate::dispute::{Dispute, Game, Standing, Wager};
-use crate::spot::SpotNo;
+use crate::ledger::AccountNo;
 use crate::store::Store;
-use crate::unwinding::Unwinding;
 
 impl<S: Store> Court<S> {
-    /// No game was needed, so the reward goes to the user, who kept the evidence. Challengers have
-    /// their fees back first, or a cheater could drain them by contradicting its own lies.
+    /// A challenger buys the purchase, if it is the first that can. It pays from its balance, on which
+    /// no game draws, so no price can keep it from challenging.
+    pub fn refund(&mut self, answer: &mut Answer, challenger: AccountNo) {
+        let can_pay = self.ledger[challenger].funds().balance >= answer.price;
+        // A user who paid itself would only shut out a real refund.
+        if answer.refunded_by.is_none() && can_pay && challenger != answer.user {
+            self.ledger.buy_escrow(challenger, answer.user, answer.price);
+            answer.refunded_by = Some(challenger);
+            let challenger = self.ledger[challenger].key;
+            self.events.push(Event::Refunded { answer: answer.no, id: answer.id, challenger });
+        }
+    }
+
+    /// The user, who kept the evidence, is rewarded only if no game is in play. Otherwise a cheater
+    /// could take every finder's reward away by contradicting its lie to a user of its own.
     pub fn contradict(
         &mut self,
         dispute: &mut Dispute,
@@ -24,11 +36,12 @@ impl<S: Store> Court<S> {
             return Err(Refusal::NoContradiction);
         }
 
-        let reward = self.overturn(answer, By::Contradiction);
-        let for_fees = reward.min(dispute.fees_advanced);
-        self.ledger.award(answer.server, answer.user, reward - for_fees);
+        let mut reward = self.overturn(answer, By::Contradiction);
+        if dispute.open_games == 0 {
+            self.ledger.award(answer.server, answer.user, std::mem::take(&mut reward));
+        }
         if !dispute.is_empty() {
-            self.close(dispute, Unwinding::from_contradiction(for_fees));
+            self.close(dispute, reward);
         }
         Ok(())
     }
@@ -63,27 +76,27 @@ impl<S: Store> Court<S> {
         }
     }
 
-    /// The server loses at `spot`, and with that every game on the answer.
-    pub fn overturn_at(&mut self, dispute: &mut Dispute, spot: SpotNo, by: By) {
+    /// The server loses a game, and with that every game on the answer.
+    pub fn defeat(&mut self, dispute: &mut Dispute, by: By) {
         let reward = self.overturn(&mut dispute.answer, by);
-        self.close(dispute, Unwinding::from_defeat(spot, reward));
+        self.close(dispute, reward);
     }
 
     /// The answer is final: the server gets the price, and its collateral back.
     pub fn pay(&mut self, answer: &mut Answer) {
         assert!(answer.window_closes_at <= self.head.now, "nothing is paid for in its window");
-        self.ledger.release(answer.user, answer.server, answer.price);
+        self.ledger.release(answer.payer(), answer.server, answer.price);
         self.ledger.unlock(answer.server, answer.collateral);
         self.ledger[answer.server].record.paid += 1;
         self.head.counts.paid += 1;
         self.settle(answer, Status::Final);
     }
 
-    /// Refunds the user and burns part of the collateral, neither of which an accomplice can
+    /// Gives the escrow back and burns part of the collateral, neither of which an accomplice can
     /// divert. The rest, which stays locked, is the reward for the caller to hand out.
     fn overturn(&mut self, answer: &mut Answer, by: By) -> Credits {
         let burned = answer.collateral.percent(self.head.terms.burn_percent);
-        self.ledger.release(answer.user, answer.user, answer.price);
+        self.ledger.release(answer.payer(), answer.payer(), answer.price);
         self.ledger.burn(answer.server, burned);
         self.ledger[answer.server].record.overturned += 1;
         self.head.counts.overturned += 1;

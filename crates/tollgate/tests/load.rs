@@ -99,6 +99,8 @@ fn the_smoke_workload_keeps_every_promise_and_its_history_reads_back_every_recei
         (&report["verdict_s"]["count"], &report["clearing_s"]["count"]),
         (&json!(15), &json!(5))
     );
+    assert_eq!(report["refund_s"]["count"], 15);
+    assert!(report["refund_s"]["p50"].as_f64() < report["verdict_s"]["p50"].as_f64());
     assert!(report["judge"]["term"].as_u64() > Some(1), "the leader was not paused");
 
     let history = fs::read_to_string(bench.path("history.jsonl")).unwrap();

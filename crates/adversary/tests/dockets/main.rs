@@ -179,7 +179,7 @@ fn a_challenge_that_outlives_its_sender_is_found_and_played() {
     let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 1));
     step(&mut world, &mut server, &mut [&mut watchers]);
     let answer = world.transcripts[0].answer;
-    world.arena.act(&watchers.parties[0], Act::Challenge { answer }).unwrap();
+    world.arena.act(&watchers.parties[0], Act::challenge(answer)).unwrap();
     while world.view(0).status == Status::Pending {
         step(&mut world, &mut server, &mut [&mut watchers]);
     }

@@ -87,7 +87,7 @@ fn a_latecomers_pick_is_counted_from_its_challenge_in_whatever_order_the_news_co
         watcher.challenge(&world.transcripts[1..]);
         watcher.step(&mut world, &[]);
         let (accomplice, answer) = (world.arena.enlist("accomplice"), AnswerNo(0));
-        world.arena.act(&accomplice, Act::Challenge { answer }).unwrap();
+        world.arena.act(&accomplice, Act::challenge(answer)).unwrap();
         dissect(&mut world, 0);
         dissect(&mut world, 2);
         watcher.challenge(&world.transcripts[..1]);

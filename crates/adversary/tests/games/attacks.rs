@@ -71,7 +71,7 @@ fn a_move_at_the_last_moment_leaves_time_to_build_the_trace_from_nothing() {
     let (mut sale, _) = table.cheat(1, Plot { play: Play::LastMoment, ..ANYWHERE }).unwrap();
     let (transcript, answer) = (sale.transcript.clone(), sale.transcript.answer);
     let identity = table.watcher(&sale).identity;
-    table.arena.act(&identity, Act::Challenge { answer }).unwrap();
+    table.arena.act(&identity, Act::challenge(answer)).unwrap();
     while let Some(duty) = table.arena.duties(identity.key(), answer).pop() {
         if let Some(owed) = table.arena.duties(sale.server.identity.key(), answer).pop() {
             assert!(table.arena.take_turn(&transcript, &mut sale.server, &owed).is_some());
@@ -113,7 +113,7 @@ fn a_challenger_wins_by_a_proof_that_someone_else_sends() {
     let mut stranger = table.watcher(&sale);
     stranger.identity = table.arena.enlist("stranger");
     let (arena, transcript, answer) = (&mut table.arena, &sale.transcript, sale.transcript.answer);
-    arena.act(&watcher.identity, Act::Challenge { answer }).unwrap();
+    arena.act(&watcher.identity, Act::challenge(answer)).unwrap();
     while let Some(duty) = arena.duties(watcher.identity.key(), answer).pop() {
         match (arena.duties(sale.server.identity.key(), answer).pop(), &duty.turn) {
             (Some(owed), _) => arena.take_turn(transcript, &mut sale.server, &owed),

@@ -68,7 +68,7 @@ fn garbage_at_any_turn_changes_nothing() {
     let mut watcher = table.watcher(&sale);
     let (course, transcript) = (table.course(), &sale.transcript);
     let (arena, answer) = (&mut table.arena, transcript.answer);
-    arena.act(&watcher.identity, tollgate_protocol::Act::Challenge { answer }).unwrap();
+    arena.act(&watcher.identity, tollgate_protocol::Act::challenge(answer)).unwrap();
     while let Some(own) = arena.duties(watcher.identity.key(), answer).pop() {
         let (party, duty) = match arena.duties(sale.server.identity.key(), answer).pop() {
             Some(owed) => (&mut sale.server, owed),

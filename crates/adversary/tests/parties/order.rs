@@ -103,7 +103,7 @@ async fn a_watcher_works_out_the_picks_of_one_entry_in_the_order_of_their_dissec
 async fn a_watcher_does_no_work_on_games_that_it_could_not_afford_to_start() {
     let scene = Scene::new().await;
     let accomplice = scene.town.enlist(1).await.remove(0);
-    let decoys = scene.answers[..5].iter().map(|it| Act::Challenge { answer: it.answer });
+    let decoys = scene.answers[..5].iter().map(|it| Act::challenge(it.answer));
     accomplice.act_all(decoys.collect()).await;
     let stake = scene.town.client.account(accomplice.key()).await.unwrap().funds.total_staked;
     let terms = Box::new(Terms { bond: Credits(stake.0 / 3 * 2), ..Terms::default() });

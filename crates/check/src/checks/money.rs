@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::dossier::Dossier;
 use crate::evidence::Evidence;
-use crate::line::{Account, By, Overview, Sale, Status};
+use crate::line::{Account, By, Deed, Overview, Role, Sale, Status, View};
 use crate::report::{Finding, require};
 
 /// The tokens that were delivered are the ones that can be challenged.
@@ -44,8 +45,8 @@ pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
-/// A user is charged once for each answer that stands, and for no other. One who contradicts an
-/// answer gets what is not burned of its collateral, less the fees of the games that it cut short.
+/// A user is charged once for each answer that stands, unless a challenger has bought it, and for no
+/// other. One who contradicts an answer with no game in play gets what is not burned of its collateral.
 pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
     let (run, log) = (&evidence.history.run, &evidence.log);
     let Some(totals) = log.overviews.last() else { return };
@@ -56,12 +57,13 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
         let burned = collateral * i128::from(run.genesis.terms.burn_percent) / 100;
         let games =
             || dossier.last_games(evidence.history.end_us).unwrap_or_default().into_values();
-        let cut_short = || games().filter(|game| game.by == Some(By::Contradiction));
-        let fees = || cut_short().map(|game| i128::from(game.fees)).sum::<i128>();
+        let has_finder = || games().any(|game| game.by == Some(By::Contradiction));
+        early_refund(evidence, dossier, view, finding);
         read.insert(view.receipt.id);
         *owed.entry(view.user).or_default() += match (view.status, view.by) {
-            (Status::Overturned, Some(By::Contradiction)) => (burned + fees() - collateral).min(0),
+            (Status::Overturned, Some(By::Contradiction)) if !has_finder() => burned - collateral,
             (Status::Overturned, _) => 0,
+            _ if view.refunded_by.is_some() => 0,
             _ => view.receipt.price.into(),
         };
     }
@@ -76,5 +78,29 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
         let charged = i128::from(*total_issued) - i128::from(*balance);
         let holds = charged == owed || (charged > owed && in_doubt.contains(key));
         require!(finding, holds, "user {key} was charged {charged}, and owed {owed}");
+    }
+}
+
+/// Only a challenger that offered to refund the user has done so. A watcher always can, so once its
+/// offer is in, somebody has.
+fn early_refund(evidence: &Evidence, dossier: &Dossier, last: &View, finding: &mut Finding) {
+    let id = last.receipt.id;
+    let offers = dossier.attempts.iter();
+    let mut offers =
+        offers.filter(|it| matches!(it.act.deed, Deed::Challenge { refunds: true, .. }));
+    if let Some(payer) = last.refunded_by {
+        let games = dossier.last_games(evidence.history.end_us);
+        let has_game = games.is_none_or(|games| games.contains_key(&payer));
+        // A party that was killed may have left no word of its challenge.
+        let withheld = dossier.attempts.iter().any(|it| {
+            it.batch.signer == Some(payer)
+                && it.is_accepted()
+                && matches!(it.act.deed, Deed::Challenge { refunds: false, .. })
+        });
+        require!(finding, has_game && !withheld, "{payer} paid for {id}, and did not offer to");
+    } else {
+        let is_watcher = |key| evidence.role(&key) == Some(Role::Watcher);
+        let is_due = offers.any(|it| it.is_accepted() && it.batch.signer.is_some_and(is_watcher));
+        require!(finding, !is_due, "a watcher offered to refund {id}, and nobody has");
     }
 }

@@ -37,7 +37,7 @@ pub fn answered(evidence: &Evidence, finding: &mut Finding) {
         // A party may stop asking once it has learnt in some other way.
         let is_moot = || match deed {
             Deed::Claim { id, .. } => evidence.numbers.contains_key(id),
-            Deed::Challenge { answer } => has_game_or_fell(evidence, *answer, &signer),
+            Deed::Challenge { answer, .. } => has_game_or_fell(evidence, *answer, &signer),
             _ => false,
         };
         if evidence.is_fully_recorded(&signer) && is_old(attempts[0].batch) {
@@ -89,7 +89,7 @@ pub fn refusals_hold(evidence: &Evidence, finding: &mut Finding) {
                 .dossier_of(id)
                 .and_then(|it| it.receipt())
                 .is_some_and(|it| it.root == **root),
-            Deed::Challenge { answer } => {
+            Deed::Challenge { answer, .. } => {
                 evidence.answers[answer].games().any(|game| game.challenger == signer)
             }
             _ => false,

@@ -32,6 +32,7 @@ pub struct View {
     pub server: Name,
     pub status: Status,
     pub by: Option<By>,
+    pub refunded_by: Option<Name>,
     pub log_time_ms: LogTime,
     pub games: Box<[Game]>,
     pub games_from: u64,
@@ -48,8 +49,6 @@ impl View {
 pub struct Game {
     pub challenger: Name,
     pub rounds: u32,
-    #[serde(default)]
-    pub fees: u64,
     pub winner: Option<Side>,
     pub by: Option<By>,
 }

@@ -69,6 +69,8 @@ pub enum Deed {
     },
     Challenge {
         answer: AnswerNo,
+        #[serde(default)]
+        refunds: bool,
     },
     Dissect {
         answer: AnswerNo,

@@ -46,19 +46,37 @@ fn a_reward_hides_no_missing_refund() {
 }
 
 #[test]
-fn a_reward_is_less_by_exactly_the_fees_of_the_games_that_a_contradiction_cut_short() {
+fn a_contradiction_that_cuts_a_game_short_earns_the_user_nothing() {
     let contest = json!({ "kind": "contest", "id": field(won_by_step(), "/receipt/id") });
     let user = json!({ "kind": "account", "key": field(won_by_step(), "/user") });
     let balance = field(user.clone(), "/balance").as_u64().unwrap();
     let mut game = field(won_by_step(), "/games/0");
     game["by"] = json!("contradiction");
-    game["fees"] = json!(300);
     let rewarded = |credits| {
         change(won_by_step(), json!({ "by": "contradiction", "games": [game] }))
             .change(contest.clone(), json!({ "collateral": 2000 }))
             .change(user.clone(), json!({ "balance": balance + credits }))
     };
-    assert!(rewarded(700).keeps("refunds"));
-    rewarded(699).breaks("refunds");
-    rewarded(701).breaks("refunds");
+    assert!(rewarded(0).keeps("refunds"));
+    rewarded(1).breaks("refunds");
+}
+
+#[test]
+fn a_refund_that_a_watcher_offered_and_nobody_paid_is_caught() {
+    let answer = field(won_by_step(), "/receipt/answer");
+    let mut history = History::real();
+    let acts = history.0.iter_mut().filter_map(|line| line.get_mut("acts")?.as_array_mut());
+    for act in acts.flatten().filter(|act| act["act"] == "challenge" && act["answer"] == answer) {
+        act["refunds"] = json!(true);
+    }
+    let paid = json!({ "refunded_by": field(won_by_step(), "/games/0/challenger") });
+    assert!(History(history.0.clone()).change(won_by_step(), paid).keeps("refunds"));
+    history.breaks("refunds");
+}
+
+#[test]
+fn a_refund_by_anyone_who_did_not_offer_it_is_caught() {
+    for payer in [json!(OTHER), field(won_by_step(), "/games/0/challenger")] {
+        change(won_by_step(), json!({ "refunded_by": payer })).breaks("refunds");
+    }
 }

@@ -76,7 +76,7 @@ async fn an_act_that_the_rules_have_no_room_for_is_sent_again() {
 async fn a_challenge_is_not_starved_by_its_partys_moves() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.credit = Some(MIN_CREDIT));
-    let challenge = Act::Challenge { answer: AnswerNo(0) };
+    let challenge = Act::challenge(AnswerNo(0));
     let heard = send_all(&party, (0..20_000).map(pick).chain([challenge.clone()])).await;
     assert!(heard[..5_000].contains(&challenge));
 }

@@ -72,7 +72,7 @@ async fn nothing_is_sent_twice_to_a_replica_that_works_through_a_queue_longer_th
     let parties: Vec<_> = parties.collect();
     let acts = parties
         .iter()
-        .flat_map(|party| [party.act(pick(0)), party.act(Act::Challenge { answer: AnswerNo(0) })]);
+        .flat_map(|party| [party.act(pick(0)), party.act(Act::challenge(AnswerNo(0)))]);
     let all = futures::future::join_all(acts);
     tokio::time::timeout(Duration::from_secs(60), all).await.unwrap();
     assert!(stage.replicas_sent_to().len() <= 500);

@@ -71,6 +71,8 @@ impl Explorer {
             "output_tokens": view.lengths.output,
             "price": receipt.price,
             "collateral": view.collateral,
+            "refunded": view.is_refunded(),
+            "refunded_by": view.refunded_by.map(|challenger| self.challenger(challenger)),
             "claimed_at_ms": receipt.claimed_at,
             "window_closes_at_ms": receipt.window_closes_at,
             "log_time_ms": view.now,

@@ -1,5 +1,6 @@
 //! The OpenAI API in front of a [`Buyer`].
 
+mod account;
 mod completion;
 mod error;
 mod nonces;
@@ -19,7 +20,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_catalog::Tokenizer;
 use tollgate_client::Client;
 use tollgate_listener::{FairQueue, Owner, Tab};
@@ -58,8 +59,9 @@ pub struct Config {
     pub on_purchase: Observer,
 }
 
-/// FairQueue OpenAI requests into purchases. It has no disk: all that it needs again, the judge has.
+/// Turns OpenAI requests into purchases. It has no disk: all that it needs again, the judge has.
 pub struct Gateway {
+    client: Client,
     buyer: Buyer,
     tokenizer: Tokenizer,
     /// By the hash of the API key, so that the time a lookup takes tells nothing about the keys.
@@ -76,13 +78,14 @@ impl Gateway {
     /// Reads the servers' offers, and goes on reading them for as long as it lives.
     pub async fn open(client: Client, config: Config) -> Arc<Self> {
         let Config { buyer, tokenizer, users, ceiling, seed, on_purchase } = config;
-        let directory = Directory::open(client, buyer.clone(), ceiling, seed).await;
+        let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Arc::new(Self {
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
             nonces: Nonces::new(seed),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS)),
             reading: FairQueue::new(cores.div_ceil(2), 0, cores),
+            client,
             buyer,
             tokenizer,
             directory,
@@ -100,6 +103,8 @@ impl Gateway {
             .route("/v1/completions", completes(Endpoint::Text))
             .route("/v1/models", get(models))
             .route("/v1/models/{*name}", get(model))
+            .route("/v1/answers/{id}", get(account::answer))
+            .route("/v1/credits", get(account::credits))
             .method_not_allowed_fallback(async |method, uri| {
                 no_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
             })
@@ -115,6 +120,13 @@ impl Gateway {
     /// How many requests are under way.
     pub fn requests(&self) -> usize {
         MAX_REQUESTS - self.requests.available_permits()
+    }
+
+    /// A place among the requests under way.
+    fn admit(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        let full =
+            |_| ApiError::unavailable("overloaded", "the gateway is full; try again shortly");
+        self.requests.clone().try_acquire_owned().map_err(full)
     }
 
     fn user(&self, headers: &HeaderMap) -> Result<&Identity, ApiError> {
@@ -150,8 +162,7 @@ async fn complete(
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
     tab.inspect(|tab| tab.identify(owner));
-    let full = |_| ApiError::unavailable("overloaded", "the gateway is full; try again shortly");
-    let permit = gateway.requests.clone().try_acquire_owned().map_err(full)?;
+    let permit = gateway.admit()?;
     let body = tokio::time::timeout(UPLOAD, axum::body::to_bytes(body, MAX_BODY_BYTES)).await;
     let Ok(Ok(body)) = body else {
         let message = "the body must be at most 2 MiB, and arrive within 30 s";
@@ -193,8 +204,8 @@ async fn model(
 
 fn no_route(status: StatusCode, method: &Method, uri: &Uri) -> ApiError {
     let message = format!(
-        "there is no {method} {}; use POST /v1/chat/completions, POST /v1/completions \
-         or GET /v1/models",
+        "there is no {method} {}; use POST /v1/chat/completions, POST /v1/completions, \
+         GET /v1/models, GET /v1/answers/ID or GET /v1/credits",
         uri.path()
     );
     ApiError::new(status, "unknown_url", message)

@@ -227,7 +227,7 @@ async fn a_server_that_owes_a_move_sells_nothing_until_it_has_made_it() {
     let answer = buy().await.unwrap().receipt.answer;
     let challenger = square.client.party(square.party(PLENTY).await);
     challenger.stake(PLENTY).await.unwrap();
-    challenger.act(Act::Challenge { answer }).await.unwrap();
+    challenger.act(Act::challenge(answer)).await.unwrap();
     let defence = work.recv().await.unwrap();
     assert!(matches!(buy().await, Err(Failure::Declined(Decline::Busy { .. }))));
 
@@ -258,7 +258,7 @@ async fn a_run_that_is_under_way_pauses_for_a_long_defence_and_then_is_sold() {
     let (second, job) = (sell(), runs.next().await);
     let challenger = square.client.party(square.party(PLENTY).await);
     challenger.stake(PLENTY).await.unwrap();
-    challenger.act(Act::Challenge { answer: receipt.body.answer }).await.unwrap();
+    challenger.act(Act::challenge(receipt.body.answer)).await.unwrap();
     let defence = work.recv().await.unwrap();
     eventually("the run is paused", async || job.is_paused.load(Ordering::Relaxed)).await;
     // The lanes go on with other work, and leave alone whatever is paused.

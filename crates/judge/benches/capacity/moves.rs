@@ -77,7 +77,7 @@ fn game(booth: &Booth, answer: AnswerNo) -> impl Iterator<Item = Act> {
     let rounds = (0..).zip(&booth.path).filter(|(_, interval)| interval.lone_step().is_none());
     let rounds =
         rounds.flat_map(move |(round, &at)| [booth.dissection(answer, at), pick(answer, round)]);
-    [Act::Challenge { answer }].into_iter().chain(rounds).chain([booth.proof(answer)])
+    [Act::challenge(answer)].into_iter().chain(rounds).chain([booth.proof(answer)])
 }
 
 /// The cheapest moves: picks that follow another game to intervals that are dissected already.
@@ -95,7 +95,7 @@ async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
         };
         tables.iter().map(script).collect()
     };
-    perform(follow(&|answer, _| Act::Challenge { answer }, 1)).await;
+    perform(follow(&|answer, _| Act::challenge(answer), 1)).await;
 
     let (scripts, before) = (follow(&pick, rounds), replicas.cpu());
     let rate = perform(scripts).await;

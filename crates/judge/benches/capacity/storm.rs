@@ -108,7 +108,7 @@ async fn prosecute(
     let ear: Arc<dyn Listener> = Arc::new(Ear(ear));
     let (mut games, mut verdicts) = (vec![Game::default(); answers as usize], vec![]);
     let started = Instant::now();
-    party.send((0..answers).map(|no| Act::Challenge { answer: AnswerNo(no) }), &ear);
+    party.send((0..answers).map(|no| Act::challenge(AnswerNo(no))), &ear);
     while verdicts.len() < games.len() {
         let mut moves = vec![];
         tokio::select! {

@@ -77,7 +77,7 @@ mod tests {
         let (hints, status) = (Hints::default(), Status::Overturned(By::Timeout));
         let (id, server) = (AnswerId([0; 32]), PartyKey([0; 32]));
         hints.note_event(&Event::Settled { answer: AnswerNo(7), id, server, status });
-        let moot = |no| hints.moot(&Act::Challenge { answer: AnswerNo(no) });
+        let moot = |no| hints.moot(&Act::challenge(AnswerNo(no)));
         assert_eq!(moot(7), Some(Refusal::Settled(status)));
         for other in [0, 7 + SLOTS as u64, 7 + (1 << 62), u64::MAX >> 2, u64::MAX] {
             assert_eq!(moot(other), None);

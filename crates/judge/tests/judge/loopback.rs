@@ -105,7 +105,7 @@ async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     assert_eq!(refusal(signed(ClusterId([0; 32]), &acts)).await, Refusal::BadSignature);
 
     let forged = bench.booth.claim(server.key(), 1).pieces(&OUTPUT, &PROMPT);
-    let unknown = Act::Challenge { answer: AnswerNo(u64::MAX) };
+    let unknown = Act::challenge(AnswerNo(u64::MAX));
     let outcomes =
         bench.client.submit(signed(cluster, &[forged, acts, vec![unknown]].concat())).await;
     assert!(matches!(
@@ -208,7 +208,7 @@ async fn nothing_of_another_cluster_is_accepted() {
 async fn http_tells_of_answers_and_refuses_to_guess_without_a_quorum() {
     let mut bench = Bench::new().await;
     let (receipt, watcher) = (bench.sell(0).await, bench.booth.party(&bench.client, 2).await);
-    watcher.act(Act::Challenge { answer: receipt.answer }).await.unwrap();
+    watcher.act(Act::challenge(receipt.answer)).await.unwrap();
     let path = format!("/v1/answers/{}", receipt.id);
     let answer: Value = serde_json::from_str(&bench.get(0, &path).await.1).unwrap();
     assert_eq!(

@@ -32,7 +32,8 @@ impl Run {
             if let Member::User(_) = member {
                 return operator.issue(identity.key(), BALANCE).await;
             }
-            operator.issue(identity.key(), STAKE).await?;
+            let for_refunds = if let Member::Watcher(_) = member { BALANCE } else { Credits::ZERO };
+            operator.issue(identity.key(), STAKE + for_refunds).await?;
             client.party(identity).stake(STAKE).await
         };
         let members = stream::iter(self.plan.bonded().chain(self.plan.users()));

@@ -29,6 +29,7 @@ pub struct Report {
     honest_forfeits: usize,
     wrong_verdicts: usize,
     verdict_s: Spread,
+    refund_s: Spread,
     after_first_move_s: Option<Figure>,
     clearing_s: Spread,
     receipt_ms: Spread,
@@ -94,6 +95,9 @@ impl Run {
             wrong_verdicts: tally.violations.count(Broken::WrongVerdict),
             verdict_s: Spread::of(
                 fights().filter_map(|it| verdict(tally, it, zero)).map(Wait::seconds),
+            ),
+            refund_s: Spread::of(
+                fights().filter_map(|it| refund(tally, it, zero)).map(Wait::seconds),
             ),
             after_first_move_s: tally.released.map(|from| {
                 let waits = storms.iter().map(|storm| Wait { from, ..*storm }.seconds());
@@ -205,6 +209,12 @@ fn verdict(tally: &Tally, fight: &Fight, zero: Moment) -> Option<Wait> {
     counts.then_some(Wait { from: zero + fight.contest.honest_challenges_at, until })
 }
 
+/// The verdict refunds a user whom no challenger has, and stands in if the user's feed had a gap.
+fn refund(tally: &Tally, fight: &Fight, zero: Moment) -> Option<Wait> {
+    let Wait { from, until } = verdict(tally, fight, zero)?;
+    Some(Wait { from, until: until.into_iter().chain(fight.refunded).min() })
+}
+
 fn clearing(Fight { contest, cleared, .. }: &Fight, zero: Moment) -> Option<Wait> {
     let counts = contest.cheat.is_none() && !contest.false_plays.is_empty();
     counts.then_some(Wait { from: zero + contest.false_challenges_at, until: *cleared })
@@ -227,6 +237,7 @@ impl fmt::Display for Report {
         if let Some(Figure(seconds)) = self.after_first_move_s {
             writeln!(f, "  after first move {seconds:.2}")?;
         }
+        writeln!(f, "refund, s          {}", self.refund_s)?;
         writeln!(f, "clearing, s        {}", self.clearing_s)?;
         writeln!(f, "receipt, ms        {}", self.receipt_ms)?;
         writeln!(f, "  in a storm       {}", self.storm_receipt_ms)?;

@@ -58,14 +58,17 @@ pub struct Fight {
     pub contest: Contest,
     /// When a watcher first learned that it was settled, and whether it was overturned.
     pub verdict: Option<(Moment, bool)>,
+    /// When its user learned that a challenger had refunded it.
+    pub refunded: Option<Moment>,
     /// When the false challengers learned that their games were over.
     pub cleared: Option<Moment>,
 }
 
 impl Tally {
     pub fn new(plan: &Plan, split: Split) -> Self {
-        let fight =
-            |contest: Contest| (contest.ticket, Fight { contest, verdict: None, cleared: None });
+        let fight = |contest: Contest| {
+            (contest.ticket, Fight { contest, verdict: None, refunded: None, cleared: None })
+        };
         let fights: BTreeMap<_, _> = plan.contests().map(fight).collect();
         let (shares, unsettled) =
             (plan.shares(split).into_keys().collect(), fights.keys().copied().collect());
@@ -110,6 +113,7 @@ impl Tally {
                 let heard = (at, is_overturned);
                 fight.verdict = Some(fight.verdict.map_or(heard, |earlier| earlier.min(heard)));
             }),
+            Note::Refunded { ticket, at } => self.update(ticket, |fight| fight.refunded = Some(at)),
             Note::Cleared { ticket, at } => {
                 self.update(ticket, |fight| _ = fight.cleared.get_or_insert(at))
             }
@@ -136,7 +140,7 @@ impl Tally {
 
     /// When all the games on one of a storm's answers were known to have ended.
     pub fn settled_at(&self, ticket: Ticket) -> Option<Moment> {
-        let (Fight { contest, verdict, cleared }, purchase) =
+        let (Fight { contest, verdict, cleared, .. }, purchase) =
             (&self.fights[&ticket], self.purchases.get(&ticket)?);
         let games_ended = match purchase.ending {
             Ending::Bought(_) if !contest.watchers.is_empty() => verdict.map(|(at, _)| at)?,

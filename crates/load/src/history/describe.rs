@@ -59,7 +59,9 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
             "id": piece.claim.order.id(cluster),
             "root": piece.claim.root.to_string(),
         }),
-        Act::Challenge { answer } => json!({ "act": "challenge", "answer": answer }),
+        Act::Challenge { answer, refunds } => {
+            json!({ "act": "challenge", "answer": answer, "refunds": refunds })
+        }
         Act::Dissect { answer, interval: at, .. } => {
             json!({ "act": "dissect", "answer": answer, "interval": interval(*at) })
         }
@@ -164,6 +166,7 @@ pub fn read(
                 "receipt": receipt(&view.receipt),
                 "user": view.user,
                 "server": view.server,
+                "refunded_by": view.refunded_by,
                 "log_time_ms": view.now,
                 "games_next": view.games.next,
             });
@@ -186,9 +189,9 @@ fn game(game: &GameView) -> Value {
 }
 
 pub fn topics(topics: &Topics) -> Vec<&'static str> {
-    let Topics { claims, games, settlements, servers } = topics;
-    let named = ["claims", "games", "settlements", "servers"];
-    let wanted = [*claims, *games, *settlements, !servers.is_empty()];
+    let Topics { claims, games, settlements, refunds, servers } = topics;
+    let named = ["claims", "games", "settlements", "refunds", "servers"];
+    let wanted = [*claims, *games, *settlements, *refunds, !servers.is_empty()];
     named
         .into_iter()
         .zip(wanted)
@@ -221,6 +224,9 @@ fn event(event: &Event) -> Value {
         Event::Dismissed { answer, challenger, by } => json!({
             "event": "dismissed", "answer": answer, "challenger": challenger, "by": by.to_string(),
         }),
+        Event::Refunded { answer, challenger, .. } => {
+            json!({ "event": "refunded", "answer": answer, "challenger": challenger })
+        }
         Event::Cleared { answer, .. } => json!({ "event": "cleared", "answer": answer }),
         Event::Settled { answer, status: it, .. } => {
             merge(json!({ "event": "settled", "answer": answer }), status(*it))

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use serde_json::json;
 use tokio::sync::mpsc;
+use tollgate_client::News;
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Listing, Purchase};
-use tollgate_protocol::{AccountView, Decline};
+use tollgate_protocol::{AccountView, Decline, Event, Topics};
 use tollgate_wire::market::{Connections, Reach};
 
 use super::{Stage, Troupe};
@@ -34,6 +35,9 @@ pub async fn start(stage: Arc<Stage>, turn: u32) -> Troupe {
     let (scribe, turns) = (stage.scribe.clone(), stage.briefing.split.users.get() as usize);
     let users = Arc::new(Users { listings: listings(&stage).await, stage, buyer, _under_way });
 
+    if turn == 0 {
+        tokio::spawn(note_refunds(users.stage.clone()));
+    }
     for contest in users.stage.plan.contests().skip(turn as usize).step_by(turns) {
         let users = users.clone();
         tokio::spawn(async move {
@@ -48,6 +52,26 @@ pub async fn start(stage: Arc<Stage>, turn: u32) -> Troupe {
         scribe.note(Note::DoneBuying);
     });
     Box::new(|| 0)
+}
+
+/// Listens on behalf of all users for the refunds of wrong answers.
+async fn note_refunds(stage: Arc<Stage>) {
+    let wrong = stage.contests(|contest| contest.cheat.is_some());
+    if wrong.is_empty() {
+        return;
+    }
+    let mut feed = stage.client.feed(Topics { refunds: true, ..Topics::default() });
+    loop {
+        let News::Events { events, .. } = feed.next().await else { continue };
+        let at = stage.clock.now();
+        for event in events {
+            if let Event::Refunded { id, .. } = event
+                && let Some(contest) = wrong.get(&id)
+            {
+                stage.scribe.note(Note::Refunded { ticket: contest.ticket, at });
+            }
+        }
+    }
 }
 
 /// Waits until the judge lists every server.

@@ -52,7 +52,7 @@ fn a_challenge_needs_its_bond_and_its_reserve_and_then_needs_nothing_more() {
     let (mut room, Amounts { fee, reserve, bond, .. }) = priced();
     let (honest, lie) = (Run::honest(), Run::lying(6, 9));
     let answer = room.sell(&lie);
-    let refusal = assert_needs(&mut room, WATCHER, bond + reserve, Act::Challenge { answer });
+    let refusal = assert_needs(&mut room, WATCHER, bond + reserve, Act::challenge(answer));
     assert_eq!(refusal, a_credit_short(bond + reserve));
     let funds = room.account(WATCHER).funds;
     assert_eq!([funds.stake.0, funds.locked.0], [0, bond + reserve - fee]);
@@ -79,7 +79,7 @@ fn a_challenge_needs_the_least_stake_which_then_cannot_be_withdrawn() {
     let min_stake = Credits(500_000);
     room.amend(|terms| terms.min_stake = min_stake);
     let answer = room.sell(&Run::honest());
-    let refusal = assert_needs(&mut room, RIVAL, min_stake.0, Act::Challenge { answer });
+    let refusal = assert_needs(&mut room, RIVAL, min_stake.0, Act::challenge(answer));
     assert_eq!(refusal, Refusal::NotBonded { min_stake });
 
     room.must(RIVAL, Act::Stake { total: STAKE + Credits(100_000) });
@@ -104,7 +104,7 @@ fn a_fee_is_burned_for_a_challenge_and_for_each_dissection_that_a_game_is_first_
 }
 
 #[test]
-fn a_lost_collateral_is_burned_in_part_and_repays_the_fees_and_is_then_shared() {
+fn a_lost_collateral_is_burned_in_part_and_repays_the_fees_and_the_rest_is_the_finders() {
     let (mut room, Amounts { fee, collateral, .. }) = priced();
     let (honest, lie) = (Run::honest(), Run::lying(6, 9));
     let answer = room.sell(&lie);
@@ -113,8 +113,8 @@ fn a_lost_collateral_is_burned_in_part_and_repays_the_fees_and_is_then_shared() 
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
 
     let rounds = u64::from(room.answer(answer).games.items[0].rounds);
-    let share = (collateral - collateral * 30 / 100 - (rounds + 1) * fee) / 2;
-    assert_eq!([WATCHER, RIVAL].map(|party| room.gain(party) as u64), [share, share]);
+    let bounty = collateral - collateral * 30 / 100 - (rounds + 1) * fee;
+    assert_eq!([WATCHER, RIVAL].map(|party| room.gain(party) as u64), [bounty, 0]);
     assert_eq!(-room.gain(SERVER) as u64, collateral);
     room.assert_at_rest();
 }

@@ -164,7 +164,7 @@ fn nothing_signed_for_another_cluster_is_accepted() {
     let foreign = USER.identity().sign(elsewhere, order.clone());
     let claim = Claim { order: foreign, ..claim(order, &OUTPUT, &Run::honest()) };
     assert_eq!(room.refusal(SERVER, &claim.pieces(&PROMPT, &OUTPUT)[0]), Refusal::BadSignature);
-    let batch = Batch { acts: vec![Act::Challenge { answer: AnswerNo(0) }] };
+    let batch = Batch { acts: vec![Act::challenge(AnswerNo(0))] };
     let batch = encode(&SERVER.identity().sign(elsewhere, batch));
     assert!(Batch::open(elsewhere, &batch).is_ok());
     assert_eq!(Batch::open(CLUSTER, &batch), Err(Refusal::BadSignature));
@@ -173,10 +173,13 @@ fn nothing_signed_for_another_cluster_is_accepted() {
 /// Attack 19.
 #[test]
 fn a_streamed_token_that_the_claim_lacks_overturns_it_without_a_game() {
-    for (start, tokens) in [(1, vec![0, 4]), (3, vec![0]), (u32::MAX, vec![0])] {
+    let cases = [(1, vec![0, 4], USER), (3, vec![0], WATCHER), (u32::MAX, vec![0], USER)];
+    for (start, tokens, rewarded) in cases {
         let mut room = Courtroom::new();
         let answer = room.sell(&Run::honest());
-        room.challenge(WATCHER, answer);
+        if rewarded == WATCHER {
+            room.challenge(WATCHER, answer);
+        }
         let excerpt = Excerpt { id: room.answer(answer).receipt.id, start, tokens };
         let evidence = |by: Party| {
             let excerpt = by.identity().sign(CLUSTER, excerpt.clone());
@@ -185,7 +188,7 @@ fn a_streamed_token_that_the_claim_lacks_overturns_it_without_a_game() {
         assert_eq!(room.refusal(USER, &evidence(USER)), Refusal::NoContradiction);
         room.must(STRANGER, evidence(SERVER));
         assert_eq!(room.status(answer), Status::Overturned(By::Contradiction));
-        assert!(room.gain(USER) > 0);
+        assert!(room.gain(rewarded) > 0);
         room.assert_at_rest();
     }
 }

@@ -19,7 +19,7 @@ fn an_unchallenged_answer_is_final_when_its_window_closes_and_no_sooner() {
     room.wait(SETTINGS.challenge_window_ms - 1);
     assert_eq!(room.status(answer), Status::Pending);
     room.wait(1);
-    assert_eq!(room.refusal(WATCHER, &Act::Challenge { answer }), Refusal::Settled(Status::Final));
+    assert_eq!(room.refusal(WATCHER, &Act::challenge(answer)), Refusal::Settled(Status::Final));
     room.assert_at_rest();
 }
 
@@ -32,7 +32,7 @@ fn an_open_game_keeps_an_answer_pending_past_its_window() {
     room.challenge(WATCHER, answer);
     room.wait(GRACE_MS);
     assert_eq!(room.status(answer), Status::Pending);
-    assert_eq!(room.refusal(RIVAL, &Act::Challenge { answer }), Refusal::Late);
+    assert_eq!(room.refusal(RIVAL, &Act::challenge(answer)), Refusal::Late);
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
     assert_eq!(room.status(answer), Status::Overturned(By::Step));
 }

@@ -163,7 +163,7 @@ impl<S: Store> Courtroom<S> {
     }
 
     pub fn challenge(&mut self, party: Party, answer: AnswerNo) {
-        self.must(party, Act::Challenge { answer });
+        self.must(party, Act::challenge(answer));
     }
 
     pub fn duties(&self, party: Party, answer: AnswerNo) -> Vec<Duty> {

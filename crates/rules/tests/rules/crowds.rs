@@ -22,7 +22,7 @@ fn scatter(
     run: &Run,
     mut make: impl FnMut(&mut Courtroom, Party, Act),
 ) {
-    crowd().for_each(|party| make(room, party, Act::Challenge { answer }));
+    crowd().for_each(|party| make(room, party, Act::challenge(answer)));
     for round in 0..8 {
         while let Some(dissection) = room.next_move(SERVER, answer, run) {
             make(room, SERVER, dissection);
@@ -64,7 +64,7 @@ fn a_judge_that_keeps_nothing_in_memory_rules_as_one_that_keeps_everything() {
             };
             scatter(&mut room, answer, run, make);
             wait(&mut room, patience_ms);
-            if room.act(WATCHER, &Act::Challenge { answer }).is_ok() {
+            if room.act(WATCHER, &Act::challenge(answer)).is_ok() {
                 while let Some((party, act)) = [(SERVER, run), (WATCHER, &honest)]
                     .into_iter()
                     .find_map(|(party, run)| Some((party, room.next_move(party, answer, run)?)))
@@ -106,7 +106,7 @@ fn a_dispute_whose_games_are_all_lost_leaves_memory_and_forgets_nothing() {
     room.wait(50_000);
     room.rules.save();
     assert_eq!((room.overview().counts.open_games, room.rules.held_bytes()), (0, 0));
-    assert_eq!(room.refusal(Party(5), &Act::Challenge { answer }), Refusal::GameOver);
+    assert_eq!(room.refusal(Party(5), &Act::challenge(answer)), Refusal::GameOver);
     assert_eq!(room.rules.held_bytes(), 0);
 
     room.challenge(WATCHER, answer);
@@ -128,7 +128,7 @@ fn a_move_reads_only_a_few_pages_of_a_dispute_that_is_not_in_memory() {
     let whole_bytes = room.rules.held_bytes();
     room.challenge(WATCHER, answer);
     let proof = room.play_to_proof(answer, &lie, (WATCHER, &honest));
-    for (party, act) in [(RIVAL, Act::Challenge { answer }), (WATCHER, proof)] {
+    for (party, act) in [(RIVAL, Act::challenge(answer)), (WATCHER, proof)] {
         let read = read_cold(&mut room, |rules| _ = rules.act(party.key(), &act).unwrap());
         assert!(read.rows <= MOST_ROWS, "{read:?}");
         assert!(read.bytes < 64 << 10 && read.bytes < whole_bytes / 2, "{read:?} of {whole_bytes}");

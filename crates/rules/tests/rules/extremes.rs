@@ -38,7 +38,7 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
             let order = Order { tariff, ..room.order(task()) };
             (SERVER, claim(order, &OUTPUT, &lie).pieces(&PROMPT, &OUTPUT).remove(0))
         }
-        3 | 4 => (party, Act::Challenge { answer }),
+        3 | 4 => (party, Act::challenge(answer)),
         5 => (party, Act::Stake { total: STAKE + Credits(a) }),
         6 => (party, Act::Unstake { total: Credits(a) }),
         7 => (party, Act::Pick { answer, round: b as u8, segment: c as u8 }),

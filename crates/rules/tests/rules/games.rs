@@ -129,7 +129,7 @@ fn a_step_that_has_been_upheld_defeats_later_games_at_once() {
             room.verdict(party, answer),
             Some(Verdict { winner: Side::Server, by: By::Step })
         );
-        assert_eq!(room.refusal(party, &Act::Challenge { answer }), Refusal::GameOver);
+        assert_eq!(room.refusal(party, &Act::challenge(answer)), Refusal::GameOver);
     }
 }
 
@@ -142,7 +142,7 @@ fn a_move_counts_only_where_it_was_made_for() {
     let pick = |round, segment| Act::Pick { answer, round, segment };
     assert_eq!(room.refusal(WATCHER, &pick(0, 0)), Refusal::OutOfTurn);
     room.challenge(WATCHER, answer);
-    assert_eq!(room.refusal(WATCHER, &Act::Challenge { answer }), Refusal::Repeated);
+    assert_eq!(room.refusal(WATCHER, &Act::challenge(answer)), Refusal::Repeated);
     assert_eq!(room.refusal(WATCHER, &pick(0, 0)), Refusal::OutOfTurn);
 
     let dissection = room.next_move(SERVER, answer, &lie).unwrap();

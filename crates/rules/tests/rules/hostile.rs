@@ -82,6 +82,11 @@ impl Riot {
             cases: vec![],
             counted: 0,
         };
+        for party in [WATCHER, RIVAL] {
+            let keep_for_refunds = Act::Unstake { total: PRICE.times(1000) };
+            riot.steady.must(party, keep_for_refunds.clone());
+            riot.forgetful.must(party, keep_for_refunds);
+        }
         riot.sell();
         riot
     }
@@ -98,7 +103,9 @@ impl Riot {
             11..14 => self.forgetful.restart(),
             14..20 => self.watch(no),
             20..50 => {
-                self.some().into_iter().for_each(|it| self.act(it, &Act::Challenge { answer: no }))
+                for party in self.some() {
+                    self.act(party, &Act::Challenge { answer: no, refunds: party == RIVAL });
+                }
             }
             50..110 => self.some().into_iter().for_each(|party| self.play(party, no)),
             110..160 => self.defend(no),
@@ -164,7 +171,7 @@ impl Riot {
 
     fn watch(&mut self, no: AnswerNo) {
         if !self.cases[no.0 as usize].is_right {
-            self.act(WATCHER, &Act::Challenge { answer: no });
+            self.act(WATCHER, &Act::Challenge { answer: no, refunds: true });
         }
     }
 

@@ -44,7 +44,7 @@ fn a_window_closes_to_new_challengers_on_time_though_a_game_is_open() {
     room.wait(SETTINGS.challenge_window_ms - 1);
     room.challenge(WATCHER, answer);
     room.wait(1);
-    assert_eq!(room.refusal(RIVAL, &Act::Challenge { answer }), Refusal::Late);
+    assert_eq!(room.refusal(RIVAL, &Act::challenge(answer)), Refusal::Late);
 }
 
 #[test]

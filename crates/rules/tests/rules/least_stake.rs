@@ -8,14 +8,14 @@ use crate::courtroom::*;
 use crate::toy::{OUTPUT, Run};
 
 /// A courtroom in which `party` has the least stake.
-fn with_least_stake(party: Party, parties: u32) -> Courtroom {
+pub fn with_least_stake(party: Party, parties: u32) -> Courtroom {
     let mut room = Courtroom::with(SETTINGS, parties);
     room.must(party, Act::Unstake { total: STAKE - Terms::default().min_stake });
     room
 }
 
 /// The server signs a token that its claim lacks, and hands that in itself.
-fn contradict(room: &mut Courtroom, answer: AnswerNo) {
+pub fn contradict(room: &mut Courtroom, answer: AnswerNo) {
     let excerpt = Excerpt { id: room.answer(answer).receipt.id, start: 0, tokens: vec![1] };
     let evidence = Contradiction::find(answer, &SERVER.identity().sign(CLUSTER, excerpt), &OUTPUT);
     room.must(SERVER, Act::Contradict(Box::new(evidence.unwrap())));
@@ -23,12 +23,13 @@ fn contradict(room: &mut Courtroom, answer: AnswerNo) {
 }
 
 /// The watcher has paid for every round, and a crowd of accomplices has paid more than the reward.
+/// One of them is the finder.
 fn drain_watcher(room: &mut Courtroom, parties: u32) {
     let lie = Run::lying(4, 4);
     let answer = room.sell(&lie);
-    room.challenge(WATCHER, answer);
+    [RIVAL, WATCHER].into_iter().for_each(|party| room.challenge(party, answer));
     room.play_to_proof(answer, &lie, (WATCHER, &Run::honest()));
-    (RIVAL.0..parties).for_each(|accomplice| room.challenge(Party(accomplice), answer));
+    (RIVAL.0 + 1..parties).for_each(|accomplice| room.challenge(Party(accomplice), answer));
     contradict(room, answer);
 }
 
@@ -42,7 +43,7 @@ fn a_watcher_may_challenge_again_while_its_first_game_is_stalled() {
 }
 
 #[test]
-fn a_cheater_who_contradicts_its_own_lie_repays_the_watchers_fees_before_the_user_is_rewarded() {
+fn a_cheater_who_contradicts_its_own_lie_still_rewards_the_finder_and_not_its_own_user() {
     let mut room = with_least_stake(WATCHER, 5);
     let lie = Run::lying(4, 4);
     let answer = room.sell(&lie);
@@ -51,8 +52,8 @@ fn a_cheater_who_contradicts_its_own_lie_repays_the_watchers_fees_before_the_use
     let fees = -room.gain(WATCHER);
     contradict(&mut room, answer);
     let collateral = room.answer(answer).collateral;
-    assert_eq!(room.gain(WATCHER), 0);
-    assert_eq!(room.gain(USER), (collateral - collateral.percent(50)).0 as i64 - fees);
+    assert_eq!(room.gain(WATCHER), (collateral - collateral.percent(50)).0 as i64 - fees);
+    assert_eq!(room.gain(USER), 0);
     room.assert_at_rest();
 }
 
@@ -67,8 +68,23 @@ fn a_cheater_who_times_out_against_an_accomplice_repays_the_watchers_fees_too() 
     room.make_move(WATCHER, answer, &Run::honest());
     room.wait_until(room.deadline(SERVER, answer).after(1));
     assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
-    assert!(room.gain(RIVAL) > 0, "the defeat was on the accomplice's way");
+    assert!(room.gain(RIVAL) > 0, "the accomplice came first");
     assert_eq!(room.gain(WATCHER), 0);
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_cheater_who_times_out_against_a_later_accomplice_rewards_the_watcher() {
+    let mut room = with_least_stake(WATCHER, 5);
+    let lie = Run::lying(19, 0);
+    let answer = room.sell(&lie);
+    [WATCHER, RIVAL].into_iter().for_each(|party| room.challenge(party, answer));
+    room.make_move(SERVER, answer, &lie);
+    room.make_move(RIVAL, answer, &Run::lying(0, 5));
+    room.make_move(WATCHER, answer, &Run::honest());
+    room.wait_until(room.deadline(SERVER, answer).after(1));
+    assert!(room.gain(WATCHER) > 0);
+    assert_eq!(room.gain(RIVAL), 0);
     room.assert_at_rest();
 }
 
@@ -106,7 +122,7 @@ fn the_fees_of_a_lost_game_do_not_count_as_stake() {
     let [first, second] = [(); 2].map(|()| room.sell(&honest));
     room.challenge(RIVAL, first);
     room.play_out(first, &[(SERVER, &honest), (RIVAL, &Run::lying(4, 4))]);
-    let refusal = room.refusal(RIVAL, &Act::Challenge { answer: second });
+    let refusal = room.refusal(RIVAL, &Act::challenge(second));
     assert!(matches!(refusal, Refusal::NotBonded { .. }));
 }
 

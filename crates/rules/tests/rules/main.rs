@@ -21,5 +21,6 @@ mod offers;
 mod operator;
 mod properties;
 mod reference;
+mod refunds;
 mod speeds;
 mod toy;

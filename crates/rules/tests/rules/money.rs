@@ -60,7 +60,7 @@ fn a_cheater_who_challenges_itself_still_loses_the_burn() {
 
 /// Attack 12.
 #[test]
-fn following_never_pays_better_than_leading_and_straying_earns_nothing() {
+fn the_finder_gains_and_those_who_follow_or_stray_have_their_fees_and_bonds_back() {
     let mut room = Courtroom::with(SETTINGS, 6);
     let (honest, lie, stray) = (Run::honest(), Run::lying(4, 4), Party(5));
     let answer = room.sell(&lie);
@@ -69,8 +69,27 @@ fn following_never_pays_better_than_leading_and_straying_earns_nothing() {
     room.make_move(stray, answer, &lie);
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
     assert!(room.gain(WATCHER) > 0);
-    assert_eq!(room.gain(RIVAL), room.gain(WATCHER));
+    assert_eq!(room.gain(RIVAL), 0);
     assert_eq!(room.gain(stray), 0);
+    room.assert_at_rest();
+}
+
+/// Attack 9.
+#[test]
+fn the_finder_is_the_first_challenger_still_in_play_whatever_its_account() {
+    let mut room = Courtroom::with(SETTINGS, 7);
+    let (honest, lie) = (Run::honest(), Run::lying(4, 4));
+    let (quitter, finder) = (RIVAL, Party(5));
+    let answer = room.sell(&lie);
+    room.challenge(quitter, answer);
+    room.make_move(SERVER, answer, &lie);
+    room.wait(1000);
+    [finder, Party(6), WATCHER].into_iter().for_each(|party| room.challenge(party, answer));
+    room.wait_until(room.deadline(quitter, answer).after(1));
+    room.restart();
+    room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
+    assert!(room.gain(quitter) < 0 && room.gain(finder) > 0);
+    assert_eq!([WATCHER, Party(6)].map(|party| room.gain(party)), [0, 0]);
     room.assert_at_rest();
 }
 

@@ -37,7 +37,7 @@ fn the_operator_has_no_say_in_a_game() {
     let mut room = Courtroom::new();
     let honest = Run::honest();
     let answer = room.sell(&honest);
-    let challenge = room.refusal(OPERATOR, &Act::Challenge { answer });
+    let challenge = room.refusal(OPERATOR, &Act::challenge(answer));
     assert!(matches!(challenge, Refusal::NotBonded { .. }));
     room.must(OPERATOR, Act::Issue { to: OPERATOR.key(), total: STAKE });
     room.challenge(RIVAL, answer);

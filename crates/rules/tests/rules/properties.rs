@@ -59,9 +59,7 @@ impl World {
                 self.sold.push(lie.map_or_else(Run::honest, |node| Run::lying(node, 1)));
                 room.sell(self.sold.last().unwrap());
             }
-            Step::Challenge(party, no) => {
-                _ = room.act(party, &Act::Challenge { answer: AnswerNo(no) })
-            }
+            Step::Challenge(party, no) => _ = room.act(party, &Act::challenge(AnswerNo(no))),
             Step::Moves(who, no) => {
                 let runs = self.sold.get(no as usize).into_iter().chain(&self.beliefs);
                 for (party, run) in (2..).zip(runs).filter(|(party, _)| who >> party & 1 == 1) {

@@ -32,19 +32,20 @@ pub struct Reference {
     window_closes_at: LogTime,
     collateral: Credits,
     settled: Status,
-    /// The settlement that an act has just called for, and the interval at which the server lost.
-    due: Option<(By, Option<Interval>)>,
+    /// The settlement that an act has just called for.
+    due: Option<By>,
     pub spots: BTreeMap<Interval, Spot>,
     pub games: BTreeMap<PartyKey, Game>,
     pub gains: BTreeMap<PartyKey, i64>,
     fees: BTreeMap<PartyKey, Credits>,
+    /// In the order in which they came.
+    challengers: Vec<PartyKey>,
+    /// Whose escrow holds the price.
+    payer: PartyKey,
 }
 
 pub struct Spot {
-    /// The intervals from the whole run down to this one.
-    path: Vec<Interval>,
     pub picks: Vec<u8>,
-    first: PartyKey,
     arrivals: u32,
     /// While the server owes it: its deadline, and then how many spots are older.
     pub demand: Option<(LogTime, usize)>,
@@ -74,6 +75,8 @@ impl Reference {
             games: BTreeMap::new(),
             gains: BTreeMap::new(),
             fees: BTreeMap::new(),
+            challengers: vec![],
+            payer: USER.key(),
         }
     }
 
@@ -92,7 +95,9 @@ impl Reference {
         is_late: bool,
     ) -> Result<Done, Refusal> {
         match (self.status(day.now), act) {
-            (Status::Pending, Act::Challenge { .. }) => return self.challenge(day, by),
+            (Status::Pending, &Act::Challenge { refunds, .. }) => {
+                return self.challenge(day, by, refunds);
+            }
             (Status::Pending, &Act::Pick { round, segment, .. }) => {
                 return self.pick(day, by, round.into(), segment, is_late);
             }
@@ -100,20 +105,25 @@ impl Reference {
             (Status::Pending, &Act::Prove { node, step, .. }) => {
                 self.prove(Interval::of_step(node, step))?;
             }
-            (Status::Pending, _) => self.due = Some((By::Contradiction, None)),
+            (Status::Pending, _) => self.due = Some(By::Contradiction),
             (status, _) => return Err(Refusal::Settled(status)),
         }
         Ok(Done::Accepted)
     }
 
-    fn challenge(&mut self, day: Day, by: PartyKey) -> Result<Done, Refusal> {
+    /// Whoever offers a refund must be able to pay it.
+    fn challenge(&mut self, day: Day, by: PartyKey, refunds: bool) -> Result<Done, Refusal> {
         match self.games.get(&by) {
             Some(game) if game.is_lost => Err(Refusal::GameOver),
             Some(_) => Err(Refusal::Repeated),
             None if day.now >= self.window_closes_at => Err(Refusal::Late),
             None => {
                 self.charge(by, day.quote.fee);
-                Ok(self.arrive(day, by, day.quote, vec![self.course.whole(LENGTHS)], vec![]))
+                self.challengers.push(by);
+                if refunds && self.payer == USER.key() {
+                    self.payer = by;
+                }
+                Ok(self.arrive(day, by, day.quote, self.course.whole(LENGTHS), vec![]))
             }
         }
     }
@@ -137,7 +147,7 @@ impl Reference {
         is_late: bool,
     ) -> Result<Done, Refusal> {
         let &Game { at, quote, is_lost, .. } = self.games.get(&by).ok_or(Refusal::OutOfTurn)?;
-        let Spot { path, picks, demand, .. } = &self.spots[&at];
+        let Spot { picks, demand, .. } = &self.spots[&at];
         if is_lost {
             return Err(Refusal::GameOver);
         } else if picks.get(round) == Some(&segment) {
@@ -149,17 +159,17 @@ impl Reference {
         }
         let to = self.course.segment(at, segment);
         let to = to.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
-        let (path, picks) = ([&path[..], &[to]].concat(), [&picks[..], &[segment]].concat());
+        let picks = [&picks[..], &[segment]].concat();
         if !self.spots.contains_key(&to) && to.lone_step().is_none() {
             self.charge(by, quote.fee);
         }
-        Ok(self.arrive(day, by, quote, path, picks))
+        Ok(self.arrive(day, by, quote, to, picks))
     }
 
     fn prove(&mut self, step: Interval) -> Result<(), Refusal> {
         let spot = self.spots.get_mut(&step).ok_or(Refusal::OutOfTurn)?;
         if self.lie == Some(step) {
-            self.due = Some((By::Step, Some(step)));
+            self.due = Some(By::Step);
         } else if std::mem::replace(&mut spot.is_upheld, true) {
             return Err(Refusal::Repeated);
         }
@@ -171,14 +181,12 @@ impl Reference {
         day: Day,
         by: PartyKey,
         quote: Quote,
-        path: Vec<Interval>,
+        at: Interval,
         picks: Vec<u8>,
     ) -> Done {
-        let at = path[path.len() - 1];
         self.games.insert(by, Game { at, arrived_at: day.now, quote, is_lost: false });
-        let (first, open_since) = (by, at.lone_step().map(|_| day.now));
-        let new =
-            Spot { path, picks, first, arrivals: 0, demand: None, open_since, is_upheld: false };
+        let open_since = at.lone_step().map(|_| day.now);
+        let new = Spot { picks, arrivals: 0, demand: None, open_since, is_upheld: false };
         let spot = self.spots.entry(at).or_insert(new);
         spot.arrivals += 1;
         let is_owed = spot.open_since.is_some() && !spot.is_upheld;
@@ -200,7 +208,7 @@ impl Reference {
                     Status::Overturned(by) => self.overturn(day, by),
                     _ => {
                         assert_eq!(self.status(day.now), status);
-                        self.lose(USER.key(), PRICE);
+                        self.lose(self.payer, PRICE);
                         self.win(SERVER.key(), PRICE);
                     }
                 }
@@ -222,45 +230,31 @@ impl Reference {
     }
 
     fn overturn(&mut self, day: Day, by: By) {
-        let (cause, at) = self.due.take().unwrap_or_else(|| {
-            let demands = self.spots.iter().filter_map(|(&at, spot)| Some((spot.demand?, at)));
-            let ((deadline, _), at) = demands.min().unwrap();
+        let cause = self.due.take().unwrap_or_else(|| {
+            let (deadline, _) = self.spots.values().filter_map(|spot| spot.demand).min().unwrap();
             assert!(deadline < day.now);
-            (By::Timeout, Some(at))
+            By::Timeout
         });
         assert_eq!(by, cause);
         self.lose(SERVER.key(), self.collateral);
-        let mut reward = self.collateral - self.collateral.percent(day.burn_percent);
-        let Some(at) = at else {
-            let rest = self.repay_fees(reward);
-            return self.win(USER.key(), rest);
-        };
-        let path = self.spots[&at].path.clone();
-        for dissected in path.iter().rev().filter(|at| at.lone_step().is_none()) {
-            let leader = self.spots[dissected].first;
-            if let Game { is_lost: false, quote, .. } = self.games[&leader] {
-                self.win(leader, quote.fee.min(reward));
-                reward -= quote.fee.min(reward);
-                *self.fees.get_mut(&leader).unwrap() -= quote.fee;
-            }
-        }
-        let reward = self.repay_fees(reward);
-        let on_path =
-            self.games.iter().filter(|(_, game)| !game.is_lost && path.contains(&game.at));
-        let winners = Vec::from_iter(on_path.map(|(&winner, _)| winner));
-        for &winner in &winners {
-            self.win(winner, Credits(reward.0 / winners.len() as u64));
+        let rest = self.repay_fees(self.collateral - self.collateral.percent(day.burn_percent));
+        match self.challengers.iter().find(|challenger| !self.games[challenger].is_lost) {
+            Some(&finder) => self.win(finder, rest),
+            None if by == By::Contradiction => self.win(USER.key(), rest),
+            None => {}
         }
     }
 
     /// Gives what is left of `reward`.
     fn repay_fees(&mut self, reward: Credits) -> Credits {
         let total: Credits = self.fees.values().copied().sum();
-        let repaid = reward.min(total);
+        let mut rest = reward;
         for (party, fees) in std::mem::take(&mut self.fees) {
-            self.win(party, Credits(fees.0 * repaid.0 / total.0.max(1)));
+            let repaid = Credits(fees.0 * reward.min(total).0 / total.0.max(1));
+            self.win(party, repaid);
+            rest -= repaid;
         }
-        reward - repaid
+        rest
     }
 
     fn charge(&mut self, party: PartyKey, fee: Credits) {

@@ -45,7 +45,7 @@ pub fn run(arity: u8, meter: Meter) {
     room.sell(&honest);
     let mut maze = Maze { room, meter, course, root: root[0], dissected: BTreeSet::new() };
     for party in crowd.clone().map(Party) {
-        maze.act("cold challenge", party, Act::Challenge { answer: ANSWER }, None);
+        maze.act("cold challenge", party, Act::challenge(ANSWER), None);
     }
 
     let (leaders, strays): (Vec<_>, Vec<_>) =

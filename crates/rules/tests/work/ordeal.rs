@@ -74,7 +74,7 @@ impl Ordeal<'_> {
     /// The signature of a full batch, of the acts that are quickest and slowest to encode.
     fn batches(&mut self) {
         let answer = AnswerNo(0);
-        for act in [Act::Challenge { answer }, Act::Pick { answer, round: 0, segment: 0 }] {
+        for act in [Act::challenge(answer), Act::Pick { answer, round: 0, segment: 0 }] {
             let acts = vec![act.clone(); Batch::ROOM / encoded_len(&act)];
             let batch = WATCHER.identity().sign(CLUSTER, Batch { acts });
             (self.meter)("signature of a batch", &mut |inspector| {
@@ -140,9 +140,7 @@ impl Ordeal<'_> {
         let (honest, lie) = (Run::honest(), Run::lying(9, 20));
         let answers = self.sell(answers, &lie).map(AnswerNo);
         for party in WATCHERS.map(Party) {
-            answers
-                .clone()
-                .for_each(|answer| self.act("challenge", party, Act::Challenge { answer }));
+            answers.clone().for_each(|answer| self.act("challenge", party, Act::challenge(answer)));
         }
         self.restart();
         for answer in answers.step_by(1000) {
@@ -169,7 +167,7 @@ impl Ordeal<'_> {
 
     fn besiege(&mut self, answer: AnswerNo) {
         for party in self.mob.clone().map(Party) {
-            self.act("challenge in a crowd", party, Act::Challenge { answer });
+            self.act("challenge in a crowd", party, Act::challenge(answer));
         }
     }
 

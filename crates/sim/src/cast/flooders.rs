@@ -115,7 +115,7 @@ impl Junk {
                 roots: Arc::from(vec![Root::from([0; 32]); Settings::MAX_ARITY.into()]),
             },
             Self::Picks => Act::Pick { answer, round: 0, segment: 0 },
-            Self::Challenges => Act::Challenge { answer },
+            Self::Challenges => Act::challenge(answer),
             Self::Contradictions => {
                 let excerpt = Excerpt { id: AnswerId([0; 32]), start: 0, tokens: vec![0] };
                 // It is signed for another cluster, which takes a whole check to find out.

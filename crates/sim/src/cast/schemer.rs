@@ -70,7 +70,7 @@ impl Schemer {
             for receipt in receipts.into_iter().flatten() {
                 let answer = receipt.answer;
                 docket.lock().insert(answer, Filed { receipt, group: number, dissections: 0 });
-                challenges.extend(group.has_accomplice.then_some(Act::Challenge { answer }));
+                challenges.extend(group.has_accomplice.then_some(Act::challenge(answer)));
             }
             self.accomplice.act_all(challenges).await;
         }

@@ -15,6 +15,7 @@ impl History {
         self.learn_status(view.receipt.answer, view.status);
         self.check_nothing_is_forgotten(asked, view);
         view.games.items.iter().for_each(|game| self.check_game(scenario, view, game));
+        self.check_refund(view);
         match view.status {
             Status::Pending => {}
             Status::Final => self.check_final(scenario, view),
@@ -34,6 +35,19 @@ impl History {
             let (is_there, party) = (view.games.items.iter().any(shows), self.hosts[&challenger]);
             require!(story, Durability, is_there, "{no} lacks {party}'s move number {picks}");
         }
+    }
+
+    /// Only a challenger pays a refund, and an honest watcher's balance always covers one.
+    fn check_refund(&mut self, view: &AnswerView) {
+        let (no, payer) = (view.receipt.answer, view.refunded_by);
+        let mut challengers = view.games.items.iter().map(|game| game.challenger);
+        let is_sound = match payer {
+            Some(payer) => challengers.any(|challenger| challenger == payer),
+            None => {
+                !challengers.any(|challenger| Node::WATCHERS.contains(&self.hosts[&challenger]))
+            }
+        };
+        require!(self.story, Conservation, is_sound, "{no} is refunded by {payer:?}: {view:?}");
     }
 
     pub(super) fn check_duty(&mut self, asked: Moment, party: PartyKey, duty: &Duty) {

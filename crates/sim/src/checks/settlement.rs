@@ -43,6 +43,7 @@ pub fn check_books(
             Status::Overturned(By::Contradiction) => "overturned by a contradiction",
             Status::Final | Status::Pending => "final answers",
         });
+        history.story.count_many("refunds by challengers", answer.refunded_by.is_some().into());
         answer.games.items.iter().for_each(|_| history.story.count("games"));
     }
     for node in Node::HONEST_PLAYERS {
@@ -52,11 +53,13 @@ pub fn check_books(
     }
 }
 
-/// A user pays for final answers and no others. Only a contradiction earns it anything.
+/// A user pays for the final answers that no challenger bought, and for no others. Only a
+/// contradiction earns it anything.
 fn check_user(story: &mut Story, user: &AccountView, answers: &[AnswerView]) {
     let bought =
         |status| answers.iter().filter(move |it| (it.user, it.status) == (user.key, status));
-    let due: Credits = bought(Status::Final).map(|answer| answer.receipt.price).sum();
+    let kept = bought(Status::Final).filter(|answer| answer.refunded_by.is_none());
+    let due: Credits = kept.map(|answer| answer.receipt.price).sum();
     let contradicted = bought(Status::Overturned(By::Contradiction));
     let most_reward: Credits = contradicted.map(|answer| answer.collateral).sum();
     let Funds { balance, total_issued, .. } = user.funds;

@@ -43,6 +43,8 @@ pub struct Report {
     root: String,
     price: Credits,
     collateral: Credits,
+    refunded: bool,
+    refunded_by: Option<PartyKey>,
     claimed_at_ms: LogTime,
     window_closes_at_ms: LogTime,
     log_time_ms: LogTime,
@@ -87,6 +89,7 @@ impl Report {
         let text = |tokens: &[Token]| tokenizer.as_ref()?.decode(tokens).ok();
         let offer = patiently(client.account(view.server)).await?.and_then(|account| account.offer);
 
+        let refunded = view.is_refunded();
         let mut views = view.games.items;
         views.sort_by_key(precedence);
         let mut games = vec![];
@@ -106,6 +109,8 @@ impl Report {
             root: receipt.root.to_string(),
             price: receipt.price,
             collateral: view.collateral,
+            refunded,
+            refunded_by: view.refunded_by,
             claimed_at_ms: receipt.claimed_at,
             window_closes_at_ms: receipt.window_closes_at,
             log_time_ms: view.now,
@@ -123,7 +128,12 @@ impl Report {
                 format!("Pending: it can be challenged for another {}.", rough_span(left_ms))
             }
         };
-        settlement(self.standing, self.price, self.collateral).unwrap_or_else(pending)
+        let verdict =
+            settlement(self.standing, self.price, self.collateral).unwrap_or_else(pending);
+        match self.refunded_by {
+            Some(by) => format!("{verdict} The user had the price back from challenger {by:.12}."),
+            None => verdict,
+        }
     }
 }
 

@@ -44,7 +44,7 @@ pub async fn challenge(
         let staked = patiently(party.stake(before.total_staked + short)).await;
         staked.context(STILL_STAKED)?.context("cannot stake the bond")?;
         eprintln!("Playing, with {at_risk} credits at risk. Stopping now could forfeit them.");
-        match patiently(party.act(Act::Challenge { answer })).await.context(MAY_BE_OPEN)? {
+        match patiently(party.act(Act::challenge(answer))).await.context(MAY_BE_OPEN)? {
             Ok(_) | Err(Refusal::Repeated | Refusal::Settled(_)) => {}
             Err(refusal) => {
                 take_back(party, before, terms.min_stake).await?;

@@ -20,7 +20,7 @@ use crate::gateway::{ApiKeys, read_api_keys};
 pub const USER: &str = "user";
 
 const USER_CREDITS: Credits = Credits(1_000_000_000);
-/// What each server and watcher is issued and stakes: enough never to be what an experiment runs
+/// What each server and watcher is issued, to stake: enough never to be what an experiment runs
 /// out of.
 const STAKE: Credits = Credits(1_000_000_000_000);
 /// A server's share follows its stake, so a request that names no server hardly ever meets a cheater.
@@ -141,17 +141,17 @@ fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Ve
         let node = (layout.party(role, &name, ports.take()?))
             .flag("key", Layout::key_path(layout.dir(), &name).display())
             .flag("model", &plan.model)
-            .flag("stake", if role == Role::Cheater { CHEATER_STAKE } else { STAKE })
             .flag("threads", threads);
         Ok(match role {
             Role::Watcher => {
                 let data = node.data.clone();
                 node.flag("data", data.display())
             }
-            Role::Cheater => {
-                selling(node, ports.take()?).flag("prompt-price", 2).flag("output-price", 8)
-            }
-            _ => selling(node, ports.take()?),
+            Role::Cheater => selling(node, ports.take()?)
+                .flag("stake", CHEATER_STAKE)
+                .flag("prompt-price", 2)
+                .flag("output-price", 8),
+            _ => selling(node, ports.take()?).flag("stake", STAKE),
         })
     };
     roles.into_iter().map(node).collect()

@@ -26,6 +26,10 @@ use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{RETRY, load};
 
+/// What is kept out of the stake. At the default tariff a challenge locks about ten prices or more,
+/// so this has a refund for each.
+const REFUND_PERCENT: u8 = 10;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The cluster file
@@ -52,7 +56,8 @@ pub struct Args {
     #[arg(long, default_value = "1", value_parser = share)]
     share: f64,
 
-    /// The most credits to have staked, in all [default: its whole balance]
+    /// The most credits to have staked, in all. What is left in its balance refunds the buyers of
+    /// answers that it challenges [default: nine tenths of its credits, or else the least stake]
     #[arg(long, value_name = "CREDITS")]
     stake: Option<u64>,
 
@@ -141,7 +146,10 @@ async fn stake(party: &Party, limit: Option<Credits>, probes: &Probes) {
         let min_stake = client.overview().await.terms.min_stake;
         let account = client.account(key).await;
         let (funds, is_bonded) = account.map(|it| (it.funds, it.is_bonded)).unwrap_or_default();
-        let total = (funds.total_staked + funds.balance).min(limit.unwrap_or(Credits::SUPPLY));
+        let credits = funds.balance + funds.escrowed + funds.stake + funds.locked;
+        let kept = credits.percent(REFUND_PERCENT).min(credits - min_stake.min(credits));
+        let most = funds.total_staked + funds.balance;
+        let total = limit.map_or(most - kept.min(funds.balance), |limit| most.min(limit));
         let more = total.max(funds.total_staked) - funds.total_staked;
         let is_enough = is_bonded || funds.stake + funds.locked + more >= min_stake;
         if is_enough && party.stake(total).await.is_ok() {

@@ -88,7 +88,7 @@ async fn bad_input_gets_a_typed_refusal_from_leader_and_follower_and_changes_not
 
         let stake = by(&stranger, Act::Stake { total: Credits(u64::MAX) });
         assert!(matches!(refused(stake).await, Refusal::Unfunded { .. }));
-        let unknown = by(server, Act::Challenge { answer: AnswerNo(u64::MAX) });
+        let unknown = by(server, Act::challenge(AnswerNo(u64::MAX)));
         assert_eq!(refused(unknown).await, Refusal::UnknownAnswer);
         let scope = Scope::Only(vec![AnswerNo(u64::MAX); 50_000]);
         let _ = patiently("a huge query", judge.query(Query::Transcripts(scope))).await;

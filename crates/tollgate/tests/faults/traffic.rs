@@ -207,7 +207,7 @@ impl Parties {
             Ok(_) | Err(Refusal::Repeated) => Ok(()),
             Err(refusal) => Err(refusal),
         };
-        act(&self.watcher, Act::Challenge { answer }).await?;
+        act(&self.watcher, Act::challenge(answer)).await?;
         self.history().record_stage(answer, Stage::Challenged);
         let course = Course::new(&MANIFEST.graph, self.client.genesis().settings.arity);
         let interval = course.whole(claim.lengths());

@@ -56,7 +56,7 @@ impl Hand {
         let (client, id) = (self.party.client(), id.parse().unwrap());
         let transcript = self.runtime.block_on(async {
             let answer = client.answer(AnswerRef::Id(id)).await.unwrap().receipt.answer;
-            self.party.act(Act::Challenge { answer }).await.unwrap();
+            self.party.act(Act::challenge(answer)).await.unwrap();
             client.transcripts_of(vec![answer]).await.remove(0)
         });
         let trace = Replay::new(

@@ -114,7 +114,7 @@ fn a_watcher_replays_nothing_for_decoys_that_it_could_not_afford_to_challenge() 
     let target = siege.challenged_lie(8);
     let decoys = [500; 4].map(|tokens| siege.lie(tokens));
     let accomplice = Hand::join(&siege.local);
-    siege.send(&accomplice.party, decoys.map(|answer| Act::Challenge { answer }));
+    siege.send(&accomplice.party, decoys.map(Act::challenge));
     let level = |name| level(&siege.local, WATCHER, name);
     eventually("all are found wrong", || (level("watcher_wrong_total") == 5.0).then_some(()));
 
@@ -130,6 +130,7 @@ fn a_cheater_who_contradicts_its_own_lies_takes_nothing_from_a_watcher_with_the_
     let siege = Siege::new(dir.path());
     let Hand { party: cheater, runtime, .. } = &siege.cheater;
     let watcher = siege.party(&Layout::key_path(dir.path(), WATCHER)).key();
+    let mut stake = Terms::default().min_stake;
     for _ in 0..2 {
         let answer = siege.challenged_lie(1);
         let excerpt = Excerpt { id: siege.view(answer).receipt.id, start: 0, tokens: vec![8] };
@@ -137,6 +138,8 @@ fn a_cheater_who_contradicts_its_own_lies_takes_nothing_from_a_watcher_with_the_
         let evidence = Contradiction::find(answer, &excerpt, &[7]).unwrap();
         siege.send(cheater, [Act::Contradict(Box::new(evidence))]);
         let account = runtime.block_on(cheater.client().account(watcher)).unwrap();
-        assert_eq!(account.funds.stake, Terms::default().min_stake);
+        let view = siege.view(answer);
+        stake += view.collateral - view.collateral.percent(50) - view.games.items[0].fees;
+        assert_eq!(account.funds.stake, stake, "it is the finder");
     }
 }

@@ -14,6 +14,7 @@ mod newcomers;
 mod obligations;
 mod people;
 mod protocol;
+mod refunds;
 mod sdks;
 mod up;
 

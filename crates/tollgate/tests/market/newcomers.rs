@@ -133,7 +133,7 @@ fn a_restarted_watcher_does_not_stake_again_what_was_taken_out_unless_it_has_no_
     run(dir, "unstake 2000000 --key me.key").unwrap();
     assert_eq!(stake_after_start("stake = 5_000_000"), 3_000_000);
     assert_eq!(stake_after_start("stake = 6_000_000"), 4_000_000);
-    assert_eq!(stake_after_start(""), 9_000_000);
+    assert_eq!(stake_after_start(""), 8_100_000, "a tenth is kept for refunds");
 }
 
 #[test]

@@ -40,7 +40,7 @@ async fn dispute_on_another_model(dir: &Path) {
     watcher.stake(Credits(5_000_000)).await.unwrap();
     let claim = Claim::new(order, &image, &tokens, prompt_root);
     let answer = server.claim(&claim, &tokens, &tokens).await.unwrap().body.answer;
-    watcher.act(Act::Challenge { answer }).await.unwrap();
+    watcher.act(Act::challenge(answer)).await.unwrap();
 }
 
 fn seller(listen: impl std::fmt::Display) -> String {

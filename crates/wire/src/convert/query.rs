@@ -41,7 +41,9 @@ messages! {
     Offer => Offer { name, endpoint, model, tariff }
     Tariff => Tariff { prompt_token, output_token }
 
-    AnswerView => AnswerView { receipt, status, user, server, model, lengths, collateral, now, games }
+    AnswerView => AnswerView {
+        receipt, status, user, server, model, lengths, collateral, refunded_by, now, games
+    }
     Receipt => Receipt {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at
     }

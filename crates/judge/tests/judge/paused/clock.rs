@@ -51,7 +51,7 @@ async fn ticks_wait_for_the_moves_of_a_watcher_that_keeps_challenging_more_than_
     party.stake(terms.min_stake + terms.bond.times(10)).await.unwrap();
     let mut unfunded = vec![];
     for nonce in 0..200 {
-        let challenge = Act::Challenge { answer: bench.sell(nonce).await };
+        let challenge = Act::challenge(bench.sell(nonce).await);
         if let Err(Refusal::Unfunded { .. }) = party.act(challenge.clone()).await {
             unfunded.push(challenge);
         }

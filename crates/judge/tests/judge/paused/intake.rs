@@ -59,7 +59,7 @@ async fn a_challenge_goes_ahead_of_strangers_forgeries_and_hanging_up_leaves_non
     assert_eq!(leader.reading("queue_depth"), 100);
     assert!(leader.reading("queue_age_ms") >= MOMENT.as_millis() as u64);
     drop(leaving);
-    let mut challenge = Box::pin(watcher.act(Act::Challenge { answer }));
+    let mut challenge = Box::pin(watcher.act(Act::challenge(answer)));
     assert!(timeout(MOMENT, &mut challenge).await.is_err());
     assert_eq!(leader.reading("queue_depth"), 51);
 

@@ -67,7 +67,8 @@ impl Prosecution {
         }
     }
 
-    /// Has each of `parties` challenge an answer, and keep trying while its window is open.
+    /// Has each of `parties` challenge an answer, and keep trying while its window is open. Each
+    /// offers the user a refund out of its balance.
     pub fn challenge(&mut self, answer: AnswerNo, lengths: Lengths, parties: &[PartyNo]) {
         let (whole, now) = (self.planner.course().whole(lengths), self.planner.now);
         if !parties.is_empty() {
@@ -174,7 +175,7 @@ impl Docket for Prosecution {
             Event::Demanded { answer, interval, .. } => {
                 self.disputes.entry(answer).and_modify(|dispute| dispute.demanded = Some(interval));
             }
-            Event::Claimed(_) => {}
+            Event::Claimed(_) | Event::Refunded { .. } => {}
         }
     }
 
@@ -216,7 +217,7 @@ impl Docket for Prosecution {
         self.planner.poll_moves(&mut self.disputes).or_else(|| {
             self.challenges.poll(|_, answer, acts| {
                 if self.disputes.contains_key(&answer) {
-                    acts.push(Act::Challenge { answer });
+                    acts.push(Act::Challenge { answer, refunds: true });
                 }
             })
         })

@@ -1,0 +1,54 @@
+//! What became of a user's answers and credits, as the judge has it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::{HeaderMap, StatusCode};
+use serde_json::{Value, json};
+use tollgate_protocol::{AnswerRef, Funds};
+
+use super::Gateway;
+use super::error::ApiError;
+
+/// Long enough for an election.
+const JUDGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub async fn answer(
+    State(gateway): State<Arc<Gateway>>,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, ApiError> {
+    let user = gateway.user(&headers)?.key();
+    let unknown = || {
+        let message = "this API key has bought no such answer; use the `id` of a completion";
+        ApiError::new(StatusCode::NOT_FOUND, "answer_not_found", message)
+    };
+    let id = id.parse().map_err(|_| unknown())?;
+    let view = ask(&gateway, gateway.client.answer(AnswerRef::Id(id))).await?;
+    let view = view.filter(|view| view.user == user).ok_or_else(unknown)?;
+    Ok(Json(json!({
+        "id": id,
+        "object": "answer",
+        "status": view.status.to_string(),
+        "refunded": view.is_refunded(),
+        "price": view.receipt.price,
+    })))
+}
+
+pub async fn credits(
+    State(gateway): State<Arc<Gateway>>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, ApiError> {
+    let user = gateway.user(&headers)?.key();
+    let account = ask(&gateway, gateway.client.account(user)).await?;
+    let Funds { balance, escrowed, .. } = account.map(|it| it.funds).unwrap_or_default();
+    Ok(Json(json!({"object": "credits", "balance": balance, "escrowed": escrowed})))
+}
+
+async fn ask<T>(gateway: &Gateway, query: impl Future<Output = T>) -> Result<T, ApiError> {
+    let _place = gateway.admit()?;
+    let away = |_| ApiError::unavailable("no_judge", "the judge cannot be reached; try again");
+    tokio::time::timeout(JUDGE_TIMEOUT, query).await.map_err(away)
+}

@@ -1,0 +1,126 @@
+//! A challenger buys the purchase.
+
+use tollgate_protocol::{Act, AnswerNo, Credits, Event, Status};
+
+use crate::courtroom::*;
+use crate::least_stake::{contradict, with_least_stake};
+use crate::toy::Run;
+
+fn balance(room: &Courtroom, party: Party) -> Credits {
+    room.account(party).funds.balance
+}
+
+/// `party` challenges with `purse` in its balance, and offers a refund.
+fn offer(room: &mut Courtroom, party: Party, purse: Credits, answer: AnswerNo) {
+    room.must(party, Act::Unstake { total: purse });
+    room.must(party, Act::Challenge { answer, refunds: true });
+}
+
+#[test]
+fn the_user_has_the_price_back_with_the_challenge_and_the_challenger_when_the_answer_falls() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::lying(4, 4));
+    assert!(!room.answer(answer).is_refunded());
+    offer(&mut room, WATCHER, PRICE, answer);
+    let id = room.answer(answer).receipt.id;
+    assert!(room.rules.events().contains(&Event::Refunded {
+        answer,
+        id,
+        challenger: WATCHER.key()
+    }));
+    room.restart();
+    let view = room.answer(answer);
+    assert_eq!((view.status, view.refunded_by), (Status::Pending, Some(WATCHER.key())));
+    assert_eq!([USER, WATCHER].map(|party| balance(&room, party)), [STAKE, Credits::ZERO]);
+
+    room.wait_until(room.deadline(SERVER, answer).after(1));
+    assert_eq!([USER, WATCHER].map(|party| balance(&room, party)), [STAKE, PRICE]);
+    assert_eq!(room.answer(answer).refunded_by, Some(WATCHER.key()));
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_right_server_is_paid_as_ever_and_by_the_false_challenger() {
+    let gains = |refunds| {
+        let (mut room, honest) = (Courtroom::new(), Run::honest());
+        let answer = room.sell(&honest);
+        room.must(RIVAL, Act::Unstake { total: PRICE });
+        room.must(RIVAL, Act::Challenge { answer, refunds });
+        room.play_out(answer, &[(SERVER, &honest), (RIVAL, &Run::lying(4, 4))]);
+        room.restart();
+        room.wait(SETTINGS.challenge_window_ms);
+        let view = room.answer(answer);
+        assert_eq!((view.status, view.is_refunded()), (Status::Final, refunds));
+        room.assert_at_rest();
+        [SERVER, USER, RIVAL].map(|party| room.gain(party))
+    };
+    let ([server, user, rival], price) = (gains(false), PRICE.0 as i64);
+    assert_eq!(gains(true), [server, user + price, rival - price]);
+}
+
+#[test]
+fn only_the_first_that_offers_and_can_afford_it_pays() {
+    let mut room = Courtroom::with(SETTINGS, 7);
+    let (unwilling, poor, late) = (RIVAL, Party(5), Party(6));
+    let answer = room.sell(&Run::lying(4, 4));
+    room.must(unwilling, Act::Unstake { total: PRICE });
+    room.challenge(unwilling, answer);
+    offer(&mut room, poor, PRICE - Credits(1), answer);
+    offer(&mut room, WATCHER, PRICE, answer);
+    offer(&mut room, late, PRICE, answer);
+    let left = [unwilling, poor, WATCHER, late, USER].map(|party| balance(&room, party));
+    assert_eq!(left, [PRICE, PRICE - Credits(1), Credits::ZERO, PRICE, STAKE]);
+}
+
+#[test]
+fn a_challenge_that_is_refused_refunds_nobody() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::lying(4, 4));
+    room.must(RIVAL, Act::Unstake { total: STAKE });
+    room.refusal(RIVAL, &Act::Challenge { answer, refunds: true });
+}
+
+#[test]
+fn a_user_who_challenges_does_not_shut_out_its_own_refund() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::lying(4, 4));
+    room.must(USER, Act::Stake { total: STAKE.percent(50) });
+    room.must(USER, Act::Challenge { answer, refunds: true });
+    offer(&mut room, WATCHER, PRICE, answer);
+    assert_eq!(room.answer(answer).refunded_by, Some(WATCHER.key()));
+}
+
+/// Attack 29.
+#[test]
+fn a_cheater_who_buys_its_own_lies_gets_no_credit_from_a_watcher_and_ties_up_no_stake() {
+    let mut room = with_least_stake(WATCHER, 5);
+    let (before, lie) = (room.account(WATCHER).funds, Run::lying(4, 4));
+    let quote = room.quote();
+    let answers = [(); 3].map(|()| room.sell(&lie));
+    for answer in answers {
+        room.must(WATCHER, Act::Challenge { answer, refunds: true });
+    }
+    let free = room.account(WATCHER).funds.stake;
+    assert_eq!(free, before.stake - (quote.bond + quote.reserve).times(3));
+
+    contradict(&mut room, answers[0]);
+    room.play_out(answers[1], &[(SERVER, &lie), (WATCHER, &Run::honest())]);
+    room.wait_until(room.deadline(SERVER, answers[2]).after(1));
+    assert_eq!((balance(&room, WATCHER), room.gain(USER)), (before.balance, 0));
+    assert!(room.account(WATCHER).funds.stake > before.stake);
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_challenger_that_loses_its_game_still_owns_the_escrow() {
+    let mut room = Courtroom::new();
+    let lie = Run::lying(4, 4);
+    let answer = room.sell(&lie);
+    offer(&mut room, RIVAL, PRICE, answer);
+    room.make_move(SERVER, answer, &lie);
+    room.wait_until(room.deadline(RIVAL, answer).after(1));
+    offer(&mut room, WATCHER, PRICE, answer);
+    room.play_out(answer, &[(SERVER, &lie), (WATCHER, &Run::honest())]);
+    assert_eq!([USER, RIVAL, WATCHER].map(|party| balance(&room, party)), [STAKE, PRICE, PRICE]);
+    room.assert_at_rest();
+}
