@@ -135,3 +135,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="CheckOverLimit"}', value: 1}
           - {labels: '{alertname="ChecksSlow"}', value: 1}
+
+  - name: a standby that a server does not name, and one that is playing for a lost server
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_standby_uncovered_servers{instance="unnamed"}', values: 1+0x10}
+      - {series: 'tollgate_standby_late_servers{instance="unnamed"}', values: 1+0x10}
+      - {series: 'tollgate_disputed_answers{instance="unnamed"}', values: 0+0x10}
+      - {series: 'tollgate_standby_uncovered_servers{instance="playing"}', values: 0+0x10}
+      - {series: 'tollgate_standby_late_servers{instance="playing"}', values: 1+0x10}
+      - {series: 'tollgate_disputed_answers{instance="playing"}', values: 3+0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="StandbyCannotDefend"}', value: 1}
+          - {labels: '{alertname="StandbyDefending"}', value: 1}

@@ -65,6 +65,21 @@ groups:
           summary: "{{ $labels.instance }} has lost a game, which an honest party never should"
           action: Check the machine's memory and its model file.
 
+      - alert: StandbyCannotDefend
+        expr: tollgate_standby_uncovered_servers > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not defend {{ $value }} of its servers"
+          action: Its log says which. Each must name it with --standby, and sell its model.
+
+      - alert: StandbyDefending
+        expr: tollgate_standby_late_servers > 0 and tollgate_disputed_answers > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is playing for a server that is late or lost"
+          action: Bring the server back. Do not stop the standby, which has no allowance on answers that it has taken over.
+
       - alert: WatcherFallingBehind
         expr: tollgate_watcher_lag_seconds > tollgate_challenge_window_seconds / 4
         for: 1m

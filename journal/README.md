@@ -54,6 +54,7 @@ and [rejoining](rejoining.md).
 | [unclaimable-orders](unclaimable-orders.md) | What a buyer can make a server risk |
 | [routing](routing.md) | Choosing a server, when anyone can post an offer |
 | [ports](ports.md) | Bounds on every port, and a defence that outlives the sales |
+| [standbys](standbys.md) | A second key that saves a lost server's answers, and need not be trusted |
 | [obligations](obligations.md) | Refusing a start that would abandon answers or games |
 | [paying-once](paying-once.md) | Failing over between servers |
 | [watching](watching.md) | What to check when there is too much |

@@ -57,6 +57,7 @@ fn seeds() -> Vec<Vec<u8>> {
         (USER, Act::Stake { total: Credits(5) }),
         (RIVAL, Act::Unstake { total: Credits(5) }),
         (SERVER, Act::Offer { version: 1, offer: Some(Box::new(offer)) }),
+        (SERVER, Act::NameStandby { version: 1, standby: Some(RIVAL.key()) }),
         (OPERATOR, Act::Issue { to: STRANGER.key(), total: Credits(5) }),
         (OPERATOR, Act::Register(Box::new(TOY.manifest.clone()))),
         (OPERATOR, Act::Amend { version: 1, terms: Box::new(Terms::default()) }),

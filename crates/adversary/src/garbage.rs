@@ -47,6 +47,7 @@ fn botched(due: &Act) -> Act {
         | Act::Unstake { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
+        | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)
         | Act::Amend { .. } => {}

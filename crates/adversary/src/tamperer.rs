@@ -88,6 +88,7 @@ fn holds_up(duty: &Duty, act: &Act) -> bool {
         | Act::Unstake { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
+        | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)
         | Act::Amend { .. } => false,

@@ -1,4 +1,4 @@
-//! Plays the games of a set of servers, or of a set of challengers, against the judge.
+//! Plays the games of a set of servers, of their standbys, or of a set of challengers, against the judge.
 //!
 //! A move goes this way. The feed's news reaches a `shard`, which keeps the [`Docket`] for a share of
 //! the answers. The docket asks for a move; the `scheduler` gives it its turn; and the `solver` works
@@ -23,9 +23,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
-pub use tollgate_player::{Defence, PartyNo, Prosecution};
+pub use tollgate_player::{Defence, PartyNo, Prosecution, Standby};
 use tollgate_player::{Docket, Trace};
-use tollgate_protocol::Transcript;
+use tollgate_protocol::{PartyKey, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
@@ -64,7 +64,17 @@ impl Advocate<Defence> {
     /// Starts defending every answer of `servers`, on the current runtime.
     pub fn defend(client: &Client, servers: Vec<Party>, setup: Setup) -> Self {
         let keys: Vec<_> = servers.iter().map(Party::key).collect();
-        Self::start(client, servers, setup, || Defence::new(&keys))
+        Self::start(client, servers, &keys, setup, || Defence::new(&keys))
+    }
+}
+
+impl Advocate<Standby> {
+    /// Starts lodging the dissections that servers are late with, on the current runtime. Each server's
+    /// key comes with the standby that signs for it.
+    pub fn stand_by(client: &Client, servers: Vec<(PartyKey, Party)>, setup: Setup) -> Self {
+        let (keys, standbys): (Vec<_>, _) = servers.into_iter().unzip();
+        let settings = client.genesis().settings;
+        Self::start(client, standbys, &keys, setup, || Standby::new(&keys, &settings))
     }
 }
 
@@ -75,7 +85,7 @@ impl Advocate<Prosecution> {
         let (graph, settings) = (setup.manifest.graph.clone(), client.genesis().settings);
         let strategy = setup.strategy.clone();
         let docket = || Prosecution::new(&keys, graph.clone(), settings, strategy.clone());
-        Self::start(client, challengers, setup, docket)
+        Self::start(client, challengers, &keys, setup, docket)
     }
 
     /// Has each of `challengers` challenge an answer, and keep trying while its window is open.
@@ -90,7 +100,13 @@ impl Advocate<Prosecution> {
 }
 
 impl<D: Docket + 'static> Advocate<D> {
-    fn start(client: &Client, parties: Vec<Party>, setup: Setup, docket: impl Fn() -> D) -> Self {
+    fn start(
+        client: &Client,
+        parties: Vec<Party>,
+        principals: &[PartyKey],
+        setup: Setup,
+        docket: impl Fn() -> D,
+    ) -> Self {
         // Keeping track of a move is a small part of working it out, so shards need be only few.
         let (inboxes, messages) = Inboxes::new(setup.workers.count().get().isqrt());
         let (inboxes, mut tasks) = (Arc::new(inboxes), JoinSet::new());
@@ -103,6 +119,7 @@ impl<D: Docket + 'static> Advocate<D> {
             client: client.clone(),
             keys: parties.iter().map(Party::key).collect(),
             parties,
+            principals: principals.into(),
             solver: Solver::new(&setup, &client.genesis().settings, Box::new(deliver)),
             setup,
             inboxes,

@@ -40,7 +40,10 @@ impl<D: 'static> Listener for Forwarder<D> {
 /// What an advocate's shards have in common.
 pub(crate) struct Shared<D> {
     pub client: Client,
+    /// Who signs for each of the docket's parties.
     pub parties: Vec<Party>,
+    /// Whose duties those are. Only a standby signs for someone else.
+    pub principals: Vec<PartyKey>,
     pub keys: BTreeSet<PartyKey>,
     pub setup: Setup,
     pub solver: Arc<Solver>,
@@ -162,6 +165,10 @@ impl<D: Docket + 'static> Shard<D> {
                     scheduler.promote(line, answer, interval, sequence);
                     None
                 }
+                Request::Withdraw(answer, interval) => {
+                    scheduler.withdraw(answer, interval);
+                    None
+                }
                 Request::Close(answer, _) => {
                     discarded.extend(scheduler.abandon(answer));
                     Some(request)
@@ -183,11 +190,11 @@ impl<D: Docket + 'static> Shard<D> {
     fn serve_unlocked(&mut self, request: Request) {
         let (shared, number) = (self.shared.clone(), self.number);
         match request {
-            Request::Respond(..) | Request::Promote(..) => {}
+            Request::Respond(..) | Request::Promote(..) | Request::Withdraw(..) => {}
             // All shards want these at the same moments, so the first asks for them all.
             Request::Reread(_, Scope::From(_)) if number > 0 => {}
             Request::Reread(party, scope) => self.ask(async move {
-                let key = shared.parties[party.index()].key();
+                let key = shared.principals[party.index()];
                 let duties = shared.client.duties(key, scope.clone()).await;
                 match scope {
                     Scope::From(_) => shared.inboxes.send_duties(party, &scope, duties),

@@ -45,6 +45,11 @@ impl Attempt<'_> {
         self.act.outcome.is_some_and(|outcome| outcome != Outcome::Refused)
     }
 
+    /// It is a standby's dissection that was held for the deadline.
+    pub fn is_lodged(&self) -> bool {
+        self.act.outcome == Some(Outcome::Lodged)
+    }
+
     /// Its sender was told that it has taken effect, now or before.
     pub fn is_acknowledged(&self) -> bool {
         self.is_accepted() || self.refusal() == Some(Refusal::Repeated)

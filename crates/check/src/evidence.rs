@@ -96,8 +96,12 @@ impl<'h> Evidence<'h> {
         self.absences_of(self.log.parties.get(party).map_or("", |(_, client)| client))
     }
 
-    /// It was away for no longer than it is promised to survive.
+    /// It was away for no longer than it is promised to survive. With a standby that is any time at all.
     pub fn is_protected(&self, party: &Name) -> bool {
+        let is_up = |standby| self.absences_of_party(standby).next().is_none();
+        if self.log.standbys.get(party).is_some_and(is_up) {
+            return true;
+        }
         let away = self.absences_of_party(party).map(|it| it.until_us as f64 - it.from_us as f64);
         away.sum::<f64>() <= self.history.run.workload.max_cutoff_s * 1e6 + HEALING_LAG_US
     }

@@ -43,6 +43,8 @@ pub struct History {
 #[derive(Default)]
 pub struct Log {
     pub parties: BTreeMap<Name, (Role, String)>,
+    /// By the server that names each.
+    pub standbys: BTreeMap<Name, Name>,
     pub contests: BTreeMap<Name, Contest>,
     pub faults: Vec<Fault>,
     pub heals: Vec<Fault>,
@@ -97,7 +99,10 @@ impl Log {
     fn add(&mut self, line: Line) {
         match line {
             Line::Run(run) => self.run = Some(run),
-            Line::Party { key, role, client } => drop(self.parties.insert(key, (role, client))),
+            Line::Party { key, role, client, standby } => {
+                self.parties.insert(key, (role, client));
+                self.standbys.extend(standby.map(|standby| (key, standby)));
+            }
             Line::Contest(contest) => drop(self.contests.insert(contest.id, contest)),
             Line::Client { client, clock_error_us } => {
                 let worst = self.clock_errors_us.entry(client).or_default();

@@ -189,6 +189,7 @@ mod tests {
     fn dissected(answer: u64) -> Event {
         let (answer, interval) = (AnswerNo(answer), Interval::of_step(NodeIndex(0), StepIndex(0)));
         Event::Dissected {
+            server: tollgate_protocol::PartyKey([0; 32]),
             answer,
             interval,
             roots: vec![Root::from([0; 32]); 1 << 15].into(),

@@ -2,7 +2,7 @@
 //!
 //! A [`Trace`] is a run as one party sees it. [`respond`] turns a duty into a move by looking at
 //! one, and is the whole strategy of both sides. A [`Docket`] keeps track of which duties there are:
-//! [`Defence`] for servers, [`Prosecution`] for challengers.
+//! [`Defence`] for servers, [`Standby`] for their standbys, [`Prosecution`] for challengers.
 //!
 //! Nothing here does I/O, reads a clock or draws random numbers.
 
@@ -10,8 +10,10 @@ mod docket;
 mod floor;
 mod strategy;
 mod trace;
+mod vouching;
 
-pub use docket::{Defence, Docket, PartyNo, Prosecution, Request};
+pub use docket::{Defence, Docket, PartyNo, Prosecution, Request, Standby};
 pub use floor::{Unfit, check_fitness, manifest};
 pub use strategy::{Honest, Line, Strategy, respond};
 pub use trace::Trace;
+pub use vouching::Vouching;

@@ -26,6 +26,11 @@ pub trait Trace: Send {
         self.roots(ANY_RUN, &[u32::MAX])[0]
     }
 
+    /// Whether the run ends in `root`.
+    fn ends_in(&mut self, root: Root) -> bool {
+        self.root() == root
+    }
+
     /// The proof of what `step` of `node` does.
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8>;
 

@@ -31,6 +31,7 @@ pub enum Act {
         refunds: bool,
     },
     /// A server states roots inside an interval, for every game that is there or arrives later.
+    /// Its standby may sign this too: see [`Done::Lodged`](crate::Done::Lodged).
     Dissect {
         /// The answer.
         answer: AnswerNo,
@@ -103,6 +104,13 @@ pub enum Act {
         version: u64,
         /// The new speed.
         speed: Speed,
+    },
+    /// A server names the key that may lodge dissections for it, on old answers and new.
+    NameStandby {
+        /// Higher than that of its last naming.
+        version: u64,
+        /// None to do without.
+        standby: Option<PartyKey>,
     },
 }
 
@@ -181,6 +189,7 @@ impl Act {
             | Self::Unstake { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
+            | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
             | Self::Amend { .. } => Lane::Other,
@@ -199,6 +208,7 @@ impl Act {
             | Self::Unstake { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
+            | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
             | Self::Amend { .. } => 0,
@@ -218,6 +228,7 @@ impl Act {
             | Self::Unstake { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
+            | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
             | Self::Amend { .. } => None,
@@ -238,6 +249,9 @@ impl Act {
             {
                 Err(Refusal::malformed("a name is at most 64 bytes long, and an endpoint 256"))
             }
+            Self::NameStandby { standby, .. } if *standby == Some(signer) => {
+                Err(Refusal::malformed("a server cannot be its own standby; name another key"))
+            }
             Self::Register(manifest) => manifest.check(),
             Self::Amend { terms, .. } => terms.check(),
             Self::Challenge { .. }
@@ -248,6 +262,7 @@ impl Act {
             | Self::Unstake { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
+            | Self::NameStandby { .. }
             | Self::Issue { .. } => Ok(()),
         }
     }

@@ -26,6 +26,8 @@ pub enum Event {
         interval: Interval,
         /// The last moment at which the dissection is accepted.
         deadline: LogTime,
+        /// From when a standby should work the dissection out, if it has not been made.
+        standby_at: LogTime,
         /// Where the dissection stands among the moves that are owed.
         sequence: SequenceNo,
     },
@@ -33,6 +35,8 @@ pub enum Event {
     Dissected {
         /// The answer.
         answer: AnswerNo,
+        /// Its server, even if the dissection is its standby's.
+        server: PartyKey,
         /// What was dissected.
         interval: Interval,
         /// The server's roots at the cuts.
@@ -137,6 +141,8 @@ pub struct Topics {
     pub refunds: bool,
     /// What these servers need: demands on their answers, and their clearing and settling.
     pub servers: BTreeSet<PartyKey>,
+    /// What their standby needs beside that: the dissections of those servers' answers.
+    pub dissections: bool,
 }
 
 impl Topics {
@@ -145,7 +151,10 @@ impl Topics {
         match event {
             Event::Claimed(_) => self.claims,
             Event::Demanded { server, .. } => self.games || self.servers.contains(server),
-            Event::Dissected { .. } | Event::Dismissed { .. } => self.games,
+            Event::Dissected { server, .. } => {
+                self.games || (self.dissections && self.servers.contains(server))
+            }
+            Event::Dismissed { .. } => self.games,
             Event::Refunded { .. } => self.refunds,
             Event::Cleared { server, .. } => self.games || self.servers.contains(server),
             Event::Settled { server, status, .. } => {

@@ -27,6 +27,8 @@ pub enum Done<R: Clone = Receipt> {
         /// make yet; the dissection's event will then say.
         sequence: Option<SequenceNo>,
     },
+    /// The standby's dissection is held. It counts only if the server misses the deadline.
+    Lodged,
 }
 
 impl Done {
@@ -35,6 +37,7 @@ impl Done {
         match self {
             Self::Accepted => Done::Accepted,
             Self::Partial => Done::Partial,
+            Self::Lodged => Done::Lodged,
             Self::Claimed(receipt) => Done::Claimed(Box::new(judge.sign(cluster, *receipt))),
             Self::Arrived { ahead, sequence } => Done::Arrived { ahead, sequence },
         }

@@ -161,6 +161,10 @@ pub struct AccountView {
     pub offer_expires_at: LogTime,
     /// How many of its latest answers are under challenge.
     pub recent: RecentSales,
+    /// The key that may lodge dissections for it.
+    pub standby: Option<PartyKey>,
+    /// The version of its last naming of a standby.
+    pub standby_version: u64,
 }
 
 /// A server's latest answers: at least its last 64, and at least those of its last minute of selling.

@@ -17,6 +17,7 @@ use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::roll::{Item, Roll, Weight};
 use crate::spot::{Queue, Spot, SpotNo};
+use crate::standby::Cover;
 use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table};
 use crate::unwinding::Unwinding;
 
@@ -25,6 +26,7 @@ pub(crate) struct Dispute {
     pub answer: Answer,
     /// The server's, for this answer alone.
     pub allowance: Allowance,
+    pub cover: Cover,
     pub spots: Roll<Spot>,
     /// Lost games stay, so that a replayed challenge cannot start one again.
     pub games: Roll<Game>,
@@ -117,6 +119,7 @@ impl Dispute {
     pub fn new(answer: Answer) -> Self {
         Self {
             allowance: Allowance::default(),
+            cover: Cover::Unused,
             spots: Roll::new(answer.no),
             games: Roll::new(answer.no),
             dissections: Dissections::default(),

@@ -12,6 +12,7 @@ use tollgate_protocol::{
 };
 use tollgate_vm::{entry_root, halted_root};
 
+use crate::clock::Debt;
 use crate::court::Court;
 use crate::dispute::{Dispute, Game, Standing, Wager};
 use crate::effort::Effort;
@@ -19,6 +20,7 @@ use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::roll::Item;
 use crate::spot::{Branch, Queue, Spot, SpotNo, SpotState};
+use crate::standby::Cover;
 use crate::store::{Rows, Store, Table};
 use crate::tick::Budget;
 use crate::{Observer, Quote, Rules};
@@ -104,9 +106,10 @@ impl<S: Store> Court<S> {
         signer: Option<AccountNo>,
         interval: Interval,
         roots: &Arc<[Root]>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Done, Refusal> {
         let (now, server) = (self.head.now, dispute.answer.server);
-        if signer != Some(server) {
+        let standby = signer.filter(|&it| self.ledger[server].standby == Some(self.ledger[it].key));
+        if signer != Some(server) && standby.is_none() {
             return Err(Refusal::OutOfTurn);
         }
         let spot = dispute.locate(&self.store, interval)?;
@@ -123,19 +126,39 @@ impl<S: Store> Court<S> {
         if roots.len() + 1 != self.course(dispute.answer.model).segments(interval).into() {
             return Err(Refusal::malformed("a dissection has one root for each cut"));
         }
+        if let Some(standby) = standby.filter(|_| dispute.cover != Cover::TakenOver) {
+            return self.lodge(dispute, spot, standby, roots);
+        }
 
         self.ledger[server].clock.discharge(&self.genesis.settings, now, debt);
-        dispute.allowance.spend(&self.genesis.settings, now, debt.deadline);
+        self.drop_lodged(dispute, spot);
+        dispute.dissections.post(&mut self.store, dispute.answer.no, spot, roots.clone());
+        self.count_dissection(dispute, spot, debt, roots.clone());
+        Ok(Done::Accepted)
+    }
+
+    /// Puts the roots that have been posted at `spot` in force, and has its games pick among them.
+    pub fn count_dissection(
+        &mut self,
+        dispute: &mut Dispute,
+        spot: SpotNo,
+        debt: Debt,
+        roots: Arc<[Root]>,
+    ) {
+        dispute.allowance.spend(&self.genesis.settings, self.head.now, debt.deadline);
         let sequence = self.next_sequence();
         dispute[spot].state = SpotState::Dissected;
         dispute[spot].sequence = sequence;
         // Or a server's duties would be looked for on every page where it has ever had one.
         dispute.spots.tighten(spot.0);
         dispute.stir(spot);
-        let (answer, roots) = (dispute.answer.no, roots.clone());
-        dispute.dissections.post(&mut self.store, answer, spot, roots.clone());
-        self.events.push(Event::Dissected { answer, interval, roots, sequence });
-        Ok(())
+        self.events.push(Event::Dissected {
+            answer: dispute.answer.no,
+            server: self.ledger[dispute.answer.server].key,
+            interval: dispute[spot].interval,
+            roots,
+            sequence,
+        });
     }
 
     pub fn pick(
@@ -249,7 +272,15 @@ impl<S: Store> Court<S> {
             let debt =
                 server.clock.owe(settings, self.head.now, dissection, stretch, dispute.allowance);
             let (answer, server, deadline) = (answer.no, server.key, debt.deadline);
-            self.events.push(Event::Demanded { answer, server, interval, deadline, sequence });
+            let standby_at = dispute.standby_at(settings, self.head.now);
+            self.events.push(Event::Demanded {
+                answer,
+                server,
+                interval,
+                deadline,
+                standby_at,
+                sequence,
+            });
             SpotState::Demanded(debt)
         };
         let (round, picks) = pick.map_or_else(Default::default, |(from, segment)| {
@@ -261,6 +292,7 @@ impl<S: Store> Court<S> {
             agreed,
             disputed,
             state,
+            lodged_by: None,
             sequence,
             parent: pick.map(|(from, _)| from),
             branches: Few::default(),
@@ -313,7 +345,7 @@ impl<S: Store> Court<S> {
         dispute.games.put(game);
     }
 
-    /// The server's roots at a spot that it has dissected.
+    /// The server's roots at a spot that it has dissected, or else those that are lodged there.
     pub fn roots(&self, dispute: &Dispute, spot: SpotNo) -> Option<Arc<[Root]>> {
         dispute.dissections.get(&self.store, dispute.answer.no, spot)
     }

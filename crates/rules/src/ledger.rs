@@ -35,6 +35,8 @@ pub(crate) struct Account {
     pub offer_version: u64,
     pub offer: Option<Box<Offer>>,
     pub offer_expires_at: LogTime,
+    pub standby: Option<PartyKey>,
+    pub standby_version: u64,
     #[borsh(skip)]
     unsaved: bool,
 }
@@ -52,6 +54,8 @@ impl Account {
             offer_version: 0,
             offer: None,
             offer_expires_at: LogTime(0),
+            standby: None,
+            standby_version: 0,
             unsaved: false,
         }
     }

@@ -5,7 +5,8 @@
 //!
 //! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `verdict` (it is
 //! settled), `unwinding` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`
-//! and `ledger` the money. `shelf`, `roll`, `dissections` and `loading` only keep and fetch disputes,
+//! and `ledger` the money, and `standby` what saves a server that is lost.
+//! `shelf`, `roll`, `dissections` and `loading` only keep and fetch disputes,
 //! and decide nothing.
 //!
 //! Two habits hold throughout. An act is checked in full before anything is changed, so a refusal
@@ -42,6 +43,7 @@ mod recent;
 mod roll;
 mod shelf;
 mod spot;
+mod standby;
 mod store;
 mod tick;
 mod unwinding;
@@ -169,9 +171,9 @@ impl<S: Store> Rules<S> {
                 });
             }
             Act::Dissect { answer, interval, roots } => {
-                self.play(*answer, observer, load, |court, d| {
+                return self.play(*answer, observer, load, |court, d| {
                     court.dissect(d, party, *interval, roots)
-                })
+                });
             }
             Act::Prove { answer, node, step, proof } => {
                 self.play(*answer, observer, load, |court, d| court.prove(d, *node, *step, proof))
@@ -183,6 +185,9 @@ impl<S: Store> Rules<S> {
             Act::Unstake { total } => self.court.unstake(party, *total),
             Act::Offer { version, offer } => self.court.offer(party, *version, offer.as_deref()),
             Act::Declare { version, speed } => self.court.declare(party, *version, *speed),
+            Act::NameStandby { version, standby } => {
+                self.court.name_standby(party, *version, *standby)
+            }
             Act::Issue { to, total } => self.court.issue(signer, *to, *total),
             Act::Register(manifest) => self.court.register(signer, manifest),
             Act::Amend { version, terms } => self.court.amend(signer, *version, **terms),

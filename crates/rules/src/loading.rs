@@ -69,6 +69,7 @@ impl<S: Store> Court<S> {
             | Act::Unstake { .. }
             | Act::Declare { .. }
             | Act::Offer { .. }
+            | Act::NameStandby { .. }
             | Act::Issue { .. }
             | Act::Register(_)
             | Act::Amend { .. } => {}
@@ -90,7 +91,13 @@ impl<S: Store> Court<S> {
                 dispute.game(store, dispute.spots.fetch(store, spot.0)?.queue.last)?;
             }
             Chore::Pay => {}
-            Chore::Forfeit(Side::Server) => _ = dispute.spots.first_due(store)?,
+            Chore::Forfeit(Side::Server) => {
+                if let Some(spot) = dispute.spots.first_due(store)?
+                    && spot.lodged_by.is_some()
+                {
+                    self.roots(dispute, spot.no);
+                }
+            }
             Chore::Forfeit(Side::Challenger) => {
                 if let Some(game) = dispute.games.first_due(store)? {
                     dispute.spots.fetch(store, game.spot.0)?;

@@ -72,6 +72,8 @@ impl<S: Store> Rules<S> {
             offer: account.offer.as_deref().cloned(),
             offer_expires_at: account.offer_expires_at,
             recent: account.recent.sales(),
+            standby: account.standby,
+            standby_version: account.standby_version,
         }
     }
 

@@ -23,6 +23,8 @@ pub(crate) struct Spot {
     /// The server's state at its end. Every challenger here has rejected it.
     pub disputed: Root,
     pub state: SpotState,
+    /// The standby whose dissection is held while the server's is demanded.
+    pub lodged_by: Option<AccountNo>,
     /// That of the dissection while it is demanded, and then that of the picks of the games that
     /// waited for it. A single step has none, since no game waits there.
     pub sequence: SequenceNo,

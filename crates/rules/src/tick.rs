@@ -6,7 +6,8 @@ use tollgate_protocol::{By, Credits, LogTime, Refusal, Side, Status};
 use crate::answer::Answer;
 use crate::court::Court;
 use crate::dispute::Dispute;
-use crate::spot::SpotNo;
+use crate::spot::{Spot, SpotNo};
+use crate::standby::Cover;
 use crate::store::{Rows, Store, Table};
 use crate::{Observer, Rules};
 
@@ -19,7 +20,7 @@ pub(crate) enum Chore {
     Tell(SpotNo),
     /// Pay for the answer, which has become final.
     Pay,
-    /// End the game in which this side's move is longest overdue.
+    /// End the game in which this side's move is longest overdue, unless a standby has lodged it.
     Forfeit(Side),
 }
 
@@ -152,6 +153,11 @@ impl<S: Store> Court<S> {
         while budget.units > 0
             && let Some(chore) = self.next_chore(dispute)
         {
+            // A lodged dissection is a row that no act has loaded, so it is left to a tick.
+            let may_be_lodged = dispute.cover != Cover::Unused;
+            if budget.is_loaded && may_be_lodged && matches!(chore, Chore::Forfeit(Side::Server)) {
+                break;
+            }
             if !budget.is_loaded {
                 observer.checked();
                 let _ = self.load_chore(dispute, chore);
@@ -223,11 +229,15 @@ impl<S: Store> Court<S> {
     fn forfeit(&mut self, dispute: &mut Dispute, side: Side) -> Result<(), Refusal> {
         let deadline = dispute.earliest();
         let loser = if side == Side::Server {
-            if dispute.spots.first_due(&self.store)?.is_none() {
+            let Some(&Spot { no, .. }) = dispute.spots.first_due(&self.store)? else {
                 dispute.spots.tighten_earliest();
                 return Ok(());
+            };
+            if dispute[no].lodged_by.is_some() {
+                self.take_over(dispute, no)?;
+            } else {
+                self.defeat(dispute, By::Timeout);
             }
-            self.defeat(dispute, By::Timeout);
             dispute.answer.server
         } else {
             let Some(&game) = dispute.games.first_due(&self.store)? else {

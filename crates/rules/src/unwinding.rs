@@ -105,7 +105,10 @@ impl<S: Store> Court<S> {
     fn clear_spot(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
         let spot = SpotNo(dispute.left().spots_done);
         match dispute.spots.fetch(&self.store, spot.0)?.state {
-            SpotState::Demanded(debt) => self.ledger[dispute.answer.server].clock.waive(debt),
+            SpotState::Demanded(debt) => {
+                self.ledger[dispute.answer.server].clock.waive(debt);
+                self.drop_lodged(dispute, spot);
+            }
             SpotState::Dissected => {
                 dispute.dissections.remove(&mut self.store, dispute.answer.no, spot);
             }

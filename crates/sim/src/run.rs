@@ -11,13 +11,15 @@ use crate::cast::{Actor, Milestones};
 use crate::checks::{Promise, Story, Survey, check_meters, require};
 use crate::faults::{Fault, Loss, Nemesis, Spell};
 use crate::luck::Luck;
-use crate::scenario::{Attack, Kind, Scenario};
+use crate::scenario::{Attack, Kind, Scenario, Standby};
 use crate::world::{Conditions, Disk, Node, Outage, Process, World};
 
 const SURVEY_MS: u64 = 20;
 const BACKUP_MS: u64 = 1000;
 /// How long after a replica stops of its own accord it is started again.
 const RESTART_MS: u64 = 300;
+/// How long a standby is down when its disk is wiped.
+const WIPING_MS: u64 = 200;
 const OPENING_MS: u64 = 20_000;
 /// The most replicas that may be without what they once had on disk.
 const LOST_DISKS: usize = 2;
@@ -83,6 +85,7 @@ impl Run {
         }
         judge_machine.inspect(|machine| story.tell(format_args!("{machine:?}")));
         attack.as_ref().inspect(|attack| story.tell(format_args!("{attack:?}")));
+        self.world.scenario.standby.inspect(|it| story.tell(format_args!("standby: {it:?}")));
     }
 
     fn step(&mut self) {
@@ -103,7 +106,11 @@ impl Run {
             machine.paused_ms += step_ms;
             return;
         }
-        let has_part = node != Node::ATTACKER || world.scenario.attack.is_some();
+        let has_part = match node {
+            Node::ATTACKER => world.scenario.attack.is_some(),
+            Node::STANDBY => world.scenario.standby.is_some(),
+            _ => true,
+        };
         let is_wanted = node <= Node::AUDITOR || (self.nemesis.is_some() && has_part);
         if health.outage.is_some() || world.now_ms() < machine.starts_at_ms || !is_wanted {
             return;
@@ -191,6 +198,12 @@ impl Run {
             Fault::CorruptBlocks(_) => return,
             Fault::ClockJump(node, ms) => self.machines[node.index()].paused_ms += ms,
             Fault::HandOver(heir) => self.hand_over(heir),
+            Fault::Lose(node) => {
+                self.kill(node, Outage::Killed);
+                self.machines[node.index()].starts_at_ms = u64::MAX;
+                let allowance_ms = self.world.scenario.genesis.settings.allowance_ms;
+                self.world.history.lock().cut_off_ms[node.index()] += allowance_ms + 1;
+            }
             _ => {}
         }
         let story = &mut self.world.history.lock().story;
@@ -250,6 +263,18 @@ impl Run {
                 {
                     let (from_ms, until_ms) = (now_ms + 1000, now_ms + world.scenario.trouble_ms);
                     self.coming.push(Spell { from_ms, until_ms, fault: Fault::Flood });
+                }
+                if self.nemesis.is_none()
+                    && let Some(Standby::Honest { server_lost_at_ms, wiped_at_ms }) =
+                        world.scenario.standby
+                {
+                    let spell = |after_ms, for_ms, fault| {
+                        let from_ms = now_ms + after_ms;
+                        Spell { from_ms, until_ms: from_ms + for_ms, fault }
+                    };
+                    let wipe = Fault::Crash(Node::STANDBY, Outage::Killed, Loss::Everything);
+                    self.coming.push(spell(server_lost_at_ms, 0, Fault::Lose(Node::SERVER)));
+                    self.coming.push(spell(wiped_at_ms, WIPING_MS, wipe));
                 }
                 self.nemesis.get_or_insert_with(|| Nemesis::new(&world.scenario, now_ms));
                 u64::MAX

@@ -67,8 +67,16 @@ fn log_time_goes_on_under_floods_and_hand_overs() {
 }
 
 #[test]
+fn an_honest_standby_saves_a_lost_server_and_a_lying_one_harms_none_that_is_up() {
+    let events = ["dissections lodged", "final answers", "moves after a takeover", "servers lost"];
+    assert_holds_through(&conduct(Kind::Standby, 48, cores()), &events);
+}
+
+#[test]
 fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
-    for (kind, runs) in [(Kind::Faults, 10), (Kind::Deadlines, 4), (Kind::Overload, 2)] {
+    for (kind, runs) in
+        [(Kind::Faults, 10), (Kind::Deadlines, 4), (Kind::Overload, 2), (Kind::Standby, 3)]
+    {
         let [alone, together] = [1, 5].map(|it| conduct(kind, runs, it.try_into().unwrap()));
         assert_eq!(alone, together);
     }
@@ -77,7 +85,12 @@ fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
 #[test]
 #[ignore = "takes an hour or two of processor time"]
 fn every_promise_holds_in_thousands_of_runs() {
-    for (kind, runs) in [(Kind::Faults, 10_000), (Kind::Deadlines, 2000), (Kind::Overload, 500)] {
+    for (kind, runs) in [
+        (Kind::Faults, 10_000),
+        (Kind::Deadlines, 2000),
+        (Kind::Overload, 500),
+        (Kind::Standby, 2000),
+    ] {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);
     }
 }

@@ -23,6 +23,7 @@ mod run;
 mod server;
 mod settings;
 mod sim;
+mod standby;
 mod up;
 mod watcher;
 
@@ -76,6 +77,8 @@ enum Command {
     Gateway(gateway::Args),
     /// Sell answers, and defend them
     Server(server::Args),
+    /// Defend the answers of servers that are late or lost
+    Standby(standby::Args),
     /// Check answers by running them again, and challenge the wrong ones
     Watcher(watcher::Args),
     /// Serve web pages that show the market, its answers and their games
@@ -140,6 +143,7 @@ impl Command {
             Self::Key(command) => key::execute(command, output),
             Self::Gateway(args) => gateway::execute(args),
             Self::Server(args) => server::execute(args),
+            Self::Standby(args) => standby::execute(args),
             Self::Watcher(args) => watcher::execute(args),
             Self::Explorer(args) => explorer::execute(args),
             Self::Judge(args) => judge::execute(args),

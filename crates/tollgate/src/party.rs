@@ -1,13 +1,18 @@
-//! How a server and a watcher both start.
+//! How servers, standbys and watchers start.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+use tollgate_advocate::check_fitness;
 use tollgate_catalog::{Catalog, ModelName};
-use tollgate_client::Client;
+use tollgate_client::{Client, Party};
 use tollgate_model::Model;
-use tollgate_protocol::Manifest;
+use tollgate_node::Probes;
+use tollgate_player::Unfit;
+use tollgate_protocol::{Credits, Manifest};
 
 /// How long a party that is too slow, or short of credits, waits before it looks again.
 pub const RETRY: Duration = Duration::from_secs(2);
@@ -22,4 +27,46 @@ pub async fn load(client: &Client, name: ModelName) -> anyhow::Result<(Arc<Model
         format!("model {root} is unknown to the judge; ask the operator to register it")
     })?;
     Ok((Arc::new(model), manifest))
+}
+
+/// Waits until this machine is fit to play, and says how many times the floor speed it has.
+pub async fn fitness(
+    model: &Arc<Model>,
+    manifest: &Manifest,
+    probes: &Probes,
+) -> Result<f64, Unfit> {
+    loop {
+        match block_in_place(|| check_fitness(model, manifest)) {
+            Err(slow @ Unfit::TooSlow { .. }) => wait(probes, slow.to_string()).await,
+            result => return result,
+        }
+    }
+}
+
+/// Stakes what it may, once that is enough to be bonded. Without a `limit`, `kept_percent` of
+/// its credits stay in its balance.
+pub async fn stake(party: &Party, limit: Option<Credits>, kept_percent: u8, probes: &Probes) {
+    let (client, key) = (party.client(), party.key());
+    loop {
+        let min_stake = client.overview().await.terms.min_stake;
+        let account = client.account(key).await;
+        let (funds, is_bonded) = account.map(|it| (it.funds, it.is_bonded)).unwrap_or_default();
+        let credits = funds.balance + funds.escrowed + funds.stake + funds.locked;
+        let kept = credits.percent(kept_percent).min(credits - min_stake.min(credits));
+        let most = funds.total_staked + funds.balance;
+        let total = limit.map_or(most - kept.min(funds.balance), |limit| most.min(limit));
+        let more = total.max(funds.total_staked) - funds.total_staked;
+        let is_enough = is_bonded || funds.stake + funds.locked + more >= min_stake;
+        if is_enough && party.stake(total).await.is_ok() {
+            return;
+        }
+        let why = format!("{key} cannot stake {min_stake} credits; add credits, or raise --stake");
+        wait(probes, why).await;
+    }
+}
+
+async fn wait(probes: &Probes, why: String) {
+    tracing::warn!("not ready yet: {why}");
+    probes.ready_when(move || Err(why.clone()));
+    sleep(RETRY).await;
 }

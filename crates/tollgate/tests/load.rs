@@ -218,6 +218,17 @@ fn every_promise_holds_through_every_kind_of_fault() {
 }
 
 #[test]
+fn every_right_answer_of_a_besieged_server_that_is_lost_for_good_becomes_final() {
+    let bench = Bench::new();
+    let report = bench.pass(&workload("lost-server.json"));
+    let count = |name: &str| report["answers"][name].as_u64().unwrap();
+    assert_eq!(count("final") + count("wrong"), count("acknowledged"));
+    let history = fs::read_to_string(bench.path("history.jsonl")).unwrap();
+    assert!(history.contains(r#""outcome":"lodged""#));
+    succeed(bench.tollgate().args(["check", "history.jsonl"]));
+}
+
+#[test]
 fn a_viewer_of_the_explorer_is_served_during_a_run() {
     let bench = Bench::new();
     let said = succeed(bench.load(&workload("smoke.json")).arg("--explorer"));

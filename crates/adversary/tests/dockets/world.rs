@@ -217,7 +217,7 @@ impl<D: Docket + 'static> Side<D> {
                     side.docket.handle_duties(party, &scope, page.items)
                 });
             }
-            Request::Promote(..) | Request::Close(..) => {}
+            Request::Promote(..) | Request::Withdraw(..) | Request::Close(..) => {}
             Request::Report(_, answer, refusal) => panic!("{answer}: {refusal}"),
         }
     }

@@ -130,6 +130,18 @@ impl Scheduler {
         }
     }
 
+    /// Drops the duty at `interval`, and has any worker that is on it stop.
+    pub fn withdraw(&mut self, answer: AnswerNo, interval: Interval) {
+        let Some(entry) = self.entries.get_mut(&answer) else { return };
+        let before = entry.duties.len();
+        entry.duties.retain(|(_, duty)| duty.interval != interval);
+        self.stats.backlog -= before - entry.duties.len();
+        if entry.in_hand.take_if(|(_, (_, duty))| duty.interval == interval).is_some() {
+            std::mem::take(&mut entry.is_abandoned).store(true, Ordering::Relaxed);
+        }
+        self.relist(answer);
+    }
+
     /// Takes the transcript of an answer that is about to have duties, which saves fetching it.
     pub fn open(&mut self, transcript: Arc<Transcript>) {
         self.entries.entry(transcript.answer).or_default();

@@ -157,6 +157,9 @@ pub fn once_only(evidence: &Evidence, finding: &mut Finding) {
         for attempt in dossier.attempts.iter().filter(|attempt| attempt.is_accepted()) {
             let (deed, span) = (&attempt.act.deed, attempt.batch.span);
             let turn = match deed {
+                Deed::Dissect { interval, .. } if attempt.is_lodged() => {
+                    (attempt.batch.signer.map(|standby| (standby, 0)), Some(*interval))
+                }
                 Deed::Dissect { interval, .. } => (None, Some(*interval)),
                 Deed::Challenge { .. } | Deed::Pick { .. } => (attempt.progress(), None),
                 _ => continue,

@@ -89,6 +89,7 @@ pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
             }
         }
         dissections(evidence, finding, dossier);
+        takeovers(evidence, finding, dossier);
     }
 }
 
@@ -140,6 +141,17 @@ fn dissections(evidence: &Evidence, finding: &mut Finding, dossier: &Dossier) {
         } else if attempt.refusal() == Some(Refusal::Late) {
             let now = evidence.latest(span);
             require!(finding, now > due, "{deed:?}, due at {due} ms, was late by {now}");
+        }
+    }
+}
+
+/// A standby's dissection counts at once only on an answer whose server has missed a deadline.
+fn takeovers(evidence: &Evidence, finding: &mut Finding, dossier: &Dossier) {
+    let Some(first_due) = dossier.demands().map(|(_, due)| due).min() else { return };
+    for attempt in dossier.attempts.iter().filter(|it| it.is_accepted() && !it.is_lodged()) {
+        if attempt.batch.signer.and_then(|it| evidence.role(&it)) == Some(Role::Standby) {
+            let (deed, now) = (&attempt.act.deed, evidence.latest(attempt.batch.span));
+            require!(finding, now > first_due, "a standby's {deed:?} counted by {now} ms");
         }
     }
 }

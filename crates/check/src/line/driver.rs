@@ -42,6 +42,7 @@ pub struct Settings {
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     Server,
+    Standby,
     Watcher,
     FalseChallenger,
 }

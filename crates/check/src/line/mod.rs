@@ -53,6 +53,7 @@ pub enum Line {
         key: Name,
         role: Role,
         client: String,
+        standby: Option<Name>,
     },
     Contest(Contest),
     Client {

@@ -98,6 +98,7 @@ pub enum Outcome {
     Partial,
     Claimed,
     Arrived,
+    Lodged,
     Refused,
 }
 

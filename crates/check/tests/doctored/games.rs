@@ -50,3 +50,28 @@ fn a_game_that_goes_on_too_long_is_caught() {
     change(won_by_step(), json!({ "games": { "rounds": 9 } })).breaks("rounds");
     change(kind("overview"), json!({ "open_games": 1 })).breaks("rounds");
 }
+
+#[test]
+fn no_absence_excuses_the_forfeit_of_a_server_that_has_a_standby() {
+    let timeout = json!({ "kind": "read", "by": "timeout" });
+    let server = json!({ "kind": "party", "key": field(timeout.clone(), "/server") });
+    let lost_with = |standby| {
+        let contest = json!({ "kind": "contest", "id": field(timeout.clone(), "/id") });
+        let mut history = change(contest, json!({ "lie": null }))
+            .change(server.clone(), json!({ "standby": standby }));
+        let on = [field(server.clone(), "/client")];
+        history
+            .0
+            .push(json!({ "kind": "fault", "do": "lose", "on": on, "at_us": 0, "done_us": 0 }));
+        history
+    };
+    assert!(lost_with(json!(null)).keeps("right-stands"));
+    lost_with(field(json!({ "role": "watcher" }), "/key")).breaks("right-stands");
+}
+
+#[test]
+fn a_standbys_dissection_that_counts_before_any_deadline_is_caught() {
+    let signer = field(act("dissect", "accepted"), "/signer");
+    change(json!({ "kind": "party", "key": signer }), json!({ "role": "standby" }))
+        .breaks("deadlines");
+}

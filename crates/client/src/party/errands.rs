@@ -140,6 +140,18 @@ impl Party {
         }
     }
 
+    /// Sees that the party's standby is `standby`.
+    pub async fn name_standby(&self, standby: Option<PartyKey>) -> Result<(), Refusal> {
+        loop {
+            let account = self.client().account(self.key()).await;
+            let (version, named) = account.map_or((0, None), |it| (it.standby_version, it.standby));
+            if named == standby {
+                return Ok(());
+            }
+            self.ensure(Act::NameStandby { version: version.saturating_add(1), standby }).await?;
+        }
+    }
+
     async fn ensure(&self, act: Act) -> Result<(), Refusal> {
         match self.act(act).await {
             Ok(_) | Err(Refusal::Repeated) => Ok(()),

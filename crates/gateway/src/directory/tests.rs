@@ -26,6 +26,8 @@ fn tariff(price: u64) -> Tariff {
 fn server(number: usize, price: u64, stake: u64) -> AccountView {
     let (name, endpoint) = (number.to_string(), String::new());
     AccountView {
+        standby: None,
+        standby_version: 0,
         key: key(number),
         funds: Funds { stake: Credits(stake), ..Funds::default() },
         record: Record::default(),

@@ -45,9 +45,11 @@ pub fn subject(act: &Act) -> &'static str {
         Act::Pick { .. } => "a pick",
         Act::Prove { .. } => "a step proof",
         Act::Contradict(_) => "a contradiction",
-        Act::Stake { .. } | Act::Unstake { .. } | Act::Declare { .. } | Act::Offer { .. } => {
-            "a change to an account"
-        }
+        Act::Stake { .. }
+        | Act::Unstake { .. }
+        | Act::Declare { .. }
+        | Act::Offer { .. }
+        | Act::NameStandby { .. } => "a change to an account",
         Act::Issue { .. } | Act::Register(_) | Act::Amend { .. } => "an act of the operator's",
     }
 }

@@ -135,7 +135,11 @@ impl Run {
     pub(super) async fn dismiss_shares(&self) {
         self.phase.send_modify(|phase| phase.is_over = true);
         let farewells = self.until(|tally| tally.lives.iter().all(|life| life.is_over));
-        if tokio::time::timeout(FAREWELL, farewells).await.is_err() {
+        _ = tokio::time::timeout(FAREWELL, farewells).await;
+        // A machine that is lost closes no connection, and servers that have a standby may be lost.
+        let storms = &self.plan.workload.storms;
+        let may_be_lost = |share| matches!(share, Share::Storm(at) if storms[at as usize].standby);
+        if !self.tally.lock().lives.iter().all(|life| life.is_over || may_be_lost(life.share)) {
             self.violate(Broken::Run, "a share did not hand over its notes");
         }
         let at = self.clock.now();

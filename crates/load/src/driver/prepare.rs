@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tollgate_client::Client;
-use tollgate_protocol::{Course, Credits, Identity, Lengths};
+use tollgate_protocol::{Course, Credits, Identity, Lengths, PartyKey};
 use tollgate_rules::Quote;
 
 use super::Run;
@@ -34,12 +34,20 @@ impl Run {
             }
             let for_refunds = if let Member::Watcher(_) = member { BALANCE } else { Credits::ZERO };
             operator.issue(identity.key(), STAKE + for_refunds).await?;
-            client.party(identity).stake(STAKE).await
+            let party = client.party(identity);
+            if let Some(standby) = self.standby_key(member) {
+                party.name_standby(Some(standby)).await?;
+            }
+            party.stake(STAKE).await
         };
         let members = stream::iter(self.plan.bonded().chain(self.plan.users()));
         let funded = members.map(Ok).try_for_each_concurrent(FUNDED_AT_ONCE, fund).await;
         funded.context("cannot fund the parties")?;
         self.load_backlog(&client).await
+    }
+
+    fn standby_key(&self, member: Member) -> Option<PartyKey> {
+        self.plan.standby_of(member).map(|standby| self.cast.identity(standby).key())
     }
 
     /// What the driver knows and no client does: who is honest, and which answers are wrong.
@@ -65,11 +73,15 @@ impl Run {
                 let role = match member {
                     Member::User(_) => "user",
                     Member::Server(_) => "server",
+                    Member::Standby(_) => "standby",
                     Member::Watcher(_) => "watcher",
                     Member::FalseChallenger { .. } => "false_challenger",
                 };
                 let (key, client) = (self.cast.identity(member).key(), share.to_string());
-                let line = json!({ "kind": "party", "key": key, "role": role, "client": client });
+                let line = json!({
+                    "kind": "party", "key": key, "role": role, "client": client,
+                    "standby": self.standby_key(member),
+                });
                 self.scribe.record(|| line);
             }
         }

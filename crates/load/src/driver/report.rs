@@ -221,7 +221,7 @@ fn clearing(Fight { contest, cleared, .. }: &Fight, zero: Moment) -> Option<Wait
 }
 
 fn is_server_or_watcher(share: Share) -> bool {
-    matches!(share, Share::Servers(_) | Share::Storm(_) | Share::Watchers(_))
+    matches!(share, Share::Servers(_) | Share::Storm(_) | Share::Standby(_) | Share::Watchers(_))
 }
 
 impl fmt::Display for Report {

@@ -76,6 +76,7 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
         | Act::Unstake { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
+        | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)
         | Act::Amend { .. } => json!({ "act": "other" }),
@@ -87,6 +88,7 @@ fn outcome(outcome: &Outcome) -> Value {
     match outcome {
         Ok(Done::Accepted) => json!({ "outcome": "accepted" }),
         Ok(Done::Partial) => json!({ "outcome": "partial" }),
+        Ok(Done::Lodged) => json!({ "outcome": "lodged" }),
         Ok(Done::Claimed(it)) => json!({ "outcome": "claimed", "receipt": receipt(&it.body) }),
         Ok(Done::Arrived { ahead, .. }) => json!({ "outcome": "arrived", "ahead": ahead }),
         Err(why) => merge(json!({ "outcome": "refused" }), refusal(why)),
@@ -189,9 +191,9 @@ fn game(game: &GameView) -> Value {
 }
 
 pub fn topics(topics: &Topics) -> Vec<&'static str> {
-    let Topics { claims, games, settlements, refunds, servers } = topics;
-    let named = ["claims", "games", "settlements", "refunds", "servers"];
-    let wanted = [*claims, *games, *settlements, *refunds, !servers.is_empty()];
+    let Topics { claims, games, settlements, refunds, servers, dissections } = topics;
+    let named = ["claims", "games", "settlements", "refunds", "servers", "dissections"];
+    let wanted = [*claims, *games, *settlements, *refunds, !servers.is_empty(), *dissections];
     named
         .into_iter()
         .zip(wanted)

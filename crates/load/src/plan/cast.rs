@@ -13,8 +13,13 @@ pub const TARIFF: Tariff = Tariff { prompt_token: Credits(1), output_token: Cred
 pub enum Member {
     User(u32),
     Server(u32),
+    /// That of the server with this number.
+    Standby(u32),
     Watcher(u32),
-    FalseChallenger { storm: u32, index: u32 },
+    FalseChallenger {
+        storm: u32,
+        index: u32,
+    },
 }
 
 /// The secret from which a run's keys are made. It is not drawn from the seed, so that a workload
@@ -51,6 +56,8 @@ impl Plan {
         let false_challengers = (0..).zip(&self.workload.storms).flat_map(|(storm, it)| {
             (0..it.false_challengers).map(move |index| Member::FalseChallenger { storm, index })
         });
-        servers.chain(watchers).chain(false_challengers)
+        let standbys =
+            (0..self.workload.servers).filter_map(|it| self.standby_of(Member::Server(it)));
+        servers.chain(watchers).chain(false_challengers).chain(standbys)
     }
 }

@@ -84,6 +84,13 @@ impl Plan {
         self.storm_servers.iter().position(|it| it.contains(&server)).map(|storm| storm as u32)
     }
 
+    /// The standby that `member` names, if any.
+    pub fn standby_of(&self, member: Member) -> Option<Member> {
+        let Member::Server(server) = member else { return None };
+        let storm = &self.workload.storms[self.storm_of(server)? as usize];
+        storm.standby.then_some(Member::Standby(server))
+    }
+
     /// The places in the workload of the faults that hit `member`.
     pub fn faults_on(&self, member: Member) -> Vec<usize> {
         match member {
@@ -94,7 +101,7 @@ impl Plan {
                 let faults = self.workload.faults.iter().enumerate();
                 faults.filter(|(_, fault)| hits(fault)).map(|(index, _)| index).collect()
             }
-            Member::User(_) | Member::FalseChallenger { .. } => vec![],
+            Member::User(_) | Member::Standby(_) | Member::FalseChallenger { .. } => vec![],
         }
     }
 
@@ -102,7 +109,7 @@ impl Plan {
         self.faults_on(member).iter().any(|&at| self.workload.faults[at].harm == Harm::Lose)
     }
 
-    /// Whether `member` is away for longer than anyone is promised to survive.
+    /// Whether `member` is away for longer than it is promised to survive.
     pub fn is_away_too_long(&self, member: Member) -> bool {
         let mut faults: Vec<_> =
             self.faults_on(member).into_iter().map(|index| self.workload.faults[index]).collect();
@@ -112,6 +119,6 @@ impl Plan {
             away += fault.end().saturating_sub(until.max(fault.at_s.0));
             until = until.max(fault.end());
         }
-        away > self.workload.max_cutoff_s.0
+        away > self.workload.max_cutoff_s.0 && self.standby_of(member).is_none()
     }
 }

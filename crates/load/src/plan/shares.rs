@@ -29,6 +29,8 @@ pub enum Share {
     Servers(u32),
     /// `storm-N`: the servers of that storm.
     Storm(u32),
+    /// `standby-N`: their standbys.
+    Standby(u32),
     /// `watchers-N`: some of the watchers.
     Watchers(u32),
     /// `challengers-N`: the false challengers of that storm.
@@ -41,6 +43,7 @@ impl fmt::Display for Share {
             Self::Users(index) => write!(f, "users-{index}"),
             Self::Servers(index) => write!(f, "servers-{index}"),
             Self::Storm(index) => write!(f, "storm-{index}"),
+            Self::Standby(index) => write!(f, "standby-{index}"),
             Self::Watchers(index) => write!(f, "watchers-{index}"),
             Self::Challengers(index) => write!(f, "challengers-{index}"),
         }
@@ -52,7 +55,14 @@ impl FromStr for Share {
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let index = name.rsplit('-').next().and_then(|index| index.parse().ok()).unwrap_or(0);
-        let kinds = [Self::Users, Self::Servers, Self::Storm, Self::Watchers, Self::Challengers];
+        let kinds = [
+            Self::Users,
+            Self::Servers,
+            Self::Storm,
+            Self::Standby,
+            Self::Watchers,
+            Self::Challengers,
+        ];
         let share = kinds.map(|kind| kind(index)).into_iter().find(|it| it.to_string() == name);
         share.ok_or("expected one of the names that the driver is waiting for, such as `users-0`")
     }
@@ -70,6 +80,9 @@ impl Plan {
                 Member::Server(server) => self
                     .storm_of(server)
                     .map_or(Share::Servers(server % split.servers), Share::Storm),
+                Member::Standby(server) => {
+                    Share::Standby(self.storm_of(server).expect("only storms have standbys"))
+                }
                 Member::Watcher(watcher) => {
                     let next = Share::Watchers(watcher_groups.len() as u32);
                     let group = (watcher % split.watchers, self.faults_on(member));

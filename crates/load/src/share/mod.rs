@@ -131,6 +131,7 @@ impl Stage {
             Share::Users(turn) => users::start(self.clone(), turn).await,
             Share::Servers(_) => servers::start(&self, options, None).await?,
             Share::Storm(storm) => servers::start(&self, options, Some(self.cheat(storm))).await?,
+            Share::Standby(_) => servers::start_standbys(&self),
             Share::Watchers(_) => challengers::start_watchers(&self).await,
             Share::Challengers(storm) => challengers::start_mob(&self, storm).await,
         };

@@ -1,4 +1,4 @@
-//! Servers, honest or in a storm.
+//! Servers, honest or in a storm, and their standbys.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use tokio::net::TcpListener;
 use tollgate_adversary::{Cheat, Forger};
 use tollgate_advocate::Advocate;
 use tollgate_listener::Listener;
+use tollgate_player::{Honest, Vouching};
 use tollgate_protocol::Credits;
 use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
 
@@ -75,4 +76,17 @@ pub async fn start(
     let orders = Listener::for_many(orders, ROOM_BYTES);
     tokio::spawn(tollgate_wire::market::serve(orders, Arc::new(server), std::future::pending()));
     Ok(Box::new(move || advocate.stats().replays))
+}
+
+/// They know nothing of the storm's lies, and find out which answers are right by replaying them.
+pub fn start_standbys(stage: &Stage) -> Troupe {
+    let server = |member: &Member| match *member {
+        Member::Standby(server) => stage.briefing.cast.identity(Member::Server(server)).key(),
+        _ => unreachable!("a share's parties are all of one kind"),
+    };
+    let servers = stage.members.iter().map(server).zip(stage.parties()).collect();
+    let mut setup = stage.honest_setup();
+    setup.strategy = Arc::new(Vouching(Honest(stage.model.clone())));
+    let advocate = Advocate::stand_by(&stage.client, servers, setup);
+    Box::new(move || advocate.stats().replays)
 }

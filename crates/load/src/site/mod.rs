@@ -117,7 +117,7 @@ impl Site {
         let (host, name, listen) = (Host::Share(share), share.to_string(), self.ports.take()?);
         let role = match share {
             Share::Users(_) => Role::Gateway,
-            Share::Servers(_) => Role::Server,
+            Share::Servers(_) | Share::Standby(_) => Role::Server,
             Share::Watchers(_) => Role::Watcher,
             Share::Storm(_) | Share::Challengers(_) => Role::Cheater,
         };

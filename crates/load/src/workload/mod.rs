@@ -66,6 +66,8 @@ pub struct Storm {
     #[serde(default = "prompt")]
     pub false_play: Vec<Play>,
     #[serde(default)]
+    pub standby: bool,
+    #[serde(default)]
     pub honest_lag_s: Seconds,
 }
 

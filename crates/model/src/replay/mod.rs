@@ -111,6 +111,11 @@ impl Replay {
         self.record.run.output()
     }
 
+    /// Those that it has produced so far. This runs nothing.
+    pub fn output_so_far(&self) -> &[Token] {
+        self.record.run.output()
+    }
+
     /// The root of the cache at the end.
     pub fn cache_root(&mut self) -> Root {
         self.complete();

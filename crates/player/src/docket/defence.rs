@@ -70,6 +70,18 @@ impl Defence {
         }
     }
 
+    /// Whether it has been asked for a move on `answer` since that was last cleared.
+    pub(super) fn is_defending(&self, answer: AnswerNo) -> bool {
+        self.disputes.contains_key(&answer)
+    }
+
+    /// Gives up a move that someone else has made.
+    pub(super) fn withdraw(&mut self, answer: AnswerNo, interval: Interval) {
+        if self.disputes.get_mut(&answer).and_then(|it| it.owed.remove(&interval)).is_some() {
+            self.requests.push_back(Request::Withdraw(answer, interval));
+        }
+    }
+
     fn close(&mut self, answer: AnswerNo, status: Option<Status>) {
         self.disputes.remove(&answer);
         if status.is_some() {
@@ -98,7 +110,7 @@ impl Docket for Defence {
 
     fn handle_event(&mut self, event: &Event) {
         match *event {
-            Event::Demanded { answer, server, interval, deadline, sequence } => {
+            Event::Demanded { answer, server, interval, deadline, sequence, .. } => {
                 if let Some(&server) = self.parties.get(&server) {
                     // A dissection names its interval, so the round makes no difference to it.
                     let duty = Duty {

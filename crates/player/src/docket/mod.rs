@@ -8,9 +8,11 @@ mod defence;
 mod outbox;
 mod prosecution;
 mod settled;
+mod standby;
 
 pub use defence::Defence;
 pub use prosecution::Prosecution;
+pub use standby::Standby;
 use tollgate_protocol::{
     Act, AnswerNo, Duty, Event, Interval, LogTime, Outcome, Refusal, Scope, SequenceNo, Status,
     Topics,
@@ -37,6 +39,8 @@ pub enum Request {
     Respond(Line, Duty),
     /// A move that has been asked for is owed under this number, where it had a later one or none.
     Promote(Line, AnswerNo, Interval, SequenceNo),
+    /// A move that has been asked for has been made by someone else.
+    Withdraw(AnswerNo, Interval),
     /// Ask the judge for a party's duties, for [`Docket::handle_duties`].
     Reread(PartyNo, Scope),
     /// Drop all work on an answer. Its status comes along if the judge has given it.

@@ -23,4 +23,5 @@ mod properties;
 mod reference;
 mod refunds;
 mod speeds;
+mod standbys;
 mod toy;

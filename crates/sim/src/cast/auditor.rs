@@ -54,7 +54,7 @@ impl Actor {
             let is_watcher = Node::WATCHERS.contains(node);
             let stake = if is_watcher { scenario.watcher_stake } else { STAKE };
             operator.issue(identity.key(), stake.times(2)).await?;
-            match is_watcher || [Node::MOB, Node::ATTACKER].contains(node) {
+            match is_watcher || [Node::MOB, Node::ATTACKER, Node::STANDBY].contains(node) {
                 true => operator.client().party(identity.clone()).stake(stake).await,
                 false => Ok(()),
             }

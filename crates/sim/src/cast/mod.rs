@@ -7,6 +7,7 @@ mod gateway;
 mod paced;
 mod schemer;
 mod server;
+mod standby;
 
 use std::sync::Arc;
 
@@ -58,6 +59,7 @@ impl Actor {
             Node::AUDITOR => self.audit().boxed(),
             Node::GATEWAY => self.buy().boxed(),
             Node::SERVER | Node::CHEATER => self.sell().boxed(),
+            Node::STANDBY => self.stand_by().boxed(),
             Node::MOB => self.harass().boxed(),
             Node::ATTACKER => self.attack().boxed(),
             node if self.world.scenario.watchers.contains(&node) => self.watch().boxed(),
@@ -125,10 +127,11 @@ impl Actor {
     async fn setup(&self, client: &Client) -> Setup {
         let manifest = client.models().await.pop().expect("the market is open");
         if let Some(machine) = self.world.scenario.party_machine
-            && Node::HONEST_PLAYERS.contains(&self.node)
+            && (Node::HONEST_PLAYERS.contains(&self.node) || self.node == Node::STANDBY)
         {
             let PartyMachine { cores, percent, cache_bytes } = machine;
-            let side = if self.node == Node::SERVER { Side::Server } else { Side::Challenger };
+            let side =
+                if Node::WATCHERS.contains(&self.node) { Side::Challenger } else { Side::Server };
             let strategy = Arc::new(Paced { floor: manifest.floor, side, percent });
             let workers = Arc::new(Cores::new(cores));
             return Setup { workers, cache_bytes, ..Setup::new(manifest, strategy) };

@@ -24,8 +24,14 @@ impl Actor {
             runner = Arc::new(Forger::new(cheat, runner, workers));
         }
         let manifest = world.scenario.manifest.clone();
+        let advocate = Advocate::defend(&client, parties.clone(), setup);
+        if let Some(standby) = world.scenario.identities(Node::STANDBY).pop() {
+            for party in &parties {
+                party.name_standby(Some(standby.key())).await.expect("it has an account");
+            }
+        }
         let config = Config {
-            advocate: Advocate::defend(&client, parties, setup),
+            advocate,
             limits: Limits::for_model(&manifest),
             endpoint: node.to_string(),
             outbox: Drive::new(world, *node),

@@ -6,7 +6,7 @@ use tollgate_protocol::{
 
 use super::history::Moment;
 use super::{History, require};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Standby};
 use crate::world::Node;
 
 impl History {
@@ -92,11 +92,21 @@ impl History {
         require!(self.story, Soundness, is_right || !is_watched, "{no} is wrong, and final");
     }
 
-    /// An honest party can lose only to the clock, and only once it has been away for too long.
+    /// An honest party can lose only to the clock, and only once it has been away for too long. A
+    /// server with an honest standby may be away for any time, and a lying one may lose in its place.
     fn check_loss(&mut self, scenario: &Scenario, view: &AnswerView, loser: PartyKey, by: By) {
         let (no, node) = (view.receipt.answer, self.hosts[&loser]);
         let is_honest = Node::HONEST_PLAYERS.contains(&node);
-        let is_excused = by == By::Timeout && !self.is_within_allowance(scenario, node);
+        let is_excused = !self.is_within_allowance(scenario, node)
+            && match scenario.standby.filter(|_| node == Node::SERVER) {
+                None => by == By::Timeout,
+                // Once it has taken an answer over, it has only the response window to be away in.
+                Some(Standby::Honest { .. }) => {
+                    let spare_ms = scenario.genesis.settings.response_window_ms / 4;
+                    by == By::Timeout && self.cut_off_ms[Node::STANDBY.index()] > spare_ms
+                }
+                Some(Standby::Lying) => by != By::Contradiction,
+            };
         let away_ms = self.cut_off_ms[node.index()];
         require!(
             self.story,

@@ -135,6 +135,7 @@ impl History {
         let no = match (got, act.answer()) {
             (Ok(Done::Claimed(receipt)), _) => return self.learn_receipt(&receipt.body),
             (Ok(Done::Partial), _) => return self.story.count("claims in pieces"),
+            (Ok(Done::Lodged), _) => return self.story.count("dissections lodged"),
             (Err(Refusal::Settled(status)), Some(no)) => return self.learn_status(no, *status),
             (Ok(_), Some(no)) => no,
             _ => return,
@@ -153,6 +154,7 @@ impl History {
             | Act::Unstake { .. }
             | Act::Declare { .. }
             | Act::Offer { .. }
+            | Act::NameStandby { .. }
             | Act::Issue { .. }
             | Act::Register(_)
             | Act::Amend { .. } => true,
@@ -162,6 +164,9 @@ impl History {
         let was_settled = answer.settled.is_some_and(|(_, learned)| learned <= sent.moment);
         require!(story, Finality, !was_settled, "{no} was settled, yet {act:?} is accepted");
         story.count("moves");
+        if party == Node::STANDBY {
+            story.count("moves after a takeover");
+        }
         if let Act::Challenge { .. } = act {
             story.tell(format_args!("{party} has challenged {no} by {}", self.present.now));
         }

@@ -58,8 +58,13 @@ impl Nemesis {
         let luck = Luck::new(scenario.seed, "faults");
         let (episodes, gaps_ms) = match scenario.kind {
             Kind::Faults => (&EPISODES[..], [1500, 3000, 6000]),
+            Kind::Standby if scenario.party_machine.is_none() => {
+                (&EPISODES[..], [3000, 6000, 12_000])
+            }
             _ if scenario.has_outages => (&OUTAGES[..], [6000, 12_000, 24_000]),
-            Kind::Deadlines | Kind::Overload => (&[HAND_OVER][..], [3000, 6000, 24_000]),
+            Kind::Deadlines | Kind::Overload | Kind::Standby => {
+                (&[HAND_OVER][..], [3000, 6000, 24_000])
+            }
         };
         let (episodes, gap_ms) = (luck.some_of(episodes), luck.choose(&gaps_ms));
         let next_ms = now_ms + luck.within(0..=gap_ms);

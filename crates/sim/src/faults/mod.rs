@@ -33,6 +33,8 @@ pub enum Fault {
     Flood,
     /// The operator asks the leader to give way to this replica.
     HandOver(Node),
+    /// A party is gone for good.
+    Lose(Node),
 }
 
 /// What a crash takes from a disk.
@@ -68,7 +70,10 @@ impl Spell {
             Fault::FullDisk(node) => conditions[node].is_disk_full = true,
             Fault::Noise => conditions.is_noisy = true,
             Fault::Flood => conditions.is_flooded = true,
-            Fault::ClockJump(..) | Fault::CorruptBlocks(_) | Fault::HandOver(_) => {}
+            Fault::ClockJump(..)
+            | Fault::CorruptBlocks(_)
+            | Fault::HandOver(_)
+            | Fault::Lose(_) => {}
         }
     }
 }
@@ -89,7 +94,7 @@ impl Fault {
                 has_replica(some) && has_replica(others)
             }
             Self::Noise => true,
-            Self::Flood | Self::HandOver(_) => false,
+            Self::Flood | Self::HandOver(_) | Self::Lose(_) => false,
         }
     }
 
@@ -109,6 +114,7 @@ impl Fault {
             Self::Noise => "noisy spells",
             Self::Flood => "floods",
             Self::HandOver(_) => "hand-overs",
+            Self::Lose(_) => "servers lost",
         }
     }
 }
@@ -140,6 +146,7 @@ impl fmt::Display for Fault {
             Self::Noise => f.write_str("connections break, and messages come late or twice"),
             Self::Flood => f.write_str("the mob floods the judge"),
             Self::HandOver(heir) => write!(f, "the lead is to be handed to {heir}"),
+            Self::Lose(node) => write!(f, "{node} is lost for good"),
         }
     }
 }

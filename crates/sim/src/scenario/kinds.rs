@@ -30,6 +30,17 @@ pub enum Kind {
     Deadlines,
     /// The judge's processors are weak, a crowd floods it, and its lead is handed over.
     Overload,
+    /// The servers name a standby. Either it is honest and the honest server is lost, or it lies.
+    Standby,
+}
+
+/// What the servers' standby is like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standby {
+    /// The times count from when the market is open.
+    Honest { server_lost_at_ms: u64, wiped_at_ms: u64 },
+    /// It sends made-up roots for every demand, ahead of the server if it can.
+    Lying,
 }
 
 /// What each honest server and watcher runs on.
@@ -42,11 +53,12 @@ pub struct PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 3] = [Self::Faults, Self::Deadlines, Self::Overload];
+    const ALL: [Self; 4] = [Self::Faults, Self::Deadlines, Self::Overload, Self::Standby];
 
     /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
     pub fn of(seed: u64) -> Self {
         match seed % 8 {
+            2 => Self::Standby,
             3 | 5 => Self::Deadlines,
             7 => Self::Overload,
             _ => Self::Faults,
@@ -65,7 +77,7 @@ impl FromStr for Kind {
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
-        kind.ok_or("the kinds are faults, deadlines and overload")
+        kind.ok_or("the kinds are faults, deadlines, overload and standby")
     }
 }
 
@@ -116,6 +128,18 @@ impl Scenario {
         self.judge_machine = Some(JudgeMachine::draw(luck));
         self.has_outages = false;
         self.step_ms = self.step_ms.max(10);
+    }
+
+    pub(super) fn name_a_standby(&mut self, luck: &Luck) {
+        let honest = Standby::Honest {
+            server_lost_at_ms: luck.within(self.trouble_ms / 6..=self.trouble_ms),
+            wiped_at_ms: luck.within(0..=self.trouble_ms),
+        };
+        self.standby = Some(luck.choose(&[honest, honest, Standby::Lying]));
+        self.identities.push((Node::STANDBY, Identity::from_secret(luck.bytes())));
+        if luck.one_in(4) {
+            self.tighten_deadlines(luck);
+        }
     }
 
     fn make_room_for_attackers(&mut self, count: usize, luck: &Luck) {

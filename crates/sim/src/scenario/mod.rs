@@ -18,7 +18,7 @@ use tollgate_rules::Quote;
 use tollgate_vm::tokens_root;
 
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
-pub use self::kinds::{Kind, PartyMachine};
+pub use self::kinds::{Kind, PartyMachine, Standby};
 pub use self::scheme::{Ending, MoveOrder, Scheme};
 use crate::luck::Luck;
 use crate::world::Node;
@@ -66,6 +66,7 @@ pub struct Scenario {
     /// Each watcher is issued twice as much.
     pub watcher_stake: Credits,
     pub attack: Option<Attack>,
+    pub standby: Option<Standby>,
     lies: Vec<Lie>,
     identities: Vec<(Node, Identity)>,
 }
@@ -123,6 +124,7 @@ impl Scenario {
             judge_machine: None,
             watcher_stake: STAKE,
             attack: None,
+            standby: None,
             identities,
         };
         scenario.errands = (0..luck.within(6..=20)).map(|_| scenario.errand(&luck)).collect();
@@ -130,6 +132,7 @@ impl Scenario {
             Kind::Faults => {}
             Kind::Deadlines => scenario.tighten_deadlines(&luck),
             Kind::Overload => scenario.overload_the_judge(&luck),
+            Kind::Standby => scenario.name_a_standby(&luck),
         }
         scenario
     }

@@ -45,7 +45,9 @@ impl Node {
     pub const MOB: Self = Self(11);
     /// A schemer or a flood, in the runs that have one.
     pub const ATTACKER: Self = Self(12);
-    pub const COUNT: usize = 13;
+    /// Honest or lying, in the runs that have one.
+    pub const STANDBY: Self = Self(13);
+    pub const COUNT: usize = 14;
 
     pub fn all() -> impl Iterator<Item = Self> {
         (0..Self::COUNT as u8).map(Self)
@@ -71,6 +73,7 @@ impl fmt::Display for Node {
             "watcher-1",
             "mob",
             "attacker",
+            "standby",
         ];
         match self.replica() {
             Some(id) => write!(f, "judge-{id}"),

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use anyhow::Context;
 use futures::FutureExt;
 use futures::future::try_join;
-use tollgate_advocate::{Advocate, Defence, Notice, Setup, Threads};
+use tollgate_advocate::{Advocate, Notice, Setup, Threads};
 use tollgate_catalog::ModelName;
 use tollgate_client::{Client, Party};
 use tollgate_model::Model;
 use tollgate_node::Probes;
-use tollgate_player::Honest;
-use tollgate_protocol::{Credits, Manifest, Side, Status, Tariff};
+use tollgate_player::{Docket, Honest};
+use tollgate_protocol::{Credits, Manifest, PartyKey, Side, Status, Tariff};
 use tollgate_server::{Batcher, Provider, Runner};
 use tollgate_wire::read_key;
 
@@ -69,6 +69,9 @@ pub struct Args {
     /// Memory for runs kept in case they are challenged [default: a sixteenth of all]
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<u32>,
+    /// The key of a `tollgate standby` that defends its answers if it is lost [default: none]
+    #[arg(long, value_name = "KEY")]
+    standby: Option<PartyKey>,
     /// Withdraw its offer and sell nothing more, but defend the answers that are still pending
     #[arg(long)]
     retire: bool,
@@ -103,6 +106,7 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
         let Conduct { runner, setup } = adapt(&model, args.honest(&model, &manifest)?);
         let advocate = Advocate::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &advocate);
+        party.name_standby(args.standby).await.context("cannot name the standby")?;
         let sales = (!args.retire).then(|| Sales {
             meters: Meters::publish(probes, account.clone()),
             advocate: advocate.clone(),
@@ -177,7 +181,7 @@ impl Args {
     }
 }
 
-fn log(notice: Notice) {
+pub fn log(notice: Notice) {
     match notice {
         Notice::Settled(answer, Status::Overturned(by)) => {
             tracing::warn!(%answer, %by, "overturned")
@@ -189,7 +193,7 @@ fn log(notice: Notice) {
     }
 }
 
-fn publish_defence(probes: &Probes, advocate: &Advocate<Defence>) {
+pub fn publish_defence<D: Docket + 'static>(probes: &Probes, advocate: &Advocate<D>) {
     let stats = || {
         let advocate = advocate.clone();
         move || advocate.stats()

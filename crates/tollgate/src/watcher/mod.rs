@@ -8,15 +8,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tokio::task::block_in_place;
-use tokio::time::sleep;
-use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Setup, Threads, check_fitness};
+use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Setup, Threads};
 use tollgate_catalog::ModelName;
-use tollgate_client::{Client, Party};
-use tollgate_model::Model;
+use tollgate_client::Client;
 use tollgate_node::Probes;
-use tollgate_player::{Honest, Unfit};
-use tollgate_protocol::{Credits, Manifest, Refusal, Side, Status, Transcript};
+use tollgate_player::Honest;
+use tollgate_protocol::{Credits, Refusal, Side, Status, Transcript};
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::read_key;
 
@@ -24,7 +21,7 @@ use self::bookmark::Bookmark;
 use crate::account::Account;
 use crate::link;
 use crate::obligations::Obligations;
-use crate::party::{RETRY, load};
+use crate::party::{fitness, load, stake};
 
 /// What is kept out of the stake. At the default tariff a challenge locks about ten prices or more,
 /// so this has a refund for each.
@@ -110,7 +107,7 @@ async fn start(
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
 
     let headroom = fitness(&model, &manifest, probes).await?;
-    stake(&party, args.stake.map(Credits), probes).await;
+    stake(&party, args.stake.map(Credits), REFUND_PERCENT, probes).await;
     account.refresh();
 
     let (accuser, accused) = (advocate.clone(), bookmark.clone());
@@ -127,43 +124,6 @@ async fn start(
     publish(probes, account, &watcher, &advocate);
     tracing::info!(key = %party.key(), "watching, at {headroom:.1} times the floor speed");
     Ok((obligations, async move { bookmark.follow(watcher.progress()).await }))
-}
-
-/// Waits until this machine is fit to challenge, and says how many times the floor speed it has.
-async fn fitness(model: &Arc<Model>, manifest: &Manifest, probes: &Probes) -> Result<f64, Unfit> {
-    loop {
-        match block_in_place(|| check_fitness(model, manifest)) {
-            Err(slow @ Unfit::TooSlow { .. }) => wait(probes, slow.to_string()).await,
-            result => return result,
-        }
-    }
-}
-
-/// Stakes what it may, once that is enough to challenge with.
-async fn stake(party: &Party, limit: Option<Credits>, probes: &Probes) {
-    let (client, key) = (party.client(), party.key());
-    loop {
-        let min_stake = client.overview().await.terms.min_stake;
-        let account = client.account(key).await;
-        let (funds, is_bonded) = account.map(|it| (it.funds, it.is_bonded)).unwrap_or_default();
-        let credits = funds.balance + funds.escrowed + funds.stake + funds.locked;
-        let kept = credits.percent(REFUND_PERCENT).min(credits - min_stake.min(credits));
-        let most = funds.total_staked + funds.balance;
-        let total = limit.map_or(most - kept.min(funds.balance), |limit| most.min(limit));
-        let more = total.max(funds.total_staked) - funds.total_staked;
-        let is_enough = is_bonded || funds.stake + funds.locked + more >= min_stake;
-        if is_enough && party.stake(total).await.is_ok() {
-            return;
-        }
-        let why = format!("{key} cannot stake {min_stake} credits; add credits, or raise --stake");
-        wait(probes, why).await;
-    }
-}
-
-async fn wait(probes: &Probes, why: String) {
-    tracing::warn!("not checking answers yet: {why}");
-    probes.ready_when(move || Err(why.clone()));
-    sleep(RETRY).await;
 }
 
 fn listener(bookmark: Arc<Bookmark>, probes: &Probes) -> impl Fn(Notice) + use<> {

@@ -16,6 +16,7 @@ mod people;
 mod protocol;
 mod refunds;
 mod sdks;
+mod standbys;
 mod up;
 
 use std::fs::File;

@@ -4,10 +4,13 @@ use std::fs::{self, File};
 use std::process::Command;
 
 use rustix::process::Signal;
+use tollgate_cluster::Ports;
 
 use crate::by_hand::Hand;
 use crate::local::{Local, eventually, get, signal};
+use crate::newcomers::join;
 use crate::source;
+use crate::standbys::stand_by;
 
 fn promtool(arguments: &str) -> Command {
     let mut command = Command::new("promtool");
@@ -41,9 +44,12 @@ fn promtool_accepts_every_roles_metrics_and_the_alerts_use_no_others() {
     let dir = tempfile::tempdir().unwrap();
     let local = Local::up(dir.path(), "--servers 1 --watchers 1");
     local.chat("server-0");
+    join(dir.path(), "standby.key");
+    let mut standby = stand_by(dir.path(), &mut Ports::starting_at(0).unwrap(), "server-0");
+    standby.wait_until("not named");
+    let standby = get(&format!("http://{}/metrics", standby.http)).unwrap().1;
     let (scrape, mut all) = (dir.path().join("scrape"), String::new());
-    for node in &local.roster.nodes {
-        let metrics = metrics(&local, &node.name);
+    for metrics in local.roster.nodes.iter().map(|it| metrics(&local, &it.name)).chain([standby]) {
         fs::write(&scrape, &metrics).unwrap();
         assert_passes(promtool("check metrics").stdin(File::open(&scrape).unwrap()));
         all += &metrics;

@@ -10,7 +10,7 @@ use crate::{Bulletin, Pulse, proto};
 
 messages! {
     Bulletin => Bulletin { cursor, now, gap, events }
-    Topics => Topics { claims, games, settlements, refunds, servers }
+    Topics => Topics { claims, games, settlements, refunds, servers, dissections }
     Transcript => Transcript {
         answer, id, server, model, task, prompt, output, root, window_closes_at
     }
@@ -55,8 +55,8 @@ macro_rules! events {
 }
 
 events! {
-    Demanded { answer, server, interval, deadline, sequence }
-    Dissected { answer, interval, roots, sequence }
+    Demanded { answer, server, interval, deadline, standby_at, sequence }
+    Dissected { answer, server, interval, roots, sequence }
     Refunded { answer, id, challenger }
     Dismissed { answer, challenger, by }
     Cleared { answer, server }

@@ -46,6 +46,7 @@ impl Convert<proto::Outcomes> for Vec<Outcome> {
                     return ARRIVED + u64::from(*ahead);
                 }
                 Ok(Done::Partial) => detail::Kind::Partial(Nothing {}),
+                Ok(Done::Lodged) => detail::Kind::Lodged(Nothing {}),
                 Ok(Done::Claimed(receipt)) => detail::Kind::Receipt(encode(receipt).into()),
                 Err(refusal) => detail::Kind::Refused(refusal.to_proto()),
             };
@@ -83,6 +84,7 @@ fn arrived<R: Clone>(code: u64, sequence: Option<u64>) -> Converted<Done<R>> {
 fn detailed(detail: Option<detail::Kind>) -> Converted<Outcome> {
     Ok(match detail.ok_or(UNKNOWN_CASE)? {
         detail::Kind::Partial(_) => Ok(Done::Partial),
+        detail::Kind::Lodged(_) => Ok(Done::Lodged),
         detail::Kind::Receipt(bytes) => Ok(Done::Claimed(
             borsh::from_slice(&bytes).map_err(|_| BadMessage("a receipt does not decode"))?,
         )),

@@ -32,7 +32,7 @@ messages! {
     AccountView => AccountView {
         key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, speed, speed_version, load,
         obligations, offer_version, offer,
-        offer_expires_at, recent
+        offer_expires_at, recent, standby, standby_version
     }
     Obligation => Obligation { model, answers, games, last_window_closes_at }
     RecentSales => RecentSales { sold, challenged }

@@ -43,6 +43,7 @@ fn outcomes_keep_their_order_whether_packed_or_detailed() {
         Ok(Done::Claimed(Box::new(receipt)).seal(ClusterId([0; 32]), &judge)),
         Err(Refusal::Busy { retry_after_ms: 0 }),
         Ok(Done::Partial),
+        Ok(Done::Lodged),
         Err(Refusal::Settled(Status::Overturned(By::Timeout))),
         Ok(Done::Arrived { ahead: 0, sequence: Some(SequenceNo(1)) }),
     ]));
@@ -60,12 +61,19 @@ fn a_picks_outcome_takes_one_byte_and_its_sequence_number() {
 fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     let sequence = SequenceNo(1);
     let events = vec![
-        Event::Dissected { answer: AnswerNo(0), interval: STEPS, roots: [].into(), sequence },
+        Event::Dissected {
+            answer: AnswerNo(0),
+            server: KEY,
+            interval: STEPS,
+            roots: [].into(),
+            sequence,
+        },
         Event::Demanded {
             answer: AnswerNo(0),
             server: KEY,
             interval: STEPS,
             deadline: LogTime(0),
+            standby_at: LogTime(0),
             sequence,
         },
     ];

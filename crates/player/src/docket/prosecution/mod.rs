@@ -154,7 +154,7 @@ impl Docket for Prosecution {
 
     fn handle_event(&mut self, event: &Event) {
         match *event {
-            Event::Dissected { answer, interval, ref roots, sequence } => {
+            Event::Dissected { answer, interval, ref roots, sequence, .. } => {
                 let dissection = Dissection { roots: roots.clone(), sequence };
                 if let Some(dispute) = self.disputes.get_mut(&answer)
                     && self.planner.dissected(dispute, interval, &dissection)

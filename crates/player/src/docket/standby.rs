@@ -1,0 +1,124 @@
+//! A standby's docket: the servers' own, with each demand heard late.
+//!
+//! A demand is held until the time that the judge gave with it. A server that is up has nearly always
+//! moved by then, so the standby has neither replayed nor sent anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_protocol::{
+    Act, AnswerNo, Duty, Event, Interval, LogTime, Outcome, PartyKey, Refusal, Scope, Settings,
+    Topics,
+};
+
+use crate::{Defence, Docket, Line, PartyNo, Request};
+
+/// The dissections that a set of servers is late with. A [`PartyNo`] is one of the servers, and the
+/// acts for it are for its standby to sign.
+pub struct Standby {
+    defence: Defence,
+    /// The demands that are still left to their servers, each with the time until which.
+    held: BTreeMap<AnswerNo, BTreeMap<Interval, (LogTime, Event)>>,
+    /// The same, in order of time.
+    agenda: BTreeSet<(LogTime, AnswerNo, Interval)>,
+    /// How soon to try again for a server that has not named this standby.
+    retry_after_ms: u32,
+}
+
+impl Standby {
+    /// An empty docket for the standby of `servers`.
+    pub fn new(servers: &[PartyKey], settings: &Settings) -> Self {
+        Self {
+            defence: Defence::new(servers),
+            held: BTreeMap::new(),
+            agenda: BTreeSet::new(),
+            retry_after_ms: (settings.response_window_ms / 2).try_into().unwrap_or(u32::MAX),
+        }
+    }
+
+    fn take_held(&mut self, answer: AnswerNo, interval: Interval) -> Option<Event> {
+        let demands = self.held.get_mut(&answer)?;
+        let (until, demand) = demands.remove(&interval)?;
+        if demands.is_empty() {
+            self.held.remove(&answer);
+        }
+        self.agenda.remove(&(until, answer, interval));
+        Some(demand)
+    }
+}
+
+impl Docket for Standby {
+    fn topics(&self) -> Topics {
+        Topics { dissections: true, ..self.defence.topics() }
+    }
+
+    /// The judge does not say since when a duty has been owed, so all that it lists is begun at once.
+    fn handle_gap(&mut self, now: LogTime) {
+        self.held.clear();
+        self.agenda.clear();
+        self.defence.handle_gap(now);
+    }
+
+    fn handle_time(&mut self, now: LogTime) {
+        self.defence.handle_time(now);
+        while let Some(&(_, answer, interval)) = self.agenda.first().filter(|it| it.0 <= now) {
+            let demand = self.take_held(answer, interval).expect("the agenda lists what is held");
+            self.defence.handle_event(&demand);
+        }
+    }
+
+    fn handle_event(&mut self, event: &Event) {
+        match *event {
+            Event::Demanded { answer, interval, standby_at, .. } => {
+                self.take_held(answer, interval);
+                self.held.entry(answer).or_default().insert(interval, (standby_at, event.clone()));
+                self.agenda.insert((standby_at, answer, interval));
+            }
+            // Later deadlines no longer count this move, so no time may go to it.
+            Event::Dissected { answer, interval, .. } => {
+                self.take_held(answer, interval);
+                self.defence.withdraw(answer, interval);
+            }
+            Event::Cleared { answer, .. } | Event::Settled { answer, .. } => {
+                for (interval, (until, _)) in self.held.remove(&answer).unwrap_or_default() {
+                    self.agenda.remove(&(until, answer, interval));
+                }
+                if matches!(event, Event::Settled { .. }) || self.defence.is_defending(answer) {
+                    self.defence.handle_event(event);
+                }
+            }
+            Event::Claimed(_) | Event::Refunded { .. } | Event::Dismissed { .. } => {}
+        }
+    }
+
+    fn handle_duties(&mut self, party: PartyNo, scope: &Scope, duties: Vec<Duty>) {
+        for duty in &duties {
+            self.take_held(duty.answer, duty.interval);
+        }
+        self.defence.handle_duties(party, scope, duties);
+    }
+
+    fn handle_move(&mut self, line: Line, interval: Interval, act: Act) {
+        self.defence.handle_move(line, interval, act);
+    }
+
+    fn handle_outcome(&mut self, party: PartyNo, act: Act, outcome: Outcome) {
+        // The server may yet name this standby before the deadline.
+        let outcome = match outcome {
+            Err(Refusal::OutOfTurn) => Err(Refusal::Busy { retry_after_ms: self.retry_after_ms }),
+            other => other,
+        };
+        self.defence.handle_outcome(party, act, outcome);
+    }
+
+    fn poll_request(&mut self) -> Option<Request> {
+        self.defence.poll_request()
+    }
+
+    fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)> {
+        self.defence.poll_acts()
+    }
+
+    fn open_answers(&self) -> usize {
+        self.defence.open_answers()
+    }
+}

@@ -1,0 +1,275 @@
+//! A standby's dissection counts only in place of a forfeit.
+
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use tollgate_protocol::{
+    Act, AnswerNo, By, Done, Event, LogTime, Refusal, Root, Settings, Status, Turn,
+};
+use tollgate_rules::{Store, Table};
+
+use crate::counting::{Counting, Inspector};
+use crate::courtroom::*;
+use crate::toy::Run;
+
+const STANDBY: Party = Party(5);
+const SUCCESSOR: Party = Party(6);
+
+fn name(version: u64, standby: Option<Party>) -> Act {
+    Act::NameStandby { version, standby: standby.map(Party::key) }
+}
+
+/// An answer whose server has a standby, just challenged by [`RIVAL`].
+fn challenged(run: &Run) -> (Courtroom, AnswerNo) {
+    let mut room = Courtroom::with(SETTINGS, 7);
+    room.must(SERVER, name(1, Some(STANDBY)));
+    let answer = room.sell(run);
+    room.challenge(RIVAL, answer);
+    (room, answer)
+}
+
+/// The dissection that the server owes, with roots that belong to no run.
+fn lie<S: Store>(room: &Courtroom<S>, answer: AnswerNo) -> Act {
+    let interval = room.duties(SERVER, answer)[0].interval;
+    let roots = room.course().cuts(interval).map(|_| Root::from([7; 32])).collect();
+    Act::Dissect { answer, interval, roots }
+}
+
+fn truth<S: Store>(room: &Courtroom<S>, answer: AnswerNo) -> Act {
+    room.next_move(SERVER, answer, &Run::honest()).unwrap()
+}
+
+fn miss_deadline(room: &mut Courtroom, answer: AnswerNo) {
+    room.wait_until(room.deadline(SERVER, answer).after(1));
+}
+
+fn roots_in_force(room: &Courtroom, answer: AnswerNo) -> Option<Arc<[Root]>> {
+    match room.duties(RIVAL, answer).remove(0).turn {
+        Turn::Pick(roots) => Some(roots),
+        _ => None,
+    }
+}
+
+fn roots_of(act: &Act) -> Option<Arc<[Root]>> {
+    let Act::Dissect { roots, .. } = act else { return None };
+    Some(roots.clone())
+}
+
+fn last_standby_at(room: &mut Courtroom) -> LogTime {
+    let at = |event| match event {
+        Event::Demanded { standby_at, .. } => Some(standby_at),
+        _ => None,
+    };
+    room.rules.events().into_iter().filter_map(at).next_back().unwrap()
+}
+
+fn assert_all_is_cleared_away<S: Store + Clone>(room: &mut Courtroom<S>) {
+    room.wait(SETTINGS.challenge_window_ms);
+    room.assert_at_rest();
+    room.rows().scan(Table::Dissections, |_| panic!("a dissection is left"));
+}
+
+#[test]
+fn a_lost_servers_answer_waits_out_one_deadline_and_then_its_standby_plays_at_once() {
+    let (honest, liar) = (Run::honest(), Run::lying(9, 20));
+    let (mut room, answer) = challenged(&honest);
+    assert_eq!(last_standby_at(&mut room), LogTime(SETTINGS.allowance_ms / 2));
+    let first = truth(&room, answer);
+    assert_eq!(room.must(STANDBY, first.clone()), Done::Lodged);
+    assert_eq!(room.refusal(STANDBY, &first), Refusal::Repeated);
+    room.restart();
+    room.wait_until(room.deadline(SERVER, answer));
+    assert_eq!((roots_in_force(&room, answer), room.rules.events()), (None, vec![]));
+    room.wait(1);
+    assert_eq!(roots_in_force(&room, answer), roots_of(&first));
+    assert_eq!(room.account(SERVER).allowance_ms, 0);
+
+    // However far the allowance has grown back.
+    room.wait(SETTINGS.response_window_ms);
+    while room.make_move(RIVAL, answer, &liar) {
+        if let Some(act) = room.next_move(SERVER, answer, &honest) {
+            assert_eq!(last_standby_at(&mut room), room.rules.now());
+            assert_eq!(room.must(STANDBY, act), Done::Accepted);
+        }
+    }
+    assert_all_is_cleared_away(&mut room);
+    assert_eq!((room.status(answer), room.gain(STANDBY)), (Status::Final, 0));
+}
+
+#[test]
+fn a_lying_standby_changes_nothing_while_its_server_meets_its_deadlines() {
+    let (honest, liar) = (Run::honest(), Run::lying(9, 20));
+    let [with_lies, without] = [true, false].map(|lies| {
+        let (mut room, answer) = challenged(&honest);
+        while let Some(act) = room.next_move(SERVER, answer, &honest) {
+            if lies {
+                assert_eq!(room.must(STANDBY, lie(&room, answer)), Done::Lodged);
+                room.restart();
+            }
+            room.rules.events();
+            room.wait_until(room.deadline(SERVER, answer));
+            room.must(SERVER, act);
+            room.make_move(RIVAL, answer, &liar);
+        }
+        assert!(room.make_move(RIVAL, answer, &liar));
+        assert_all_is_cleared_away(&mut room);
+        (room.rules.events(), room.answer(answer), room.account(SERVER))
+    });
+    assert_eq!(with_lies, without);
+    assert_eq!(with_lies.1.status, Status::Final);
+}
+
+#[test]
+fn a_takeover_of_one_answer_gives_a_standby_no_say_on_another() {
+    let (mut room, lost) = challenged(&Run::honest());
+    let other = room.sell(&Run::honest());
+    room.must(STANDBY, lie(&room, lost));
+    miss_deadline(&mut room, lost);
+    room.challenge(RIVAL, other);
+    assert_eq!(room.must(STANDBY, lie(&room, other)), Done::Lodged);
+}
+
+#[test]
+fn a_server_that_comes_back_may_play_on_in_an_answer_that_was_taken_over() {
+    let (honest, liar) = (Run::honest(), Run::lying(9, 20));
+    let (mut room, answer) = challenged(&honest);
+    let first = truth(&room, answer);
+    room.must(STANDBY, first.clone());
+    miss_deadline(&mut room, answer);
+    assert_eq!(room.refusal(SERVER, &first), Refusal::Repeated);
+    room.play_out(answer, &[(SERVER, &honest), (RIVAL, &liar)]);
+    assert_all_is_cleared_away(&mut room);
+    assert_eq!(room.status(answer), Status::Final);
+}
+
+#[test]
+fn a_cheater_stalls_no_longer_through_a_standby_than_by_itself() {
+    let (honest, wrong) = (Run::honest(), Run::lying(9, 20));
+    let [alone, through_standby] = [SERVER, STANDBY].map(|mover| {
+        let (mut room, answer) = challenged(&wrong);
+        while let Some(act) = room.next_move(SERVER, answer, &wrong) {
+            room.wait_until(room.deadline(SERVER, answer));
+            if room.must(mover, act) == Done::Lodged {
+                room.wait(1);
+            }
+            room.make_move(RIVAL, answer, &honest);
+        }
+        room.make_move(RIVAL, answer, &honest);
+        assert_eq!(room.status(answer), Status::Overturned(By::Step));
+        room.rules.now()
+    });
+    // The one tick at which the first deadline is found to have passed.
+    assert_eq!(through_standby, alone.after(1));
+}
+
+#[test]
+fn a_standby_that_lodges_nothing_or_too_late_saves_nothing() {
+    let (mut room, answer) = challenged(&Run::honest());
+    room.must(STANDBY, truth(&room, answer));
+    miss_deadline(&mut room, answer);
+    room.make_move(RIVAL, answer, &Run::lying(9, 20));
+    let (second, deadline) = (truth(&room, answer), room.deadline(SERVER, answer));
+    assert!(deadline.since(room.rules.now()) < SETTINGS.response_window_ms + 1000);
+    miss_deadline(&mut room, answer);
+    let status = Status::Overturned(By::Timeout);
+    assert_eq!(room.refusal(STANDBY, &second), Refusal::Settled(status));
+    assert_all_is_cleared_away(&mut room);
+}
+
+#[test]
+fn a_new_standby_replaces_what_the_old_one_lodged_and_the_old_one_has_no_more_say() {
+    let (mut room, answer) = challenged(&Run::honest());
+    let (lie, truth) = (lie(&room, answer), truth(&room, answer));
+    assert_eq!(room.refusal(SUCCESSOR, &truth), Refusal::OutOfTurn);
+    room.must(STANDBY, lie.clone());
+    room.must(SERVER, name(2, Some(SUCCESSOR)));
+    assert_eq!(room.must(SUCCESSOR, truth.clone()), Done::Lodged);
+    assert_eq!(room.refusal(STANDBY, &lie), Refusal::OutOfTurn);
+    assert_eq!(room.refusal(SERVER, &name(1, Some(STANDBY))), Refusal::Repeated);
+
+    // What is lodged outlasts its standby.
+    room.must(SERVER, name(3, None));
+    assert_eq!(room.account(SERVER).standby, None);
+    miss_deadline(&mut room, answer);
+    assert_eq!(roots_in_force(&room, answer), roots_of(&truth));
+}
+
+#[test]
+fn a_standby_is_another_key_and_is_named_by_one_with_an_account() {
+    let mut room = Courtroom::new();
+    assert!(matches!(room.refusal(SERVER, &name(1, Some(SERVER))), Refusal::Malformed(_)));
+    assert!(matches!(room.refusal(STRANGER, &name(1, Some(SERVER))), Refusal::NotBonded { .. }));
+}
+
+#[test]
+fn what_is_lodged_on_an_answer_that_falls_is_cleared_away() {
+    let (mut room, answer) = challenged(&Run::honest());
+    room.challenge(WATCHER, answer);
+    room.must(SERVER, truth(&room, answer));
+    room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+    room.wait(1000);
+    room.must(WATCHER, Act::Pick { answer, round: 0, segment: 1 });
+    let interval = room.duties(WATCHER, answer)[0].interval;
+    let roots = Run::honest().roots(room.course(), interval);
+    room.must(STANDBY, Act::Dissect { answer, interval, roots });
+    assert_all_is_cleared_away(&mut room);
+    assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
+}
+
+/// Makes an act, with nothing in memory if `forgets`. Gives its outcome and what its checks cost.
+fn inspect(room: &mut Courtroom<Counting>, forgets: bool, party: Party, act: &Act) -> String {
+    room.rules.shed(if forgets { 0 } else { usize::MAX });
+    let mut inspector = Inspector::start();
+    let outcome = room.rules.act_observed(party.key(), act, &mut inspector);
+    format!("{outcome:?} {:?}", inspector.costs_ns)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { max_shrink_iters: 0, ..ProptestConfig::with_cases(24) })]
+
+    /// So many deadlines pass in one tick that acts arrive while chores are still to be done.
+    #[test]
+    fn a_scattering_crowd_wins_nothing_from_a_lost_server_whatever_the_judge_has_in_memory(
+        segments: [u8; 31],
+        rounds_before_loss in 0..3,
+    ) {
+        let [steady, forgetful] = [false, true].map(|forgets| {
+            let settings = Settings { max_tick_ms: 1000, ..SETTINGS };
+            let (mut room, honest) = (Courtroom::over(Counting::default(), settings, 20), Run::honest());
+            room.must(SERVER, name(1, Some(STANDBY)));
+            let answers = Vec::from_iter((0..40).map(|_| room.sell(&honest)));
+            let (crowd, mut segments, mut told) = (6..12, segments.iter().cycle(), vec![]);
+            for (&answer, party) in answers.iter().flat_map(|it| crowd.clone().map(move |no| (it, no))) {
+                room.challenge(Party(party), answer);
+            }
+            for round in 0.. {
+                for &answer in answers.iter().rev() {
+                    for interval in room.duties(SERVER, answer).into_iter().map(|it| it.interval) {
+                        let roots = honest.roots(room.course(), interval);
+                        let mover = if round < rounds_before_loss { SERVER } else { STANDBY };
+                        let act = Act::Dissect { answer, interval, roots };
+                        told.push(inspect(&mut room, forgets, mover, &act));
+                    }
+                    for party in crowd.clone().map(Party) {
+                        let Some(duty) = room.duties(party, answer).pop() else { continue };
+                        let Turn::Pick(roots) = duty.turn else { continue };
+                        let segment = segments.next().unwrap() % (roots.len() as u8 + 1);
+                        let act = Act::Pick { answer, round: duty.round, segment };
+                        told.push(inspect(&mut room, forgets, party, &act));
+                    }
+                }
+                room.rules.shed(if forgets { 0 } else { usize::MAX });
+                let mut inspector = Inspector::start();
+                room.rules.tick_observed(1000, &mut inspector);
+                told.push(format!("{:?} {:?}", inspector.costs_ns, room.rules.events()));
+                if answers.iter().all(|&answer| room.status(answer) != Status::Pending) {
+                    break;
+                }
+            }
+            assert!(answers.iter().all(|&answer| room.status(answer) == Status::Final));
+            assert_all_is_cleared_away(&mut room);
+            (told, room.rows().0)
+        });
+        prop_assert!(steady == forgetful);
+    }
+}

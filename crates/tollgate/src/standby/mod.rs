@@ -1,0 +1,96 @@
+//! `tollgate standby`: defends the answers of servers that are late or lost.
+
+mod coverage;
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use tollgate_advocate::{Advocate, Setup, Threads};
+use tollgate_catalog::ModelName;
+use tollgate_client::Client;
+use tollgate_node::Probes;
+use tollgate_player::{Honest, Vouching};
+use tollgate_protocol::{Credits, PartyKey};
+use tollgate_wire::read_key;
+
+use self::coverage::Coverage;
+use crate::account::Account;
+use crate::link;
+use crate::party::{fitness, load, stake};
+use crate::server::{log, publish_defence};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+    /// The standby's key file. It is not the server's
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The key of a server to defend, which must name this one with --standby. Repeat it for more
+    #[arg(long, value_name = "KEY", required = true, value_delimiter = ',')]
+    server: Vec<PartyKey>,
+    /// The model that they sell: tiny, smollm2, 7b-shape, or the path of a GGUF file
+    #[arg(long)]
+    model: ModelName,
+    /// Where to serve /livez, /readyz and /metrics
+    #[arg(long, value_name = "ADDRESS")]
+    http: SocketAddr,
+    /// The most credits to have staked, in all. None is ever at risk [default: its whole balance]
+    #[arg(long, value_name = "CREDITS")]
+    stake: Option<u64>,
+    /// Answers to work on at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Memory for runs that are in dispute [default: a sixteenth of all]
+    #[arg(long, value_name = "MIB")]
+    cache_mib: Option<u32>,
+}
+
+pub fn execute(args: Args) -> anyhow::Result<()> {
+    tollgate_node::run_probed(args.http, async |probes, stop| {
+        let standing_by = start(args, probes).await?;
+        Ok(async move {
+            tokio::select! {
+                () = stop => Ok(()),
+                () = standing_by => Ok(()),
+            }
+        })
+    })
+}
+
+async fn start(args: Args, probes: &Probes) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+    let directory = link::directory(&args.cluster, None)?;
+    let identity = read_key(&args.key)?;
+    let client = Client::follow(&directory.as_party(&identity));
+    link::publish(probes, &client, &directory);
+    let party = client.party(identity);
+    let account = Account::publish(probes, &client, party.key());
+    let (model, manifest) = load(&client, args.model).await?;
+    let servers = Vec::from_iter(BTreeSet::from_iter(args.server));
+
+    // Deadlines may be running, so defence starts before anything can fail or wait.
+    let strategy = Arc::new(Vouching(Honest(model.clone())));
+    let mut setup = Setup::new(manifest.clone(), strategy).with_cache(args.cache_mib);
+    setup.workers = args.threads.map_or(setup.workers, |count| Arc::new(Threads::new(count)));
+    setup.notify = Arc::new(log);
+    let signers = servers.iter().map(|&server| (server, party.clone())).collect();
+    let advocate = Advocate::stand_by(&client, signers, setup);
+    publish_defence(probes, &advocate);
+    let coverage = Coverage::publish(probes, &party, servers, manifest.root());
+
+    let headroom = fitness(&model, &manifest, probes).await?;
+    // An overloaded judge makes time only for bonded parties.
+    stake(&party, args.stake.map(Credits), 0, probes).await;
+    account.refresh();
+    probes.ready_when(move || account.readiness().and_then(|()| coverage.readiness()));
+    tracing::info!(key = %party.key(), "standing by, at {headroom:.1} times the floor speed");
+    Ok(async move {
+        let _defending = advocate;
+        pending().await
+    })
+}

@@ -1,0 +1,120 @@
+//! A server that names a standby, on a running cluster.
+
+use std::path::Path;
+
+use tollgate_cluster::{Layout, Ports};
+use tollgate_protocol::{Act, Course, Done, PartyKey, Root, Scope, Turn};
+use tollgate_wire::read_key;
+
+use crate::by_hand::Hand;
+use crate::games::verdict;
+use crate::local::{Local, eventually, get};
+use crate::newcomers::{Service, join};
+
+const SERVER: &str = "server-0";
+
+fn key(path: &Path) -> PartyKey {
+    read_key(path).unwrap().key()
+}
+
+/// Restarts a node with a standby.
+fn name(local: &mut Local, node: &str, standby: PartyKey) {
+    local.kill(node);
+    local.restart(node, &["--standby", &standby.to_string()]);
+}
+
+/// Starts a standby for `node`, with the key in `standby.key`.
+pub fn stand_by(dir: &Path, ports: &mut Ports, node: &str) -> Service {
+    let server = key(&Layout::key_path(dir, node));
+    Service::start(dir, ports, "standby", &format!("key = 'standby.key'\nserver = ['{server}']"))
+}
+
+fn level(standby: &Service, name: &str) -> f64 {
+    let (_, metrics) = get(&format!("http://{}/metrics", standby.http)).unwrap();
+    let start = format!("tollgate_{name} ");
+    metrics.lines().find_map(|line| line.strip_prefix(&start)).unwrap().parse().unwrap()
+}
+
+#[test]
+fn every_right_answer_of_a_lost_server_becomes_final_though_its_standby_is_killed_too() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let clocks = "--challenge-window 30s --response-window 10s --allowance 10s";
+    let (mut local, dir) = (Local::up(dir.path(), clocks), dir.path());
+    join(dir, "standby.key");
+    let mut standby = stand_by(dir, &mut ports, SERVER);
+    standby.wait_until("not named by server");
+    name(&mut local, SERVER, key(&dir.join("standby.key")));
+    standby.wait_until("ready");
+
+    let hands = [(); 4].map(|()| Hand::join(&local));
+    let ids = [(); 4].map(|()| local.buy(SERVER));
+    let mut games = hands.into_iter().zip(&ids).map(|(hand, id)| hand.challenge(id));
+    games.next().unwrap().play_out();
+    assert_eq!(level(&standby, "replays_total"), 0.0, "the server was not late");
+
+    // One game is under way when the server is lost, and the others start afterwards.
+    let mut under_way = games.next().unwrap();
+    let duty = under_way.wait_for_turn();
+    local.wipe(SERVER);
+    under_way.make_move(&duty);
+    let games = Vec::from_iter(games.chain([under_way]));
+    drop(standby);
+    let standby = stand_by(dir, &mut ports, SERVER);
+    std::thread::scope(|scope| {
+        games.into_iter().for_each(|game| drop(scope.spawn(|| game.play_out())));
+    });
+    for id in &ids {
+        assert_eq!(verdict(&local.settled(id)), ["final", "server", "step"]);
+    }
+    eventually("it shows", || (level(&standby, "standby_late_servers") == 1.0).then_some(()));
+    standby.stop();
+}
+
+#[test]
+fn a_lying_standby_that_is_always_first_changes_nothing_while_its_server_is_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--challenge-window 10s");
+    let Hand { party: liar, model, runtime } = Hand::join(&local);
+    name(&mut local, SERVER, liar.key());
+    let server = key(&Layout::key_path(dir.path(), SERVER));
+    let course = Course::new(model.graph(), liar.client().genesis().settings.arity);
+    let (challenger, id) = (Hand::join(&local), local.buy(SERVER));
+    let mut game = challenger.challenge(&id);
+    let mut duty = game.wait_for_turn();
+    let mut lies = 0;
+    while duty.turn != Turn::Prove {
+        local.kill(SERVER);
+        game.make_move(&duty);
+        for owed in runtime.block_on(liar.client().duties(server, Scope::Only(vec![duty.answer]))) {
+            let roots = course.cuts(owed.interval).map(|_| Root::from([7; 32])).collect();
+            let lie = Act::Dissect { answer: owed.answer, interval: owed.interval, roots };
+            assert_eq!(runtime.block_on(liar.act(lie)), Ok(Done::Lodged));
+            lies += 1;
+        }
+        local.restart(SERVER, &["--standby", &liar.key().to_string()]);
+        duty = game.wait_for_turn();
+    }
+    game.make_move(&duty);
+    assert!(lies > 1);
+    assert_eq!(verdict(&local.settled(&id)), ["final", "server", "step"]);
+}
+
+#[test]
+fn an_honest_standby_leaves_a_lost_cheaters_wrong_answer_to_time_out() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let flags = "--cheaters 1 --watchers 0 --response-window 5s --allowance 1s";
+    let (mut local, dir) = (Local::up(dir.path(), flags), dir.path());
+    join(dir, "standby.key");
+    name(&mut local, "cheater-0", key(&dir.join("standby.key")));
+    let mut standby = stand_by(dir, &mut ports, "cheater-0");
+    standby.wait_until("ready");
+    let (challenger, id) = (Hand::join(&local), local.buy("cheater-0"));
+    local.wipe("cheater-0");
+    let _game = challenger.challenge(&id);
+    let answer = local.settled(&id);
+    assert_eq!(verdict(&answer), ["overturned", "challenger", "timeout"]);
+    assert_eq!(
+        (answer["games"][0]["rounds"].as_u64(), level(&standby, "replays_total")),
+        (Some(0), 1.0)
+    );
+}

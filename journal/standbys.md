@@ -1,0 +1,67 @@
+# Standbys
+
+## The problem
+
+A server that is gone for longer than its allowance loses every answer that anyone cares to challenge, though all were right. Anyone could work out its
+moves, since the judge has the tokens. But if anyone may defend, a false defender throws the game. A copy of the server's key on a second machine works, and doubles
+what can be stolen.
+
+So a server names a second key, which may **lodge** a dissection for a move that the server owes. That counts only at the deadline, in place of the forfeit.
+This note is about what that rule leaves open. All is reasoned unless it says *measured*.
+
+## After the first deadline
+
+| Option | A challenged answer of a lost server waits | Verdict |
+|---|---|---|
+| Every lodged move waits for its deadline, with the allowance left whole | An allowance for each round | No. A cheater would stall that long too |
+| The same, but the allowance is spent | An allowance, and a window and the owed work for each round | Sound, and as slow as the worst staller. Lodged moves stay owed, so under a siege each round takes the whole backlog |
+| **Once a lodged move has counted, the standby's moves on that answer count at once** | One deadline, and then the game at its players' pace | Chosen |
+| The same, for all the server's answers | One deadline in all | No. One missed move would give a lying standby every other answer, though the server is back |
+
+The chosen rule needs no new trust. The answer would have been overturned at the missed deadline, so there is nothing left on it for the standby to lose.
+The server may still move there, and the first of the two counts.
+
+**A cheater gains no delay.** The missed move spends the answer's allowance exactly as a move at the last moment does. Later deadlines are the server's own, and are
+enforced in the same way. What is left is that the lodged move counts at the first tick after the deadline. That is one tick for each answer, which
+`a_cheater_stalls_no_longer_through_a_standby_than_by_itself` pins.
+
+The price is that the standby has no allowance on an answer that it has taken over. To give it one would give a cheater two.
+
+**Nobody has to send a step proof for the server.** Challengers owe it, and lose by the clock if it does not come.
+
+## When the standby starts
+
+| Option | Verdict |
+|---|---|
+| At once | Doubles the work of every dispute, and the judge stores a dissection that is never used |
+| When the server begins to spend its allowance | Leaves only the allowance for the whole backlog. Unsound if that is the longer |
+| As late as its own backlog allows | It would have to know the deadline formula, and guess at demands still to come |
+| **After half of the allowance that the move has** | Chosen |
+
+The standby is then a server that hears each demand late by less than its allowance, which the deadline rule already covers. The other half is for its own cut-offs.
+The judge gives that time with each demand, so the standby knows no formula. After a restart or a gap in its feed it starts at once on all that is owed.
+
+One thing had to be added. If the server makes a move that the standby has queued, later deadlines no longer count that move. So the standby hears its servers' dissections,
+and drops that work, even in mid-replay.
+
+## Whom it serves
+
+A standby could serve every server that names it. Then anyone with a stake could name it, besiege itself, and make it late for its real servers, whose deadlines count
+none of that work. So it takes a list of keys. That also fixes its feed's topics, and the judge needs no index from standbys to servers.
+
+An honest standby **makes no move for a wrong answer**. True roots cannot save it, and would only put the verdict off. It stops replaying at the first wrong token,
+since decoding from there takes longer than the batched replay that a server's deadlines count.
+
+## Changing it
+
+Naming holds at once, for old answers and open games. To fix the standby at the claim would leave a week of answers with one that is dead or has turned.
+A standby lodges once for each move, so replayed acts change nothing. Its successor may replace what it lodged. Dropping a standby leaves its lodged moves in place, since they can only help.
+
+A standby signs an ordinary dissection, which is kept in the row that the server's would take. So a server without one pays a flag for each interval and for each dispute.
+
+## What is left
+
+- An overloaded judge guarantees a standby the rate of one party, while each of its servers' deadlines counts a rate of its own. The guide says to run one for each server that may be besieged.
+- A standby is not paid. That is between it and its server.
+- A lost server's offer stays listed until it lapses, and gateways pass over it by their probes.
+- The explorer does not show which dissections were a standby's.
