@@ -39,7 +39,8 @@ and [rejoining](rejoining.md).
 | [bonded-parties-first](bonded-parties-first.md) | Floods at the parties' port: tickets, turns, and a clock that waits |
 | [feed](feed.md) | Telling parties what happened |
 | [backlog](backlog.md) | Fourteen million answers in level memory |
-| [slow-checks](slow-checks.md) | What lands inside the 1 ms, and how to measure it |
+| [slow-checks](slow-checks.md) | What lands inside the 1 ms, and two earlier ways to measure it |
+| [work-meter](work-meter.md) | The 1 ms by a meter, without the disk, and by the clock beside a control |
 
 | The parties | |
 |---|---|

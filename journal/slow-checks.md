@@ -1,5 +1,7 @@
 # What lands inside a check
 
+The causes here still stand. The strobe and the retiming have [been replaced](work-meter.md).
+
 ## The problem
 
 A check may take 1 ms of processor time. Large runs had single readings of 1 to 7 ms, and nobody knew whose they were. All

@@ -1,6 +1,6 @@
 //! The store that the rules see: the last checkpoint, under the writes made since.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -20,6 +20,8 @@ pub struct Buffer {
     fresh_bytes: usize,
     /// What the disk last gave, oldest first: the rows that were loaded for the next check.
     loaded: RefCell<VecDeque<(Table, Key, Option<Bytes>)>>,
+    /// Whether a read has failed.
+    is_broken: Cell<bool>,
     halt: Halt,
 }
 
@@ -31,6 +33,7 @@ impl Buffer {
             fresh: no_changes(),
             fresh_bytes: 0,
             loaded: RefCell::default(),
+            is_broken: Cell::new(false),
             halt,
         }
     }
@@ -72,11 +75,14 @@ impl Buffer {
         let place = loaded.iter().position(|row| row.0 == table && row.1 == key);
         let value = match place.and_then(|place| loaded.remove(place)) {
             Some((.., value)) => value,
+            // Loading ends at a failed read, so the check would go on to read what that left out.
+            None if self.is_broken.get() => return None,
             None => {
                 // Or the check would try again for the row that failed to load.
                 self.halt.check().ok()?;
                 timing::note_disk_read();
-                self.halt.disk(self.disk.get(table as TableNo, &key)).ok()?
+                let read = self.halt.disk(self.disk.get(table as TableNo, &key));
+                read.inspect_err(|_| self.is_broken.set(true)).ok()?
             }
         };
         if loaded.len() == LOADED_ROWS {
