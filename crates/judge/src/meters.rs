@@ -84,6 +84,7 @@ meters! {
 }
 
 /// The figures of one histogram, whose names begin with `one` or `many` and whose texts end in `what`.
+/// Its time is given as a level, since only levels are published in seconds.
 macro_rules! clock_readings {
     ($histogram:expr, $one:literal, $many:literal, $what:literal) => {{
         let summary = $histogram.summary();
@@ -92,7 +93,7 @@ macro_rules! clock_readings {
             (concat!($many, "_slow"), true, concat!("Readings over 1 ms of ", $what), summary.slow),
             (
                 concat!($one, "_time_us"),
-                true,
+                false,
                 concat!("Processor time in ", $what),
                 summary.total_us,
             ),
