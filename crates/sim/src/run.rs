@@ -1,7 +1,6 @@
 //! One run: the loop that starts, stops and takes turns among the processes.
 
 use std::collections::BTreeSet;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -113,15 +112,13 @@ impl Run {
             Process::start(world.luck.number(), actor.main())
         });
         let _span = tracing::error_span!("at", ms = world.now_ms(), %node).entered();
-        let turn = || {
-            // A stopped process finds that time has passed. A suspended machine does not.
-            if machine.paused_ms > 0 && !self.luck.one_in(4) {
-                process.jump(machine.paused_ms);
-            }
-            machine.paused_ms = 0;
-            process.run(step_ms, health.drift_percent);
-        };
-        if catch_unwind(AssertUnwindSafe(turn)).is_err() {
+        // A stopped process finds that time has passed. A suspended machine does not.
+        if machine.paused_ms > 0 && !self.luck.one_in(4) {
+            process.jump(machine.paused_ms);
+        }
+        machine.paused_ms = 0;
+        process.run(step_ms, health.drift_percent);
+        if Process::take_panic() {
             world.history.lock().story.fail(Promise::Survival, format!("{node} has panicked"));
         }
     }

@@ -111,7 +111,7 @@ impl Worker {
         _ = self.resumptions.as_ref()?.send(());
         let bill = self.bills.recv().ok();
         if bill.is_none() {
-            self.thread.take()?.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            self.thread.take()?.join().expect("a job does not panic");
         }
         bill
     }

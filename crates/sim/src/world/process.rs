@@ -3,9 +3,16 @@
 //! Dropping it is a crash, not running it is a pause, and its clock can drift and jump apart from
 //! every other. The code inside needs to know of none of that.
 
+use std::cell::Cell;
+use std::panic;
+use std::sync::Once;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
+
+thread_local! {
+    static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
+}
 
 pub struct Process {
     runtime: Runtime,
@@ -15,6 +22,7 @@ pub struct Process {
 
 impl Process {
     pub fn start(seed: u64, main: impl Future<Output = ()> + Send + 'static) -> Self {
+        listen_for_panics();
         let mut builder = Builder::new_current_thread();
         seed_runtime(builder.enable_time().start_paused(true), seed);
         let runtime = builder.build().expect("a runtime without I/O needs nothing from the system");
@@ -30,6 +38,11 @@ impl Process {
         self.runtime.block_on(async { tokio::time::sleep(shown).await });
     }
 
+    /// Whether a task of any process on this thread has panicked since this was last asked.
+    pub fn take_panic() -> bool {
+        HAS_PANICKED.take()
+    }
+
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(task);
     }
@@ -40,12 +53,23 @@ impl Process {
     }
 }
 
+/// Tokio can shut a runtime down when a task panics, but aborts if dropping one task then wakes another.
+fn listen_for_panics() {
+    static LISTENING: Once = Once::new();
+    LISTENING.call_once(|| {
+        let earlier = panic::take_hook();
+        panic::set_hook(Box::new(move |info| {
+            HAS_PANICKED.set(true);
+            earlier(info);
+        }));
+    });
+}
+
 /// Tokio draws the order in which it wakes those who wait on a `watch`.
 #[cfg(tokio_unstable)]
 fn seed_runtime(builder: &mut Builder, seed: u64) {
-    use tokio::runtime::{RngSeed, UnhandledPanic};
+    use tokio::runtime::RngSeed;
     builder.rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()));
-    builder.unhandled_panic(UnhandledPanic::ShutdownRuntime);
 }
 
 #[cfg(not(tokio_unstable))]
