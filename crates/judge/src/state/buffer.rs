@@ -80,9 +80,8 @@ impl Buffer {
             None => {
                 // Or the check would try again for the row that failed to load.
                 self.halt.check().ok()?;
-                timing::note_disk_read();
-                let read = self.halt.disk(self.disk.get(table as TableNo, &key));
-                read.inspect_err(|_| self.is_broken.set(true)).ok()?
+                let read = timing::read_disk(|| self.disk.get(table as TableNo, &key));
+                self.halt.disk(read).inspect_err(|_| self.is_broken.set(true)).ok()?
             }
         };
         if loaded.len() == LOADED_ROWS {
@@ -131,7 +130,6 @@ impl Store for Buffer {
 
     fn scan(&self, table: Table, mut visit: impl FnMut(&[u8])) {
         assert!(self.layers(table).all(BTreeMap::is_empty), "a table is scanned before any write");
-        timing::note_disk_read();
-        let _ = self.halt.disk(self.disk.scan(table as TableNo, &mut visit));
+        let _ = self.halt.disk(timing::read_disk(|| self.disk.scan(table as TableNo, &mut visit)));
     }
 }

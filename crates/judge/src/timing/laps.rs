@@ -19,6 +19,8 @@ pub struct Laps<'a> {
     /// The thread's clock, and when it was read.
     used: Duration,
     used_at: Instant,
+    /// The reading of this lap before the last [`leave_out`](Self::leave_out).
+    carried: Duration,
     /// As of the first lap. To ask at each would take another system call.
     faults_and_switches: (i64, i64),
 }
@@ -33,18 +35,15 @@ impl<'a> Laps<'a> {
             began_at: now,
             used,
             used_at: now,
+            carried: Duration::ZERO,
             faults_and_switches,
         }
     }
 
     /// Ends a lap of `what` and begins the next. Returns the reading, and logs one that is over 1 ms.
     pub fn lap(&mut self, what: &str) -> Duration {
-        let used_before = self.used;
-        let wall_time = self.skip();
-        if wall_time < self.resolution {
-            return wall_time;
-        }
-        let reading = self.used.saturating_sub(used_before);
+        let (reading, wall_time) = self.read();
+        let reading = reading + std::mem::take(&mut self.carried);
         if reading > Duration::from_nanos(LIMIT_NS) {
             let (before, now) = (self.faults_and_switches, self.cpu.faults_and_switches());
             let (faults, switches) = (now.0 - before.0, now.1 - before.1);
@@ -57,8 +56,26 @@ impl<'a> Laps<'a> {
         reading
     }
 
+    /// Leaves `away`, a part of this lap's wall time so far, out of its reading. Returns that wall time.
+    ///
+    /// The thread may have slept while it was away, so `away` cannot be taken off the thread's time.
+    /// But the rest used no more than the whole did, and no more than its own wall time.
+    pub fn leave_out(&mut self, away: Duration) -> Duration {
+        let (reading, wall_time) = self.read();
+        self.carried += reading.min(wall_time.saturating_sub(away));
+        wall_time
+    }
+
+    /// The reading and the wall time since they were last taken.
+    fn read(&mut self) -> (Duration, Duration) {
+        let used_before = self.used;
+        let wall_time = self.skip();
+        let is_short = wall_time < self.resolution;
+        (if is_short { wall_time } else { self.used.saturating_sub(used_before) }, wall_time)
+    }
+
     /// Begins the lap again. Returns the wall time that had passed.
-    pub fn skip(&mut self) -> Duration {
+    fn skip(&mut self) -> Duration {
         let now = Instant::now();
         if now - self.used_at >= self.resolution {
             (self.used, self.used_at) = (self.cpu.thread_time(), now);

@@ -18,6 +18,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::Instant;
 use tollgate_meter::Meter;
 use tollgate_protocol::Act;
 use tollgate_rules::Observer;
@@ -28,12 +29,24 @@ use crate::host::Cpu;
 use crate::meters::Meters;
 
 thread_local! {
-    static DISK_READS: Cell<u64> = const { Cell::new(0) };
+    static DISK_READS: Cell<DiskReads> = Cell::default();
 }
 
-/// The calling thread is about to ask the disk for a row, which may or may not be in a cache there.
-pub fn note_disk_read() {
-    DISK_READS.set(DISK_READS.get() + 1);
+/// How often a thread has asked the disk for a row, and the wall time that it took.
+#[derive(Clone, Copy, Default)]
+struct DiskReads {
+    count: u64,
+    time: Duration,
+}
+
+/// Calls `read`, which asks the disk for rows that may or may not be in a cache there.
+pub fn read_disk<T>(read: impl FnOnce() -> T) -> T {
+    let began_at = Instant::now();
+    let rows = read();
+    DISK_READS.with(|reads| {
+        reads.update(|it| DiskReads { count: it.count + 1, time: it.time + began_at.elapsed() });
+    });
+    rows
 }
 
 /// What to call a check of `act` by the rules.
@@ -57,8 +70,8 @@ pub struct Stopwatch<'a> {
     meters: &'a Arc<Meters>,
     laps: Laps<'a>,
     work: Meter,
-    /// This thread's count of them when the check began.
-    disk_reads: u64,
+    /// This thread's totals when the check began.
+    disk_reads: DiskReads,
     is_loaded: bool,
     dearest_ns: u64,
     total: Duration,
@@ -85,25 +98,27 @@ impl<'a> Stopwatch<'a> {
         self.total += reading;
         self.dearest_ns = self.dearest_ns.max(self.work.lap());
         self.is_loaded = false;
-        if let reads @ 1.. = self.take_disk_reads() {
-            self.meters.disk_reads_in_checks.add(reads);
+        if let count @ 1.. = self.take_disk_reads().count {
+            self.meters.disk_reads_in_checks.add(count);
         }
     }
 
-    fn take_disk_reads(&mut self) -> u64 {
-        DISK_READS.get() - std::mem::replace(&mut self.disk_reads, DISK_READS.get())
+    fn take_disk_reads(&mut self) -> DiskReads {
+        let now = DISK_READS.get();
+        let before = std::mem::replace(&mut self.disk_reads, now);
+        DiskReads { count: now.count - before.count, time: now.time - before.time }
     }
 }
 
 impl Observer for Stopwatch<'_> {
-    /// Loading is timed apart only if it went to the disk. Otherwise it counts towards the check, as it
-    /// always does for the work meter.
+    /// Only the calls to the disk are left out of the reading. The rest of loading, such as decoding
+    /// the rows, counts towards the check, as it does for the work meter.
     fn loaded(&mut self) {
         if !std::mem::replace(&mut self.is_loaded, true)
-            && let reads @ 1.. = self.take_disk_reads()
+            && let DiskReads { count: count @ 1.., time } = self.take_disk_reads()
         {
-            self.meters.rows_loaded.add(reads);
-            self.meters.longest_load_us.raise(self.laps.skip().as_micros() as u64);
+            self.meters.rows_loaded.add(count);
+            self.meters.longest_load_us.raise(self.laps.leave_out(time).as_micros() as u64);
         }
     }
 

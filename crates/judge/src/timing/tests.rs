@@ -1,3 +1,4 @@
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::advance;
 use tollgate_meter::{Unit, charge};
@@ -30,6 +31,13 @@ impl Clock {
         *self.0.lock() += us * US;
         advance(us * US).await;
     }
+
+    /// Reads a row, working for `us` and sleeping for `asleep_us`.
+    fn read_disk(&self, us: u32, asleep_us: u32) {
+        *self.0.lock() += us * US;
+        // Time has moved once this has been polled.
+        read_disk(|| advance((us + asleep_us) * US).now_or_never());
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -50,8 +58,7 @@ async fn a_reading_is_never_too_low_and_leaves_out_only_time_off_the_processor()
 async fn the_disk_may_be_read_before_a_check_and_not_in_it() {
     let (clock, meters) = (Clock::default(), Arc::default());
     let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
-    note_disk_read();
-    clock.work(3000).await;
+    clock.read_disk(3000, 0);
     stopwatch.loaded();
     clock.work(7).await;
     stopwatch.checked();
@@ -59,28 +66,33 @@ async fn the_disk_may_be_read_before_a_check_and_not_in_it() {
     assert_eq!(meters.disk_reads_in_checks.get(), 0);
 
     stopwatch.loaded();
-    note_disk_read();
-    clock.work(2000).await;
+    clock.read_disk(2000, 0);
     stopwatch.loaded();
     stopwatch.checked();
     assert_eq!((meters.checks.summary().slow, meters.disk_reads_in_checks.get()), (1, 1));
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_loading_counts_against_a_check_unless_it_read_the_disk() {
-    let (clock, meters) = (Clock::default(), Arc::default());
-    let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
-    clock.work(3000).await;
-    stopwatch.loaded();
-    stopwatch.checked();
-    assert_eq!(meters.checks.summary().slow, 1);
+async fn slow_loading_counts_against_a_check_whether_or_not_it_also_reads_the_disk() {
+    for reads in [0, 1, 3] {
+        let (clock, meters) = (Clock::default(), Arc::default());
+        let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
+        (0..reads).for_each(|_| clock.read_disk(200, 30_000));
+        clock.work(600).await;
+        stopwatch.loaded();
+        clock.work(500).await;
+        stopwatch.checked();
+        stopwatch.checked();
+        let checks = meters.checks.summary();
+        assert_eq!((checks.slow, checks.max_us), (1, 1100), "with {reads} reads");
+    }
 }
 
 #[test]
 fn the_work_meter_counts_loading_too() {
     let (clock, meters) = (Clock::default(), Arc::default());
     let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
-    note_disk_read();
+    read_disk(|| ());
     charge(Unit::Row, 1000);
     stopwatch.loaded();
     stopwatch.checked();
