@@ -87,6 +87,7 @@ impl Ordeal<'_> {
     /// Every kind of deferred work falls due: crowds are told and unwound, deadlines are missed,
     /// answers are paid for and pruned, and the draft of a long claim lapses.
     fn time_passes(&mut self) {
+        self.sell(100, &Run::honest());
         self.restart();
         let Settings { challenge_window_ms, retention_ms, .. } = self.room.genesis.settings;
         let rules = &mut self.room.rules;
