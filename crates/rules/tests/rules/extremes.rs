@@ -4,8 +4,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Credits, FloorSpeed, Interval, NodeIndex, Order, Query, Scope,
-    StepIndex, Tariff, Terms,
+    Act, AnswerNo, AnswerRef, Credits, FloorSpeed, Interval, NodeIndex, Order, Query, Refusal,
+    Scope, StepIndex, Tariff, Terms,
 };
 
 use crate::courtroom::*;
@@ -51,9 +51,13 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
         _ => {
             let belief = if b == 0 { lie.clone() } else { Run::honest() };
             let mut is_accepted = |party, run| {
-                room.next_move(party, answer, run).is_some_and(|act| room.act(party, &act).is_ok())
+                let Some(act) = room.next_move(party, answer, run) else { return false };
+                let outcome = room.act(party, &act);
+                // After a stray pick, even an honest proof may start from the wrong state.
+                assert!(matches!(outcome, Ok(_) | Err(Refusal::BadProof)), "{outcome:?}: {act:?}");
+                room.wait(0);
+                outcome.is_ok()
             };
-            // After a stray pick, even an honest proof may be refused.
             while is_accepted(SERVER, &lie) | (c != 0 && is_accepted(party, &belief)) {}
             return;
         }

@@ -57,10 +57,16 @@ async fn ticks_wait_for_the_moves_of_a_watcher_that_keeps_challenging_more_than_
         }
     }
     let sign = |acts| watcher.sign(genesis().cluster, Batch { acts });
-    let (challenges, moves) = (sign(unfunded), sign(picks()));
-    assert!(
-        passing_ms(&bench, (&challenges, 200), &moves).await <= 2 * Settings::default().max_tick_ms
-    );
+    let (challenges, moves) = (sign(unfunded.clone()), sign(picks()));
+    let settings = Settings::default();
+    assert!(passing_ms(&bench, (&challenges, 200), &moves).await <= 2 * settings.max_tick_ms);
+
+    // Nor do its refused challenges hold the clock for more than their own guarantee.
+    let challenges = sign(unfunded.into_iter().cycle().take(picks().len()).collect());
+    let paid_ms = settings.service_time(challenges.body.cost()).ms();
+    let passed_ms = passing_ms(&bench, (&challenges, 1), &challenges).await;
+    assert!(paid_ms > 3 * settings.max_tick_ms, "{paid_ms} ms is too little to tell");
+    assert!(passed_ms.abs_diff(paid_ms) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tollgate_protocol::{Contradiction, Excerpt};
+use tollgate_protocol::{Contradiction, Excerpt, Refusal};
 
 use super::*;
 
@@ -33,6 +33,27 @@ async fn a_flood_gets_an_outcome_for_every_batch_and_a_quiet_party_goes_ahead_of
         acks.sort_by_key(|ack| ack.id);
         assert!(acks.iter().map(|ack| ack.id).eq(0..FLOOD as u64));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn none_of_fifty_step_proofs_that_come_after_the_verdict_reaches_the_log() {
+    let bench = Bench::new().await;
+    let (answer, watcher) = (bench.sell(0).await, bench.booth.party(&bench.client, 2).await);
+    watcher.act(Act::Challenge { answer }).await.unwrap();
+    for (round, &interval) in (0..).zip(bench.booth.path.split_last().unwrap().1) {
+        bench.server.act(bench.booth.dissection(answer, interval)).await.unwrap();
+        watcher.act(Act::Pick { answer, round, segment: 0 }).await.unwrap();
+    }
+    watcher.act(bench.booth.proof(answer)).await.unwrap();
+    let [leader, ..] = bench.roles();
+    let before = leader.reading("acts");
+    let proofs = (0..50).map(|n| leader.submit(&identity(n), vec![bench.booth.proof(answer)], 1));
+    let is_moot = |ack: Ack| match ack.response {
+        Response::Outcomes(outcomes) => matches!(outcomes[..], [Err(Refusal::Settled(_))]),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(stream::select_all(proofs).map(is_moot).collect::<Vec<_>>().await, [true; 50]);
+    assert_eq!(leader.reading("acts"), before);
 }
 
 /// As many contradictions as fit in a batch, each with a signature that takes a full check to refute.
