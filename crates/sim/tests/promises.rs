@@ -38,6 +38,7 @@ fn every_promise_holds_under_every_kind_of_fault() {
         "full disks",
         "noisy spells",
         "one-way partitions",
+        "overdrawn streams",
         "overturned by a contradiction",
         "overturned by a step",
         "overturned by a timeout",

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use tollgate_adversary::Mob;
 use tollgate_advocate::{Advocate, PartyNo};
 use tollgate_client::{News, Party};
 use tollgate_protocol::{AnswerNo, Batch, Event, Topics, Transcript, encode};
 use tollgate_watcher::{Config, Watcher};
+use tollgate_wire::{MIN_CREDIT, Submission};
 
 use super::{Actor, sleep_ms};
 use crate::scenario::Junk;
+use crate::world::Node;
 
 /// How many batches a flood sends at once, five times a second.
 const FLOOD_BATCHES: usize = 40;
@@ -50,6 +53,7 @@ impl Actor {
         let advocate = Advocate::prosecute(&client, parties.clone(), setup);
         if scenario.attack.is_none() {
             tokio::spawn(self.clone().flood(parties[0].clone()));
+            tokio::spawn(self.clone().overdraw(parties[0].clone()));
         }
         let mut feed = client.feed(Topics { claims: true, ..Topics::default() });
         loop {
@@ -84,6 +88,24 @@ impl Actor {
                 }
             }
             sleep_ms(200).await;
+        }
+    }
+
+    /// Once the faults are over, sends a replica far more than a stream's first credit, and waits for
+    /// every answer. A client never does the one, and a rogue never does the other.
+    async fn overdraw(self, party: Party) {
+        while self.milestones.lock().healed_at_ms.is_none() {
+            sleep_ms(200).await;
+        }
+        let batch = Batch { acts: vec![Junk::Dissections.act()] };
+        let count = 3 * MIN_CREDIT / batch.cost();
+        let batch = Bytes::from(encode(&party.identity().sign(party.client().cluster(), batch)));
+        let submit = move |id| Submission { id, term: None, batch: batch.clone() };
+        let submissions = stream::iter(0..count).map(submit).chain(stream::pending());
+        let judge = self.interface().judge(self.world.luck.choose(&Node::REPLICAS));
+        let answered = judge.submit(submissions.boxed()).take(count as usize).count().await;
+        if answered as u64 == count {
+            self.world.history.lock().story.count("overdrawn streams");
         }
     }
 }
