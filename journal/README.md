@@ -74,6 +74,7 @@ and [rejoining](rejoining.md).
 | [bugs](bugs.md) | Each bug, its cause and its test |
 | [simulator](simulator.md) | Whole clusters from a seed, and the planted bugs |
 | [pinning-the-rules](pinning-the-rules.md) | Sixty mutants, and assertions that no party can trip |
+| [review-of-replaced-tests](review-of-replaced-tests.md) | Whether changed tests and the new measure of the 1 ms are as strict, read independently |
 | [replica-faults](replica-faults.md) | Five real replicas under faults |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md) and [seventh](seventh-check.md) checks | Recorded histories held against each promise, independently |

@@ -42,7 +42,7 @@ three times, and the test said so. One step ran six times its price. That was th
 
 An act in a dispute of at most five pages loads them all, and its chores are part of its check, as before. Every other chore is a check of its own.
 **The wait has moved and has not gone**: the same thread loads. It is reported as `longest_load_us`, and was 7 to 34 ms of wall time in storms here.
-Loading that does not reach the disk counts towards the check. The simulator found one read left inside a check, on a replica whose disk had just failed (seed 116).
+All of loading but its calls to the store [counts towards the check](review-of-replaced-tests.md#two-slow-checks-that-it-missed). The simulator found one read left inside a check, on a replica whose disk had just failed (seed 116).
 
 ## The clock and its control
 

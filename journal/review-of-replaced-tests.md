@@ -1,0 +1,82 @@
+# A review of the tests that were replaced
+
+The new intake, the order of moves, the repayment of fees and the [work meter](work-meter.md) changed or deleted many tests, checker rules and planted bugs.
+Someone who wrote none of that read each such change from `81b9cd0` to `3a4b638`, and asked whether the replacement is as strict. Where reading left a doubt, a bug was planted.
+A result is *measured* if it names a planted bug. The other judgements are from reading alone.
+
+## Five had become weaker
+
+All five are restored. None of them had been hiding a fault.
+
+| What was lost | The planted bug that passed | Now caught by |
+|---|---|---|
+| `sim` lost its full lanes, and with them its test that a batch with no room gets an answer. Clients keep to their credit, and rogues hang up after 2 s of the 5 allowed | A batch with no credit is dropped: 60 runs of `faults` and 12 of `overload`. Three of the judge's own tests did fail | A stream that overdraws and waits, in the first run (`dropped-overdraft.patch`) |
+| `one_of_fifty_identical_step_proofs` went with the mechanism for twins. It also tested that moot acts stay out of the log | No act is ever moot: all the judge's paused tests | `none_of_fifty_step_proofs_that_come_after_the_verdict` |
+| The test of a watcher short of stake no longer asserted that its refused challenges stop holding the clock | Challenges pay for no log time: the same | That test, which now pins the time that they pay for |
+| `extremes` had failed on a stray player's bad proof, and was changed to ignore every refusal of a move | None was planted | It allows `BadProof` alone. 20,000 cases pass |
+| The clock had covered all of an act. It now left out all the loading of a check that asked the store for any row | [See below](#two-slow-checks-that-it-missed) | |
+
+## The others
+
+| Test or rule | Finding |
+|---|---|
+| client `an_act_that_nobody_waits_for` | As strict. It fails if withdrawn acts are sent again |
+| client `a_busy_judge_gets_every_act_once` | Its successor holds the client to its credit, and to the delivery time that deadlines count, for dissections too |
+| judge `ticks_do_not_wait_for_strangers` | Stricter for strangers and forgers. The count of refusals is gone, and the rate that replaced it is pinned from both sides |
+| judge's flood, claims and pipeline tests | As strict. The pipeline's flood is the same 2,000 batches on more sessions, and its limits are unchanged |
+| The unit tests of admission and twins; those of the strobe and of retiming | Their mechanisms are gone. The fair queue's tests cover order and shares |
+| The door's tests | As strict. A bonded party now has to show a ticket to be spared. The test of lengths has moved to `listener` |
+| rules `a_late_move_is_refused` | Only the set-up changed. `Late` still shows that the forfeit has not been reached |
+| rules `following_never_pays`, `a_lost_collateral`, the reference model | The rule changed, and amounts are still exact. Only `hostile` fails if leaders are not repaid first |
+| check's `refunds` | Still exact, but it takes a game's `fees` from the judge's own account |
+| sim's Vigilance | It now takes the judge's word for who is bonded. With fees that unbond a watcher and a judge that denies it, Soundness fails instead, on the same seed |
+| sim's Soundness and Response | They excuse more only in the two new kinds of run. The test still makes 300 runs of `faults` |
+| `dropped-refusal.patch` | Caught on seed 2. It now drops refusals of bad batches, so the new patch above is the heir of the old one |
+| wire's size of an acknowledgement | The format grew, and the bound follows it. A pick with no sequence number takes two bytes, not one |
+| gateway `a_repeated_order`, and the ranking of servers | Behaviour changed on purpose. A late repeat must now start no run, and each clause of the ranking has a test |
+| catalog: weights without a tokenizer | Gone on purpose, since an import now runs a sample text |
+| The alerts' tests | As strict. As before, none fires `StakeRunningLow` by its second clause |
+| Workloads | None that existed was changed |
+
+Three things that no test shows:
+
+- `check`'s rule `guaranteed-batch` looks for moves refused as busy. The judge no longer sends that refusal for a move, so the rule cannot fail. No rule holds a history to the guaranteed rate.
+- A challenger who strays, on an answer that falls, used to lose its fees. It now gets them back, out of what the winners would have shared.
+- Under a flood, sim's bound on a freeze is 5 s and the work that the weak judge cannot put off. That adds up to 13 s (*calculated*), and more for each hand-over. So only `load` holds a flood to 5 s.
+
+## The measure of the 1 ms
+
+`load` and `check` apply the rule as [it is written](../docs/load.md#the-1-ms), and `sim` its first two parts. Every act and every step of a tick has a reading and a price.
+No reading is replaced, and the code that retimed, profiled and excused is gone. Every read of the store goes through one counter, so none can come unseen after a check has begun.
+The control runs on the same threads, is read in the same way, and gets time that does not depend on any reading. The old causes were [planted by the meter's author](work-meter.md#the-old-causes-planted-again), and not again here.
+
+### Two slow checks that it missed
+
+**A stall while loading.** One call to the store took all of a check's loading off the clock, with the hashing and decoding around it. The first piece of every claim makes such a call.
+Now only the calls themselves are left out. With about 2 ms of arithmetic planted after that lookup, `smoke.json` had 167 slow readings before and 1,845 after. The run failed both
+times, so nine stalls in ten were hidden, and not all. The rest were presumably in checks whose row was already at hand.
+
+**Unpaid work in a rare step.** The meter sees only what is charged, so the count of instructions is what ties it to time. That test sampled ticks by their number, and met no
+payment, pruning or lapse. It now also counts the first step at each price, and takes as long as before.
+
+| Planted | Instructions | Before | Now |
+|---|--:|---|---|
+| In a draft's lapse | 20 million | Passed | Fails |
+| In a payment | 4 million | Passed | Fails |
+| In pruning | 120,000 | Passed | Fails |
+
+Without them the dearest step runs 182,000 instructions, and none more than 79% of what it paid for.
+
+### Where it is still weaker than the old measure
+
+| | |
+|---|---|
+| A rare stall | In a large run, up to four that the meter cannot see pass, even if they are one check on four replicas. The old measure failed three. It missed any number on two replicas, and all in ticks |
+| Time inside the store | It is under no limit, even when the row comes from a cache. The meter prices a row at 2 us and its bytes, against a store in memory. The cold filter's wait would now show only in `longest_load_us` |
+| A noisy replica | Counts are summed over all replicas. So one machine's slow controls excuse another's slow checks, up to 16 each. Only p99.99 is held for each process |
+| Dilution | Each tick ends with a check that finds nothing due, and each alarm begins with one. These count among the 10,000 of p99.99 |
+
+As before, a batch's signature, an act before the log and the same act in the rules are three checks. By the meter their sum can pass 1 ms. Decoding a batch, unpacking events
+and saving a checkpoint are in no check. Instructions are counted only for the toy model's proofs.
+
+It is also stricter than a sound judge can always meet: [the rule fails some runs by chance](work-meter.md#the-clock-and-its-control).
