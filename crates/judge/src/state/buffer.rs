@@ -78,8 +78,6 @@ impl Buffer {
             // Loading ends at a failed read, so the check would go on to read what that left out.
             None if self.is_broken.get() => return None,
             None => {
-                // Or the check would try again for the row that failed to load.
-                self.halt.check().ok()?;
                 let read = timing::read_disk(|| self.disk.get(table as TableNo, &key));
                 self.halt.disk(read).inspect_err(|_| self.is_broken.set(true)).ok()?
             }
