@@ -73,6 +73,7 @@ and [rejoining](rejoining.md).
 |---|---|
 | [bugs](bugs.md) | Each bug, its cause and its test |
 | [simulator](simulator.md) | Whole clusters from a seed, and the planted bugs |
+| [simulated-time](simulated-time.md) | Runs in which work takes time: tight deadlines, small stakes and overload |
 | [pinning-the-rules](pinning-the-rules.md) | Sixty mutants, and assertions that no party can trip |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Whether changed tests and the new measure of the 1 ms are as strict, read independently |
 | [replica-faults](replica-faults.md) | Five real replicas under faults |

@@ -94,8 +94,8 @@ tried once each and found nothing: 600 runs with extra cut-offs, all of 5 to 6 s
 - gRPC, TLS, the real log and state files, the server's batching threads and the OpenAI API. The tests
   with real processes have those. The simulated disk is the contract in `host/disk.rs`, not `fjall`.
 - Flow control: a simulated stream has no window.
-- Size. A run has at most 20 answers and 6 challengers. Computing takes no time but a drawn delay, so
-  the part of a deadline that allows for work is left to the siege workloads.
+- Size. A run has at most 20 answers and 6 challengers. Computing takes no time but a drawn delay.
+  [Two later kinds of run](simulated-time.md) charge for it, and have parties that are short of credits.
 - Between a party and a replica, a one-way partition stalls the other way too after a second, as TCP
   does. Between replicas it stays one-way.
 - Production's clocks. A run has a 4 s response window, a 6 s allowance and ticks of 80 or 200 ms.

@@ -2,6 +2,7 @@
 //!
 //! The replicas, clients, servers, watchers and buyers are the real ones. A run opens a market,
 //! trades and disputes in it while faults strike, heals it, and waits for everything to settle.
+//! In some [kinds](Kind) of run work takes simulated time, and an attacker chooses how much there is.
 //!
 //! | Module | Its part |
 //! |---|---|

@@ -44,7 +44,8 @@ pub enum Promise {
     Response,
     /// A wrong answer that a watcher could challenge is never final.
     Soundness,
-    /// An honest watcher that has lost no game stays bonded, and ends no poorer than it began.
+    /// An honest watcher that has lost no game stays bonded. It ends no poorer than it began, unless
+    /// a crowd has paid more in fees on one answer than the reward can repay.
     Vigilance,
     /// While no fault is in force, log time does not stand still for long, however busy the judge is.
     Pace,

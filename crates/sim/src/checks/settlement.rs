@@ -1,6 +1,8 @@
 //! The books, once every answer is settled.
 
-use tollgate_protocol::{AccountView, AnswerView, By, Credits, Funds, Overview, Status};
+use tollgate_protocol::{
+    AccountView, AnswerView, By, Credits, Funds, GameView, Overview, PartyKey, Side, Status,
+};
 
 use super::{Story, require};
 use crate::world::{Node, World};
@@ -30,7 +32,7 @@ pub fn check_books(
         require!(
             history.story,
             Vigilance,
-            !is_unbeaten || loss == 0,
+            !is_unbeaten || loss <= outspent_fees(world, account.key, answers).0,
             "{node} has only won, and is {loss} poorer"
         );
     }
@@ -50,6 +52,18 @@ pub fn check_books(
             history.story.count("parties away beyond the allowance");
         }
     }
+}
+
+/// The fees that `challenger` paid on answers whose reward was too small to repay everyone's.
+fn outspent_fees(world: &World, challenger: PartyKey, answers: &[AnswerView]) -> Credits {
+    let burn_percent = world.scenario.genesis.terms.burn_percent;
+    let is_won = |game: &&GameView| game.verdict.is_some_and(|it| it.winner == Side::Challenger);
+    let outspent = answers.iter().filter(|answer| {
+        let fees: Credits = answer.games.items.iter().filter(is_won).map(|game| game.fees).sum();
+        fees > answer.collateral - answer.collateral.percent(burn_percent)
+    });
+    let games = outspent.flat_map(|answer| &answer.games.items);
+    games.filter(|game| game.challenger == challenger).map(|game| game.fees).sum()
 }
 
 /// A user pays for final answers and no others. Only a contradiction earns it anything.
