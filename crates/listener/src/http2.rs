@@ -1,10 +1,7 @@
 //! Serving gRPC without TLS, for services whose requests are one message each.
 
 use std::convert::Infallible;
-use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::http::{Request, Response};
@@ -14,23 +11,19 @@ use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::io::{AsyncRead, Join, ReadBuf, ReadHalf, WriteHalf};
 use tonic::body::Body;
 use tower::{Service, ServiceExt};
 
-use crate::framing::Framing;
 use crate::grpc::{CALL_BYTES, charge_messages, charge_response};
 use crate::listener::Stopping;
-use crate::{Charge, Connection, Executor, Listener, in_one_task};
+use crate::{Connection, Executor, Listener, charge_tables, in_one_task};
 
 /// The most calls on a connection. They are charged only once they start, so this bounds a burst.
 const MAX_CALLS: u32 = 4096;
 /// A few times what a gRPC client sends. A header of one byte on the wire takes a hundred here.
-const MAX_HEADER_BYTES: u32 = 2048;
+pub const MAX_HEADER_BYTES: u32 = 2048;
 /// A caller that vanishes without closing its connection is forgotten after twice this long.
 const PING_INTERVAL: Duration = Duration::from_secs(30);
-/// An entry in each of HTTP/2's tables of streams and of frames, which grow by doubling.
-const SLOT_BYTES: usize = 1024;
 
 /// Serves `service` until `stop` resolves, and then until the calls under way have ended.
 ///
@@ -46,8 +39,7 @@ pub async fn serve<S>(
 {
     let serve_one = move |connection: Connection, stopping: Stopping| {
         let (service, tab) = (service.clone(), connection.tab().clone());
-        let open_calls = Arc::new(());
-        let socket = Metered::around(connection, open_calls.clone());
+        let (socket, open_calls) = charge_tables(connection, &tab);
         let call = move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(tab.clone());
             let decoder = Arc::new(tab.charge(CALL_BYTES));
@@ -56,7 +48,7 @@ pub async fn serve<S>(
                 let frames = charge_messages(frames, decoder.clone(), max_message_bytes);
                 Body::new(axum::body::Body::from_stream(frames))
             });
-            let (tab, call) = (tab.clone(), open_calls.clone());
+            let (tab, call) = (tab.clone(), open_calls.add());
             let response = service.clone().oneshot(request);
             response.map_ok(move |response| charge_response(response, tab, (decoder, call)))
         };
@@ -78,45 +70,4 @@ fn server(executor: Executor) -> http2::Builder<Executor> {
         .keep_alive_interval(PING_INTERVAL)
         .keep_alive_timeout(PING_INTERVAL);
     server
-}
-
-/// Charges for HTTP/2's own tables.
-///
-/// It reads all the frames that have arrived before any call sees one, and keeps each in a table
-/// that never shrinks. So one burst, even of calls that are reset at once, can leave an idle
-/// connection holding megabytes.
-struct Metered {
-    reader: ReadHalf<Connection>,
-    /// Each open call has a clone.
-    calls: Arc<()>,
-    frames: Framing,
-    /// The frames read since the socket last had nothing.
-    burst: usize,
-    tables: Charge,
-}
-
-impl Metered {
-    fn around(connection: Connection, calls: Arc<()>) -> Join<Self, WriteHalf<Connection>> {
-        let tables = connection.tab().charge(0);
-        let (reader, writer) = tokio::io::split(connection);
-        let frames = Framing::http2();
-        tokio::io::join(Self { reader, calls, frames, burst: 0, tables }, writer)
-    }
-}
-
-impl AsyncRead for Metered {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        into: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        let before = into.filled().len();
-        let read = Pin::new(&mut self.reader).poll_read(context, into);
-        self.burst += self.frames.lengths_in(&into.filled()[before..]).count();
-        self.tables.raise(SLOT_BYTES * (Arc::strong_count(&self.calls) + self.burst));
-        if read.is_pending() {
-            self.burst = 0;
-        }
-        read
-    }
 }

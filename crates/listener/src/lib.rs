@@ -19,6 +19,7 @@ mod queue;
 mod room;
 mod scheduler;
 mod tab;
+mod tables;
 
 pub use books::Owner;
 pub use by_owner::{ByOwner, OfOwner};
@@ -29,3 +30,4 @@ pub use queue::{FairQueue, Place};
 pub use room::{CONNECTION_BYTES, Room};
 pub use scheduler::Scheduler;
 pub use tab::{Charge, Tab};
+pub use tables::{OpenCalls, charge_tables};

@@ -46,6 +46,7 @@ pub fn http2_server<E>(executor: E) -> http2::Builder<E> {
         .timer(TokioTimer::new())
         // What a connection may hold bounds its streams.
         .max_concurrent_streams(None)
+        .max_header_list_size(tollgate_listener::http2::MAX_HEADER_BYTES)
         .max_pending_accept_reset_streams(2 * MAX_QUERIES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(2 * STREAM_WINDOW_BYTES)

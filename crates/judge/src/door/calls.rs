@@ -7,12 +7,12 @@ use axum::http::{Request, Response};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::sync::{Semaphore, mpsc};
-use tollgate_listener::Tab;
 use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_response};
+use tollgate_listener::{OpenCalls, Tab};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Bulletin, Cursor, Judge, MAX_REQUEST_BYTES, Pulse, Submission, Unavailable,
@@ -34,23 +34,27 @@ const UNREAD_BYTES: usize = 8 << 20;
 /// A full page, from when the rules have made it until it is encoded.
 const REPLY_BYTES: usize = 256 << 10;
 
-/// Answers one gRPC call.
-pub(super) async fn answer(
+/// Answers one gRPC call. It is charged at once, since its connection's next turn may be far off.
+pub(super) fn answer(
     request: Request<Incoming>,
     caller: Arc<Caller>,
-) -> Result<Response<Body>, Infallible> {
-    let tab = caller.tab.clone();
+    open_calls: &OpenCalls,
+) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
+    let (tab, call) = (caller.tab.clone(), open_calls.add());
     let decoder = Arc::new(tab.charge(CALL_BYTES));
     let is_streamed = request.uri().path().ends_with("/Submit");
     let request = request.map(|body| {
         let frames = Body::new(body).into_data_stream();
-        let frames = if is_streamed { drain(frames, tab.clone()).boxed() } else { frames.boxed() };
+        let frames = match is_streamed {
+            true => drain(frames, tab.clone(), open_calls.clone()).boxed(),
+            false => frames.boxed(),
+        };
         axum::body::Body::from_stream(charge_messages(frames, decoder.clone(), MAX_REQUEST_BYTES))
     });
     let directory = caller.door.directory.clone();
     let reception = Reception { replica: caller.replica().clone(), caller };
-    let response = tollgate_wire::service(Arc::new(reception), directory).oneshot(request).await?;
-    Ok(charge_response(response, tab, decoder))
+    let response = tollgate_wire::service(Arc::new(reception), directory).oneshot(request);
+    response.map_ok(|response| charge_response(response, tab, (decoder, call)))
 }
 
 /// Takes frames from HTTP/2 as they come, since nobody can tell how much it holds back. Only a
@@ -58,15 +62,18 @@ pub(super) async fn answer(
 fn drain(
     mut frames: impl Stream<Item = Result<Bytes, Status>> + Send + Unpin + 'static,
     tab: Tab,
+    open_calls: OpenCalls,
 ) -> impl Stream<Item = Result<Bytes, Status>> {
     let (backlog, mut drained) = mpsc::unbounded_channel();
     let (room, unread) = (Arc::new(Semaphore::new(BACKLOG_BYTES)), tab.charge(0));
     tokio::spawn(async move {
+        let mut behind = None;
         loop {
             let frame = match tokio::task::coop::unconstrained(frames.next()).now_or_never() {
                 Some(frame) => frame,
                 None => {
                     unread.set(0);
+                    behind = None;
                     tokio::select! {
                         biased;
                         frame = frames.next() => frame,
@@ -79,6 +86,7 @@ fn drain(
             let bytes = BACKLOG_BYTES.min(frame.len() + FRAME_BYTES);
             if room.available_permits() < bytes {
                 unread.set(UNREAD_BYTES);
+                behind.get_or_insert_with(|| open_calls.fall_behind());
             }
             let place = room.clone().acquire_many_owned(bytes as u32).await.ok()?;
             if backlog.send((frame, place, tab.charge(bytes))).is_err() {

@@ -4,11 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_rustls::rustls::{HandshakeKind, ProtocolVersion, ServerConnection};
-use tollgate_listener::{Connection, Owner, Tab, in_one_task};
+use tollgate_listener::{Connection, Owner, Tab, charge_tables, in_one_task};
 use tollgate_protocol::PartyKey;
 use tollgate_wire::{Opening, Ticket};
 
@@ -96,8 +97,8 @@ impl Door {
             let mut key = caller.key.lock();
             *key = key.or_else(|| self.tickets.confirm(&ticket));
         }
-        let caller = caller.clone();
-        let service = hyper::service::service_fn(move |call| calls::answer(call, caller.clone()));
+        let ((stream, open_calls), caller) = (charge_tables(stream, &caller.tab), caller.clone());
+        let service = service_fn(move |call| calls::answer(call, caller.clone(), &open_calls));
         let (executor, calls) = in_one_task();
         let http2 = tollgate_wire::http2_server(executor);
         calls.beside(http2.serve_connection(TokioIo::new(stream), service)).await;

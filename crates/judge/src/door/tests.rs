@@ -1,11 +1,13 @@
 //! Real replicas behind doors with little room.
 
+use axum::http::{Request, StatusCode};
 use futures::future::{join_all, select_all};
 use futures::{FutureExt, StreamExt, stream};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tollgate_client::Client;
+use tollgate_listener::grpc::CALL_BYTES;
 use tollgate_listener::{CONNECTION_BYTES, Owner};
 use tollgate_protocol::{
     Act, Batch, Credits, Identity, LogTime, PartyKey, Settings, Terms, Topics, encode,
@@ -14,6 +16,8 @@ use tollgate_wire::{
     Cluster, Dial, Judge, Opening, Pulse, REPLICAS, ReplicaId, Response, Submission, TicketKey,
     new_identity,
 };
+use tonic::body::Body;
+use tower::ServiceExt;
 
 use super::*;
 use crate::LocalJudge;
@@ -196,6 +200,39 @@ async fn whoever_holds_too_much_is_hung_up_on_and_nobody_else() {
     hung_up([deaf.pulses()].into_iter()).await;
 
     assert_beating(&mut pulses).await;
+}
+
+#[tokio::test]
+async fn a_connection_stays_charged_for_the_tables_that_its_calls_have_grown() {
+    const CALLS: usize = 200;
+    let bench = Bench::new().await;
+    // The leader's room has its probes in it too.
+    let follower = (bench.judge.ready().await + 1) % REPLICAS as ReplicaId;
+    let (line, room) =
+        (bench.cluster.dial(follower).await.unwrap(), &bench.doors[follower as usize].room);
+    let mut calls = Vec::from_iter((0..CALLS).map(|_| line.pulses()));
+    join_all(calls.iter_mut().map(StreamExt::next)).await;
+    drop(calls);
+
+    until(|| room.held_bytes() < CONNECTION_BYTES + CALLS * CALL_BYTES / 4).await;
+    let mut pulses = line.pulses();
+    // By the second of these, the replica has had the time to end every other call.
+    pulses.by_ref().take(2).count().await;
+    assert!(room.held_bytes() > CONNECTION_BYTES + CALLS * 1000);
+}
+
+#[tokio::test]
+async fn a_call_with_more_headers_than_it_is_charged_for_is_refused() {
+    let bench = Bench::new().await;
+    let (address, tls) = (&bench.cluster.replicas[0].parties, bench.cluster.party_tls(0));
+    let channel = tollgate_wire::endpoint(address, tls).unwrap().connect().await.unwrap();
+    let status_with = async |headers| {
+        let call = Request::post("/tollgate.v1.Judge/Pulses");
+        let call = (0..headers).fold(call, |call, _| call.header("a", ""));
+        channel.clone().oneshot(call.body(Body::empty()).unwrap()).await.map(|it| it.status()).ok()
+    };
+    assert_eq!(status_with(20).await, Some(StatusCode::OK));
+    assert_ne!(status_with(400).await, Some(StatusCode::OK));
 }
 
 #[tokio::test]
