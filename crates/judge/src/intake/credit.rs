@@ -36,14 +36,19 @@ impl Credit {
         self.unanswered += cost;
     }
 
-    /// The credit doubles or halves in a round trip. It never falls by more than this answer frees,
-    /// so a batch that was within the credit when it was sent is within it when it arrives.
+    /// In a round trip the credit doubles, halves, or falls to the least. It never falls by more than
+    /// this answer frees, so a batch that was within the credit when it was sent is within it when it
+    /// arrives.
     pub fn handle_answer(&mut self, cost: u64, waited: Duration) {
         self.unanswered -= cost;
-        self.granted = match waited <= TARGET_WAIT {
-            true => MAX_CREDIT.min(self.granted + cost),
-            false => MIN_CREDIT.max(self.granted.saturating_sub(cost / 2)),
+        let granted = if waited <= TARGET_WAIT {
+            self.granted + cost
+        } else if waited <= 2 * TARGET_WAIT {
+            self.granted.saturating_sub(cost / 2)
+        } else {
+            self.granted.saturating_sub(cost)
         };
+        self.granted = granted.clamp(MIN_CREDIT, MAX_CREDIT);
     }
 }
 

@@ -52,9 +52,9 @@ impl Guarantees {
     /// newcomers have one account between them.
     pub fn hold(&self, flow: Flow, cost: u64) -> Option<Hold> {
         let flow = match flow {
-            Flow::Bonded(_, lane) if lane.is_timed() => flow,
             Flow::Newcomer(_) => Flow::Newcomer(0),
-            Flow::Bonded(..) | Flow::Stranger(_) => return None,
+            _ if flow.is_timed() => flow,
+            _ => return None,
         };
         let mut state = self.0.lock();
         let number = state.taken;

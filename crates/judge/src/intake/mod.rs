@@ -38,6 +38,7 @@ pub(crate) use self::forward::Forwarder;
 use self::guarantee::Hold;
 use self::metrics::Latencies;
 pub(crate) use self::origin::Origin;
+use self::pipeline::BATCH_WEIGHT;
 use self::queue::{FairQueue, Flow};
 use self::screen::Screened;
 pub(crate) use self::sequencer::Sequencer;
@@ -60,10 +61,9 @@ pub(crate) struct Checked {
 }
 
 impl Checked {
-    /// What is left of its cost once its signatures are checked: the rules' time, in units of
-    /// roughly 5 ns.
+    /// What is left of its cost once its signatures are checked, in units of roughly 5 ns.
     fn weight(&self) -> u64 {
-        (self.command.len() + 100 * self.acts) as u64
+        BATCH_WEIGHT + (self.command.len() + 100 * self.acts) as u64
     }
 }
 

@@ -14,6 +14,9 @@ use crate::raft::Delays;
 /// An entry is closed once it has this much [weight](super::Checked::weight): 2 ms of the rules' time
 /// at their best.
 pub const ENTRY_WEIGHT: u64 = 384 << 10;
+/// The part of a batch's weight that is not the rules': answering it, and reading the one that its
+/// sender puts in its place. Without it, a thousand lone picks would fit in one entry.
+pub const BATCH_WEIGHT: u64 = 4 << 10;
 const BEST_WEIGHT_PER_US: u64 = 200;
 /// How many entries are in flight beyond those that a round trip calls for.
 const SPARE_ENTRIES: u64 = 4;
@@ -37,8 +40,16 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
+    /// How long a commit takes when nothing is in its way.
+    pub fn trip(&self) -> Duration {
+        self.quickest_trip.unwrap_or_default().min(LONGEST_TRIP)
+    }
+
     pub fn room(&self) -> u64 {
-        let trip = self.quickest_trip.unwrap_or_default().min(LONGEST_TRIP);
+        if self.last_applied_at.is_none() {
+            return LEAST_ROOM;
+        }
+        let trip = self.trip();
         let most = SPARE_ENTRIES * ENTRY_WEIGHT + BEST_WEIGHT_PER_US * trip.as_micros() as u64;
         let time_us = (trip + SPARE_TIME).as_micros() as u64;
         let timely = (self.recent_weight * time_us).checked_div(self.recent_us);

@@ -35,6 +35,11 @@ const WEIGHTS: [u64; 6] = [8, 4, 3, 1, 4, 1];
 const WEIGHT_SCALE: u64 = 24;
 
 impl Flow {
+    /// Whether it has a guaranteed rate.
+    pub fn is_timed(self) -> bool {
+        matches!(self, Self::Bonded(_, lane) if lane.is_timed())
+    }
+
     fn class(self) -> usize {
         match self {
             Self::Bonded(_, lane) => lane as usize,
@@ -120,12 +125,24 @@ impl<T> FairQueue<T> {
 
     /// The item whose turn it is.
     pub fn pop(&self) -> Option<T> {
+        self.pop_unless(|_| false)
+    }
+
+    /// The same, passing over the classes whose next item is of a flow that `must_wait`, unless that
+    /// item is expedited.
+    pub fn pop_unless(&self, must_wait: impl Fn(Flow) -> bool) -> Option<T> {
         let state = &mut *self.0.lock();
-        let heads =
-            state.classes.iter().zip(WEIGHTS).enumerate().filter_map(|(at, (class, weight))| {
-                let &key = class.expedited.first().or(class.items.keys().next())?;
-                Some((class.served + class.items[&key].cost * (WEIGHT_SCALE / weight), at, key))
-            });
+        let head = |(at, (class, weight)): (usize, (&mut Class<T>, u64))| {
+            let &key = class.expedited.first().or(class.items.keys().next())?;
+            let Item { flow, cost, .. } = class.items[&key];
+            if class.expedited.is_empty() && must_wait(flow) {
+                // Like an idle class it saves up nothing, or it would later starve the others.
+                class.served = class.served.max(state.served);
+                return None;
+            }
+            Some((class.served + cost * (WEIGHT_SCALE / weight), at, key))
+        };
+        let heads = state.classes.iter_mut().zip(WEIGHTS).enumerate().filter_map(head);
         let (served, at, key) = heads.min()?;
         state.served = served;
         let class = &mut state.classes[at];
@@ -275,6 +292,15 @@ mod tests {
         serve(&queue, 1000);
         let _late = fill(&queue, stranger, LONE, 1000);
         assert_eq!(serve(&queue, 90).iter().filter(|&&flow| flow == stranger).count(), 10);
+    }
+
+    #[test]
+    fn a_class_that_has_been_passed_over_does_not_then_starve_the_others() {
+        let (moves, claims) = (party(0, Lane::Moves), party(0, Lane::Claims));
+        let queue = FairQueue::default();
+        let _places = [fill(&queue, moves, LONE, 1000), fill(&queue, claims, LONE, 1000)];
+        assert!((0..500).all(|_| queue.pop_unless(Flow::is_timed) == Some(claims)));
+        assert!(serve(&queue, 11).contains(&claims));
     }
 
     #[test]

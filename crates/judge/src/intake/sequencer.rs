@@ -14,7 +14,7 @@ use tollgate_protocol::{Lane, LogTime, encode};
 use tollgate_rules::Entry;
 
 use super::guarantee::{Guarantees, Hold};
-use super::pipeline::{ENTRY_WEIGHT, Pipeline};
+use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
 use super::queue::{FairQueue, Flow};
 use super::{Applied, Checked, Fate, Intake};
 use crate::ReplicaId;
@@ -33,6 +33,8 @@ const POLL: Duration = Duration::from_millis(4);
 /// What a tick of no length takes the rules while they have chores. An entry carries as much of
 /// those as it may of batches.
 const CHORE_WEIGHT: u64 = ENTRY_WEIGHT / 8;
+/// The longest that batches wait for a late tick. The clock may be standing still for other reasons.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Sequencer(Arc<Shared>);
@@ -111,6 +113,7 @@ impl Sequencer {
             ticker,
             flights: VecDeque::new(),
             proposed_at: Instant::now(),
+            ticked_at: None,
             pipeline: Pipeline::default(),
         };
         let _closing = Closing(proposer.shared.clone());
@@ -148,6 +151,8 @@ struct Proposer {
     ticker: Ticker,
     flights: VecDeque<Flight>,
     proposed_at: Instant,
+    /// When the last tick was proposed.
+    ticked_at: Option<Instant>,
     pipeline: Pipeline,
 }
 
@@ -191,6 +196,15 @@ impl Proposer {
         self.flights.iter().map(|flight| flight.weight).sum()
     }
 
+    /// Whether the next tick should have been proposed by now. Moves and challenges beyond the
+    /// guarantee then wait for it, for a while. Their senders run out of credit, and a processor that
+    /// they had saturated is left to the tick.
+    fn is_clock_late(&self) -> bool {
+        let step = Duration::from_millis(self.shared.machine.genesis.settings.max_tick_ms);
+        let due = step + self.pipeline.trip();
+        self.ticked_at.is_some_and(|at| (due..due + LONGEST_PAUSE).contains(&at.elapsed()))
+    }
+
     fn arrears(&self) -> Vec<(Flow, Instant)> {
         let ticks_to = self.flights.iter().find_map(|flight| flight.ticks_to);
         self.shared.guarantees.arrears(ticks_to.unwrap_or_else(|| self.shared.machine.now()))
@@ -201,9 +215,10 @@ impl Proposer {
             self.shared.signatures.expedite(flow);
             self.shared.queue.expedite(flow);
         }
+        let is_late = self.is_clock_late();
         let (mut batches, mut weight) = (vec![], 0);
         while weight < self.pipeline.entry_weight()
-            && let Some(batch) = self.shared.queue.pop()
+            && let Some(batch) = self.shared.queue.pop_unless(|flow| is_late && flow.is_timed())
         {
             weight += batch.weight;
             batches.push(batch);
@@ -233,6 +248,7 @@ impl Proposer {
         let ticks_to = step_ms.map(|step_ms| self.shared.machine.now().after(step_ms));
         self.flights.push_back(Flight { landing, fates, weight, ticks_to, chore_ticks });
         self.proposed_at = now;
+        self.ticked_at = ticks_to.map(|_| now).or(self.ticked_at);
         // The cache keeps what it is given, spare capacity included.
         let write =
             self.raft.write(Commands(commands.into_boxed_slice().into())).responder(responder);
@@ -247,8 +263,9 @@ impl Proposer {
         if let Some(Landing { result: Ok(applied), delays }) = landed {
             let trip_us = delays.as_ref().map_or(0, |it| it.trip.as_micros() as u64);
             if let Some(delays) = delays {
-                self.pipeline
-                    .handle_applied(flight.weight + flight.chore_ticks * CHORE_WEIGHT, delays);
+                let answering = flight.fates.len() as u64 * BATCH_WEIGHT;
+                let chores = flight.chore_ticks * CHORE_WEIGHT;
+                self.pipeline.handle_applied(flight.weight - answering + chores, delays);
             }
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
                 let _ = fate.send(Applied { effects, trip_us });
