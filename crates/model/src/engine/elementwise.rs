@@ -144,7 +144,8 @@ pub fn softmax(tables: &Tables, scores: &mut [i32], visible: usize, weights: &mu
     scores[visible..].fill(first);
     let best = scores.iter().fold(i32::MIN, |best, &score| best.max(score));
     let mut sum = 0_u64;
-    for (position, score) in (0_u32..).zip(scores.iter_mut()) {
+    // An open range would check each step for overflow, and the loop would not be vectorised.
+    for (position, score) in (0..scores.len() as u32).zip(scores.iter_mut()) {
         let weight = fixed::attention_weight(tables, *score, best);
         *score = weight & -i32::from(position < visible as u32);
         sum = sum.wrapping_add((*score as u32).into());

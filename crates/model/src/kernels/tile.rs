@@ -119,7 +119,7 @@ pub unsafe fn run<
             let mut sums = [[[[R::splat(0); ACROSS]; COUNT]; SETS]; TILES];
             for step in 0..tiles[0].pairs / STEP_PAIRS {
                 for within in 0..STEP_PAIRS {
-                    let pair = step * STEP_PAIRS + within;
+                    let pair = step.wrapping_mul(STEP_PAIRS).wrapping_add(within);
                     for tile in 0..TILES {
                         tiles[tile].add_pair(pair, row, &mut sums[tile][within % SETS]);
                     }
@@ -196,8 +196,10 @@ impl<W: Element> Tile<W> {
                 weights[register] = R::load(columns.add(2 * register * R::LANES));
             }
             for vector in 0..COUNT {
-                let values = self.vectors.add(vector * self.vector_stride + 2 * pair);
-                let values = R::splat(values.cast::<i32>().read_unaligned());
+                // Offsets within a slice cannot wrap, and checking that they do not is dear here.
+                let values = self.vectors.add(vector.wrapping_mul(self.vector_stride));
+                let values = values.cast::<i32>().add(pair);
+                let values = R::splat(values.read_unaligned());
                 for register in 0..ACROSS {
                     let sum = &mut sums[vector][register];
                     *sum = sum.add_products(weights[register], values);
