@@ -73,11 +73,11 @@ pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
     for (place, Reading { name, help, is_total, .. }) in readings(replica).enumerate() {
         let (name, replica) = (format!("judge_{name}"), replica.clone());
         let read = move || readings(&replica).nth(place).map_or(0, |reading| reading.value);
-        if is_total {
-            probes.counter(&name, help, read);
-        } else {
-            let (name, per_unit) = in_base_unit(name);
-            probes.gauge(&name, help, move || read() as f64 / per_unit);
+        let (name, per_unit) = in_base_unit(name);
+        match is_total {
+            true if per_unit == 1.0 => probes.counter(&name, help, read),
+            true => probes.seconds(&name, help, move || read() as f64 / per_unit),
+            false => probes.gauge(&name, help, move || read() as f64 / per_unit),
         }
     }
     probes

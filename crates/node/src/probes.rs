@@ -55,6 +55,11 @@ impl Probes {
         self.register(name, help, Reading::Counter(Box::new(read)));
     }
 
+    /// Publishes a running total of time that is read at each scrape, as `tollgate_NAME_total`.
+    pub fn seconds(&self, name: &str, help: &str, read: impl Fn() -> f64 + Send + Sync + 'static) {
+        self.register(name, help, Reading::Seconds(Box::new(read)));
+    }
+
     /// `/livez`, `/readyz` and `/metrics`.
     pub fn router(&self) -> Router {
         Router::new()
@@ -82,6 +87,7 @@ async fn metrics(State(probes): State<Probes>) -> impl IntoResponse {
 enum Reading {
     Gauge(Box<dyn Fn() -> f64 + Send + Sync>),
     Counter(Box<dyn Fn() -> u64 + Send + Sync>),
+    Seconds(Box<dyn Fn() -> f64 + Send + Sync>),
 }
 
 impl EncodeMetric for Reading {
@@ -89,13 +95,14 @@ impl EncodeMetric for Reading {
         match self {
             Self::Gauge(read) => ConstGauge::new(read()).encode(encoder),
             Self::Counter(read) => ConstCounter::new(read()).encode(encoder),
+            Self::Seconds(read) => ConstCounter::new(read()).encode(encoder),
         }
     }
 
     fn metric_type(&self) -> MetricType {
         match self {
             Self::Gauge(_) => MetricType::Gauge,
-            Self::Counter(_) => MetricType::Counter,
+            Self::Counter(_) | Self::Seconds(_) => MetricType::Counter,
         }
     }
 }
