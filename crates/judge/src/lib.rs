@@ -2,7 +2,7 @@
 //!
 //! | Module | Its part |
 //! |---|---|
-//! | `intake` | a batch's way to the log: screening, forwarding, admission, entries |
+//! | `intake` | a batch's way to the log: credit, screening, forwarding, fair queues, entries |
 //! | `ticker` | when log time may move |
 //! | `raft`, `peer` | agreeing on the log |
 //! | `rejoin` | what a replica may do after it boots |

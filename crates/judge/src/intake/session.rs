@@ -126,6 +126,9 @@ impl Session {
     }
 
     fn finish(&mut self, charge: Charge, response: Response, waited: Duration) -> Ack {
+        // Being sent elsewhere is quick, and no sign of room: an election would leave everyone the most.
+        let waited =
+            if matches!(response, Response::Elsewhere { .. }) { Duration::MAX } else { waited };
         let credit = &mut self.credits[charge.lane as usize];
         credit.handle_answer(charge.cost, waited);
         self.held_bytes.fetch_sub(charge.bytes, Ordering::Relaxed);

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tollgate_protocol::{Contradiction, Excerpt, Refusal};
+use tollgate_wire::{MAX_CREDIT, MIN_CREDIT};
 
 use super::*;
 
@@ -109,6 +110,18 @@ async fn a_batch_from_an_earlier_term_is_turned_away_wherever_it_is() {
         assert_eq!(ack.unwrap().response, Response::Elsewhere { leader: Some(heir.id) });
     }
     assert_eq!(heir.reading("acts"), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn credit_grows_by_being_served_and_not_by_being_sent_elsewhere() {
+    let bench = Bench::new().await;
+    let [leader, alone, ..] = bench.roles();
+    bench.unplug(alone.id);
+    sleep(2 * SECOND).await;
+    for (node, credit) in [(leader, MAX_CREDIT), (alone, MIN_CREDIT)] {
+        let acks: Vec<_> = node.submit(bench.server.identity(), picks(), 50).collect().await;
+        assert_eq!(acks.last().unwrap().credit, Some(credit));
+    }
 }
 
 #[tokio::test(start_paused = true)]
