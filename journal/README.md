@@ -34,7 +34,8 @@ and [rejoining](rejoining.md).
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | One mechanism for restarts, snapshots and hashes |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
-| [admission](admission.md) | Who is served under overload |
+| [overload](overload.md) | The queue at the sender, and a clock that keeps going under a flood |
+| [admission](admission.md) | The design for overload that it replaced |
 | [connections](connections.md) | Whom to hang up on |
 | [bonded-parties-first](bonded-parties-first.md) | Floods at the parties' port: tickets, turns, and a clock that waits |
 | [feed](feed.md) | Telling parties what happened |

@@ -1,5 +1,7 @@
 # Admission
 
+This is the first design. [Overload](overload.md) has replaced all of it but the moot acts and the idea of the pipeline.
+
 Figures are from the benchmark, and on the machine, described in [raft-and-stores](raft-and-stores.md).
 Its storm is the worst case: 400,000 challenges, 64,000 dissections and all 3.2 million picks.
 

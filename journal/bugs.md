@@ -284,4 +284,5 @@ See [paying-once](paying-once.md#asking-the-judge-too-early). Test: gateway `an_
 
 **Checks after a power cut waited for a cold disk**, and took up to 1.5 ms. See [slow-checks](slow-checks.md#a-cold-disk). Test: judge `an_answer_is_not_read_from_the_disk`.
 
-**Open: a badly overloaded judge can stall for minutes after a change of leader.** See [stuck-replicas](stuck-replicas.md#a-flood-that-stalls-after-a-hand-over), which says how to reproduce it.
+**A badly overloaded judge could stall for minutes after a change of leader.** See [stuck-replicas](stuck-replicas.md#a-flood-that-stalls-after-a-hand-over) for the symptoms, and [overload](overload.md) for the cure.
+That also removed the twins and the count of refused acts, with the tests of them that are named above.

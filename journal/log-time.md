@@ -51,6 +51,8 @@ The model has one queue, the leader's. Time that a batch spends on its way there
 
 ## Refused moves
 
+The count that is described here has given way to [a smaller guarantee](overload.md#whom-the-clock-waits-for).
+
 Ticks waited for every move and challenge from the moment that it was read, whoever had signed it and whatever became of it. A
 refusal is free, so anyone could slow the clock for nothing: with forgeries, with keys that have no stake, or with a stake that is
 never put at risk. That makes nobody late, but it keeps servers unpaid and silent cheaters alive.

@@ -54,7 +54,7 @@ That was wrong where all five are starved, as the next section shows.
 
 ## A flood that stalls after a hand-over
 
-**This is not fixed.** In [the repeat of the seventh check](seventh-check.md#the-repeat), `flood.json` missed its limit, with five replicas on one core. Whoever led was the slowest, since a leader has the most
+**This has [since been fixed](overload.md), and the guesses below were wrong.** In [the repeat of the seventh check](seventh-check.md#the-repeat), `flood.json` missed its limit, with five replicas on one core. Whoever led was the slowest, since a leader has the most
 to do, and the lead moved eight times in half a minute. Log time then all but stood still for 200 s. Nothing acknowledged was lost, and no honest party forfeited.
 
 **My first guess was that the many hand-overs did it.** So an heir kept the lead for a minute (`b888c8e`). Three of eight floods still failed, each after a single hand-over. That rule also left a leader with a slow disk in place, so it was taken out.
