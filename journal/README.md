@@ -35,12 +35,14 @@ and [rejoining](rejoining.md).
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | One mechanism for restarts, snapshots and hashes |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
-| [admission](admission.md) | Who is served under overload |
+| [overload](overload.md) | The queue at the sender, and a clock that keeps going under a flood |
+| [admission](admission.md) | The design for overload that it replaced |
 | [connections](connections.md) | Whom to hang up on |
 | [bonded-parties-first](bonded-parties-first.md) | Floods at the parties' port: tickets, turns, and a clock that waits |
 | [feed](feed.md) | Telling parties what happened |
 | [backlog](backlog.md) | Fourteen million answers in level memory |
-| [slow-checks](slow-checks.md) | What lands inside the 1 ms, and how to measure it |
+| [slow-checks](slow-checks.md) | What lands inside the 1 ms, and two earlier ways to measure it |
+| [work-meter](work-meter.md) | The 1 ms by a meter, without the disk, and by the clock beside a control |
 
 | The parties | |
 |---|---|
@@ -74,7 +76,10 @@ and [rejoining](rejoining.md).
 |---|---|
 | [bugs](bugs.md) | Each bug, its cause and its test |
 | [simulator](simulator.md) | Whole clusters from a seed, and the planted bugs |
+| [simulated-time](simulated-time.md) | Runs in which work takes time: tight deadlines, small stakes and overload |
 | [pinning-the-rules](pinning-the-rules.md) | Sixty mutants, and assertions that no party can trip |
+| [review-of-replaced-tests](review-of-replaced-tests.md) | Whether changed tests and the new measure of the 1 ms are as strict, read independently |
+| [attacks-repeated](attacks-repeated.md) | The outside attacks run again, with memory, pace and latency under them |
 | [replica-faults](replica-faults.md) | Five real replicas under faults |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md) and [seventh](seventh-check.md) checks | Recorded histories held against each promise, independently |
