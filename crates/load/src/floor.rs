@@ -101,8 +101,15 @@ fn play(course: Course<'_>, lengths: Lengths, sides: &mut [Replay; 2]) -> (usize
     let [server, challenger] = sides;
     let (mut interval, mut rounds, mut bytes) = (course.whole(lengths), 0, 0);
     let mut make = |trace: &mut dyn Trace, interval, turn| {
-        let duty =
-            Duty { answer: AnswerNo(0), interval, round: 0, turn, deadline: None, sequence: None };
+        let duty = Duty {
+            answer: AnswerNo(0),
+            interval,
+            round: 0,
+            turn,
+            deadline: None,
+            sequence: None,
+            is_lodged: false,
+        };
         respond(course, trace, &duty).inspect(|act| bytes += encoded_len(act))
     };
     while interval.lone_step().is_none()

@@ -308,6 +308,8 @@ pub struct Duty {
     pub deadline: Option<LogTime>,
     /// Where it stands among the moves that are owed; none while the party owes no move here.
     pub sequence: Option<SequenceNo>,
+    /// Whether it is a dissection that the server's present standby has lodged.
+    pub is_lodged: bool,
 }
 
 /// The next move.

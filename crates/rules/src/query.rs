@@ -173,7 +173,10 @@ impl<S: Store> Rules<S> {
 
     /// Also says among how many spots they were looked for.
     fn duties_in(&self, dispute: &Dispute, party: AccountNo) -> (usize, Vec<Duty>) {
-        let duty = |&Spot { interval, round, .. }, turn, deadline, sequence| Duty {
+        let ledger = &self.court.ledger;
+        let is_standby = |by: AccountNo| ledger[party].standby == Some(ledger[by].key);
+        let duty = |&Spot { interval, round, lodged_by, .. }, turn, deadline, sequence| Duty {
+            is_lodged: turn == Turn::Dissect && lodged_by.is_some_and(is_standby),
             answer: dispute.answer.no,
             interval,
             round,

@@ -67,7 +67,15 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
     let interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(deadline) };
     let sequence = Some(SequenceNo(deadline.into()));
     let (turn, deadline) = (Turn::Dissect, Some(LogTime(deadline.into())));
-    let duty = Duty { answer: AnswerNo(answer), interval, round: 0, turn, deadline, sequence };
+    let duty = Duty {
+        answer: AnswerNo(answer),
+        interval,
+        round: 0,
+        turn,
+        deadline,
+        sequence,
+        is_lodged: false,
+    };
     if scheduler.add(Line::default(), duty) {
         scheduler.supply(transcript(answer));
     }
@@ -76,6 +84,7 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
 /// A pick, which has no deadline. With no `sequence` it is not owed.
 fn expect_pick(scheduler: &mut Scheduler, answer: u64, sequence: Option<u64>) {
     let duty = Duty {
+        is_lodged: false,
         answer: AnswerNo(answer),
         interval: PICKED_AT,
         round: 0,
@@ -297,4 +306,21 @@ fn older_traces_are_shed_before_any_is_dropped_but_leave_room_for_the_newest() {
     assert_eq!([0, 39].map(|answer| cached(&mut scheduler, answer)), [1, 8]);
     (40..999).for_each(|answer| scheduler.keep(transcript(answer), ballast()));
     assert_eq!([900, 960, 998].map(|answer| cached(&mut scheduler, answer)), [0, 1, 8]);
+}
+
+#[test]
+fn a_withdrawn_move_gets_no_more_time_and_the_answers_other_moves_go_on() {
+    let mut scheduler = scheduler(1, 0);
+    (1..=3).for_each(|deadline| owe(&mut scheduler, 0, deadline));
+    let job = scheduler.take().unwrap();
+    for end in [2, 1].map(NodeIndex) {
+        assert!(!scheduler.must_yield(&job));
+        scheduler.withdraw(AnswerNo(0), Interval::Nodes { start: NodeIndex(0), end });
+    }
+    assert!(scheduler.must_yield(&job));
+    scheduler.put_off(job);
+    let job = scheduler.take().unwrap();
+    assert!(job.duty.deadline == Some(LogTime(3)) && !scheduler.must_yield(&job));
+    scheduler.finish(job);
+    assert_eq!((scheduler.has_job(), scheduler.stats().backlog), (false, 0));
 }

@@ -120,6 +120,7 @@ impl Docket for Defence {
                         turn: Turn::Dissect,
                         deadline: Some(deadline),
                         sequence: Some(sequence),
+                        is_lodged: false,
                     };
                     self.owe(server, duty);
                 }

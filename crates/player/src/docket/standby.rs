@@ -90,10 +90,12 @@ impl Docket for Standby {
         }
     }
 
-    fn handle_duties(&mut self, party: PartyNo, scope: &Scope, duties: Vec<Duty>) {
+    fn handle_duties(&mut self, party: PartyNo, scope: &Scope, mut duties: Vec<Duty>) {
         for duty in &duties {
             self.take_held(duty.answer, duty.interval);
         }
+        // To work these out again after a restart would use up all the time that it had in hand.
+        duties.retain(|duty| !duty.is_lodged);
         self.defence.handle_duties(party, scope, duties);
     }
 
@@ -120,5 +122,95 @@ impl Docket for Standby {
 
     fn open_answers(&self) -> usize {
         self.defence.open_answers()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use tollgate_protocol::{NodeIndex, SequenceNo, Turn};
+
+    use super::*;
+
+    const SERVER: PartyKey = PartyKey([1; 32]);
+    const INTERVAL: Interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(9) };
+    const STANDBY_AT: LogTime = LogTime(100);
+
+    fn duty(answer: u64) -> Duty {
+        Duty {
+            answer: AnswerNo(answer),
+            interval: INTERVAL,
+            round: 0,
+            turn: Turn::Dissect,
+            deadline: Some(LogTime(100_000)),
+            sequence: Some(SequenceNo(answer)),
+            is_lodged: false,
+        }
+    }
+
+    fn demanded(answer: u64) -> Event {
+        Event::Demanded {
+            answer: AnswerNo(answer),
+            server: SERVER,
+            interval: INTERVAL,
+            deadline: LogTime(100_000),
+            standby_at: STANDBY_AT,
+            sequence: SequenceNo(answer),
+        }
+    }
+
+    fn dissected(answer: u64) -> Event {
+        Event::Dissected {
+            answer: AnswerNo(answer),
+            server: SERVER,
+            interval: INTERVAL,
+            roots: [].into(),
+            sequence: SequenceNo(9),
+        }
+    }
+
+    fn standby() -> Standby {
+        Standby::new(&[SERVER], &Settings::default())
+    }
+
+    fn requests(standby: &mut Standby) -> Vec<Request> {
+        iter::from_fn(|| standby.poll_request()).collect()
+    }
+
+    #[test]
+    fn it_works_only_on_what_the_server_is_late_with_and_only_until_the_server_makes_it() {
+        let mut standby = standby();
+        for event in [demanded(1), demanded(2), dissected(1)] {
+            standby.handle_event(&event);
+        }
+        standby.handle_time(LogTime(STANDBY_AT.0 - 1));
+        assert_eq!(requests(&mut standby), []);
+        standby.handle_time(STANDBY_AT);
+        assert_eq!(requests(&mut standby), [Request::Respond(Line::default(), duty(2))]);
+        standby.handle_event(&dissected(2));
+        assert_eq!(requests(&mut standby), [Request::Withdraw(AnswerNo(2), INTERVAL)]);
+    }
+
+    #[test]
+    fn after_a_restart_it_begins_at_once_on_all_that_it_has_not_lodged() {
+        let mut standby = standby();
+        let duties = vec![Duty { is_lodged: true, ..duty(1) }, duty(2)];
+        standby.handle_duties(PartyNo(0), &Scope::From(AnswerNo(0)), duties);
+        assert_eq!(requests(&mut standby), [Request::Respond(Line::default(), duty(2))]);
+    }
+
+    #[test]
+    fn it_offers_a_move_again_while_the_server_may_still_name_it() {
+        let mut standby = standby();
+        standby.handle_event(&demanded(1));
+        standby.handle_time(STANDBY_AT);
+        let act = Act::Dissect { answer: AnswerNo(1), interval: INTERVAL, roots: [].into() };
+        standby.handle_move(Line::default(), INTERVAL, act.clone());
+        let sent = standby.poll_acts();
+        standby.handle_outcome(PartyNo(0), act, Err(Refusal::OutOfTurn));
+        assert_eq!(standby.poll_acts(), None);
+        standby.handle_time(STANDBY_AT.after(Settings::default().response_window_ms));
+        assert!(sent.is_some() && standby.poll_acts() == sent);
     }
 }

@@ -182,7 +182,9 @@ fn a_new_standby_replaces_what_the_old_one_lodged_and_the_old_one_has_no_more_sa
     let (lie, truth) = (lie(&room, answer), truth(&room, answer));
     assert_eq!(room.refusal(SUCCESSOR, &truth), Refusal::OutOfTurn);
     room.must(STANDBY, lie.clone());
+    assert!(room.duties(SERVER, answer)[0].is_lodged);
     room.must(SERVER, name(2, Some(SUCCESSOR)));
+    assert!(!room.duties(SERVER, answer)[0].is_lodged);
     assert_eq!(room.must(SUCCESSOR, truth.clone()), Done::Lodged);
     assert_eq!(room.refusal(STANDBY, &lie), Refusal::OutOfTurn);
     assert_eq!(room.refusal(SERVER, &name(1, Some(STANDBY))), Refusal::Repeated);

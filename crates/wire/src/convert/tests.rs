@@ -86,6 +86,7 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     let turn = Turn::Pick([Root::from([0; 32]); 2].into());
     let deadline = Some(LogTime(0));
     let duty = Duty {
+        is_lodged: true,
         answer: AnswerNo(0),
         interval: STEPS,
         round: 0,

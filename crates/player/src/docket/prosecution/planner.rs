@@ -218,7 +218,15 @@ impl Planner {
         let Place { line, interval, round, .. } = dispute[place];
         let sequence = dispute[place].sequence();
         // Each of a crowd has its own deadline, so the feed gives none. The order is all that matters.
-        let duty = Duty { answer: dispute.answer, interval, round, turn, deadline: None, sequence };
+        let duty = Duty {
+            answer: dispute.answer,
+            interval,
+            round,
+            turn,
+            deadline: None,
+            sequence,
+            is_lodged: false,
+        };
         dispute[place].next_move = NextMove::Undecided;
         self.requests.push_back(Request::Respond(line, duty));
     }
