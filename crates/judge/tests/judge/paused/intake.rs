@@ -40,7 +40,7 @@ async fn a_flood_gets_an_outcome_for_every_batch_and_a_quiet_party_goes_ahead_of
 async fn none_of_fifty_step_proofs_that_come_after_the_verdict_reaches_the_log() {
     let bench = Bench::new().await;
     let (answer, watcher) = (bench.sell(0).await, bench.booth.party(&bench.client, 2).await);
-    watcher.act(Act::Challenge { answer }).await.unwrap();
+    watcher.act(Act::challenge(answer)).await.unwrap();
     for (round, &interval) in (0..).zip(bench.booth.path.split_last().unwrap().1) {
         bench.server.act(bench.booth.dissection(answer, interval)).await.unwrap();
         watcher.act(Act::Pick { answer, round, segment: 0 }).await.unwrap();
