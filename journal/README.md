@@ -27,6 +27,7 @@ and [rejoining](rejoining.md).
 | [bonds](bonds.md) | What is locked, burned and rewarded |
 | [least-stake](least-stake.md) | Why winning cannot unbond a watcher |
 | [refunds](refunds.md) | A challenger buys the purchase, and one finder takes the reward |
+| [prices](prices.md) | Fees and tariffs that follow from a model's cost |
 | [dispute-memory](dispute-memory.md) | Paging games, so that no challenge is refused for want of room |
 
 | The judge | |

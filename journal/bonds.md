@@ -6,7 +6,7 @@ Every way of wasting someone's time must cost more than it gains, even when the 
 are one person, and an honest party must never be priced out in mid-game. All of this is reasoned
 and then tested (`crates/rules/tests/rules/money.rs`); nothing here is a measurement.
 
-[refunds.md](refunds.md) has since replaced the winning path by one finder.
+[refunds.md](refunds.md) has since replaced the winning path by one finder, and [prices.md](prices.md) the fee.
 
 ## The amounts
 

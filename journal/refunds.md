@@ -28,8 +28,11 @@ leader and head count are gone. The finder is found in the pass that gives the b
 | Option | Verdict |
 |---|---|
 | All of it to the finder | Every follower would lose a fee on every win, which is the fault of [least-stake.md](least-stake.md) again |
-| Keep half, or one game's fees, for the finder | An accomplice that is the finder then takes that out of a watcher's repayment: about 4 credits lost for each taken, against 11 |
-| **Fees first, in equal fractions if short** | Chosen. A crowd can eat the finder's bounty, but loses at least seven credits for each that it takes from a watcher |
+| Keep one game's fees for the finder | An accomplice that is the finder then takes that out of a watcher's repayment: about 4 credits lost for each taken, against 11 |
+| Fees first, in equal fractions if short | Built first, and wrong. Accomplices that are repaid lose nothing, so 122 fees at 7B turned every bounty into a burn, for free |
+| Fees take two reserves, and no more | Leaves the least free delay, but at 7B a follower among 50 loses two thirds of a fee on every win |
+| Two reserves and half of the rest | In 2 of 100 simulated runs a handful of games on a two-token lie then left a watcher poorer for winning |
+| **Fees take four reserves and half of the rest** | Chosen. A cheap answer's whole reward still repays fees. At 7B the finder gets 20 prices whatever happens, and 70 followers are repaid. A crowd still loses seven credits for each that it takes from a watcher |
 
 A contradiction now rewards the user only if no game is in play. Otherwise a cheater could still void every bounty, by way of a user of its own.
 

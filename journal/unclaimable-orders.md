@@ -50,3 +50,5 @@ entries in the log. Each server's loss stays within one user's trust.
 A paid answer locks its collateral for the whole window, and that includes four times a game's fees. For one token of `tiny` those add 80 credits to 500. For a large model at
 the default tariff they dwarf the price, so a few cheap purchases lock a stake up. A cap for each user would be halved away by more keys. The cure is a price for each answer, or
 fees in proportion to prices. Until then a seller must set its tariff by its collateral.
+
+Since then, [tariffs follow from the model's cost](prices.md), which closes this.

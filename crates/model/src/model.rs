@@ -30,8 +30,14 @@ impl Model {
 
     /// Fails as [`Self::new`] would for weights of this `shape`, without needing them.
     pub fn check_shape(shape: &Shape) -> Result<(), ShapeError> {
+        Self::outline(shape).map(drop)
+    }
+
+    /// The image and the graph of any model of this `shape`, but for the root of its weights.
+    pub fn outline(shape: &Shape) -> Result<(Image, Graph), ShapeError> {
         shape.check()?;
-        image(shape, &routines::assemble(shape).0, Root::from([0; 32])).map(drop)
+        let (program, graph) = routines::assemble(shape);
+        Ok((image(shape, &program, Root::from([0; 32]))?, graph))
     }
 
     /// The built-in `tiny`.

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_model::{Model, Replay};
+use tollgate_model::spec::layout::{CacheLayout, ScratchLayout};
+use tollgate_model::{Model, Replay, Shape, ShapeError};
 use tollgate_protocol::{
     Course, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, Side, StepIndex,
     Task,
 };
-use tollgate_vm::tokens_root;
+use tollgate_vm::{Graph, Image, tokens_root};
 
 use crate::Trace;
 
@@ -38,21 +39,29 @@ const TRIAL_SAMPLING: Sampling = Sampling { temperature_q16: 1 << 16, top_p_q16:
 /// The manifest with which the operator registers `model`. It depends on the model alone, and not on
 /// the machine that works it out.
 pub fn manifest(model: &Model, name: &str) -> Manifest {
+    describe(model.shape(), *model.image(), model.graph().clone(), name)
+}
+
+/// The manifest of any model of this `shape`, but for its root. It is enough for prices and deadlines.
+pub fn outline(shape: &Shape, name: &str) -> Result<Manifest, ShapeError> {
+    Model::outline(shape).map(|(image, graph)| describe(shape, image, graph, name))
+}
+
+fn describe(shape: &Shape, image: Image, graph: Graph, name: &str) -> Manifest {
     Manifest {
         name: name.to_owned(),
-        image: *model.image(),
-        graph: model.graph().clone(),
-        vocabulary: model.shape().vocabulary as u32,
-        context: model.shape().context as u32,
-        floor: floor_speed(model),
+        image,
+        graph,
+        vocabulary: shape.vocabulary as u32,
+        context: shape.context as u32,
+        floor: floor_speed(shape),
     }
 }
 
-fn floor_speed(model: &Model) -> FloorSpeed {
-    let shape = model.shape();
+fn floor_speed(shape: &Shape) -> FloorSpeed {
     let layer_rows = 2 * shape.query_width() + 2 * shape.kv_width() + 3 * shape.padded_hidden();
     let weights = (shape.layers * layer_rows + shape.padded_vocabulary()) * shape.padded_width();
-    let (row, scratch) = (model.cache_layout().row_bytes, model.scratch_layout().work.start);
+    let (row, scratch) = (CacheLayout::new(shape).row_bytes, ScratchLayout::new(shape).work.start);
     let ns = |count: usize, each_ps: u64| (count as u64 * each_ps).div_ceil(1000);
 
     let sampling_ns = ns(shape.vocabulary, SAMPLED_TOKEN_PS);
@@ -100,7 +109,7 @@ pub fn check_fitness(
         return Err(Unfit::OtherModel);
     }
     let output = 2.min(registered.context - 1);
-    let prompt = (TRIAL_NS / floor_speed(model).prefill_ns).clamp(8, 256) as u32;
+    let prompt = (TRIAL_NS / floor_speed(model.shape()).prefill_ns).clamp(8, 256) as u32;
     let lengths = Lengths { prompt: prompt.min(registered.context - output), output };
     let steps = Course::new(model.graph(), 2).most_steps(lengths);
     let allowed = Duration::from_micros(floor.work(Side::Challenger, lengths, steps).0);
@@ -140,7 +149,7 @@ fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) -> Vec<Root> {
 mod tests {
     use std::cell::Cell;
 
-    use tollgate_model::{Shape, Weights};
+    use tollgate_model::Weights;
 
     use super::*;
 
@@ -158,7 +167,7 @@ mod tests {
 
     #[test]
     fn a_narrow_model_is_allowed_time_for_sampling() {
-        let floor = floor_speed(&narrow());
+        let floor = floor_speed(narrow().shape());
         assert!(floor.prefill_ns.min(floor.decode_ns) >= 8000 * SAMPLED_TOKEN_PS / 1000);
     }
 

@@ -4,7 +4,9 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AnswerId, ClusterId, Credits, Identity, Receipt, SequenceNo, Side, Signed, Speed};
+use crate::{
+    AnswerId, ClusterId, Credits, Identity, Receipt, SequenceNo, Side, Signed, Speed, Tariff,
+};
 
 /// What became of one act, as a party gets it.
 pub type Outcome = Result<Done<Signed<Receipt>>, Refusal>;
@@ -134,6 +136,17 @@ pub enum Refusal {
     SpeedInUse {
         /// The speed in force.
         declared: Speed,
+    },
+    /// The offer's answers would be too cheap beside what it costs to dispute them.
+    #[error(
+        "at this model's cost and the declared speed, the tariff must be at least {} credits for a \
+         prompt token and {} for an output token",
+        least.prompt_token,
+        least.output_token
+    )]
+    Underpriced {
+        /// The lowest tariff that would be listed.
+        least: Tariff,
     },
 }
 

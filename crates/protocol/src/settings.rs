@@ -136,7 +136,11 @@ pub struct Terms {
     /// What a claim stands to lose, as a multiple of its price, on top of what covers the
     /// challengers' costs.
     pub collateral_multiple: u32,
-    /// Burned for each millisecond of work that a challenger demands of a server.
+    /// The price of replaying an answer, for each second that it takes at its model's floor speed.
+    /// Every fee holds one replay, and no tariff may be below it.
+    pub replay_per_work_s: Credits,
+    /// The price of a server's time: burned for each millisecond that a challenger's demand takes at
+    /// the server's declared speed.
     pub fee_per_work_ms: Credits,
     /// The share of a lost bond or collateral that nobody gets, so that losing to an accomplice is
     /// never free.
@@ -151,6 +155,7 @@ impl Default for Terms {
             min_stake: Credits(100_000),
             bond: Credits(1000),
             collateral_multiple: 100,
+            replay_per_work_s: Credits(100),
             fee_per_work_ms: Credits(1),
             burn_percent: 50,
             offer_lifetime_ms: 3_600_000,

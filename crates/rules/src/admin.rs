@@ -6,6 +6,7 @@ use tollgate_protocol::{Credits, Fund, Funds, Manifest, Offer, PartyKey, Refusal
 use crate::court::Court;
 use crate::ledger::AccountNo;
 use crate::store::Store;
+use crate::tariff::least_tariff;
 
 impl<S: Store> Court<S> {
     pub fn stake(&mut self, signer: Option<AccountNo>, total: Credits) -> Result<(), Refusal> {
@@ -64,7 +65,7 @@ impl<S: Store> Court<S> {
             _ => self.bonded(signer)?,
         };
         if let Some(offer) = offer {
-            self.find_model(offer.model)?;
+            self.check_price(party, offer)?;
             self.ledger.sellers.insert(party);
         } else {
             self.ledger.sellers.remove(&party);
@@ -75,10 +76,19 @@ impl<S: Store> Court<S> {
         Ok(())
     }
 
-    /// Whether a seller's offer is shown to buyers. That is a comparison, so no entry has to look for
-    /// the offers that have lapsed.
+    /// Whether a seller's offer is shown to buyers. That is worked out when they ask, so no entry has
+    /// to look for the offers that have lapsed, or that a lower speed or new terms have underpriced.
     pub fn is_listed(&self, seller: AccountNo) -> bool {
-        self.head.now < self.ledger[seller].offer_expires_at && self.bonded(Some(seller)).is_ok()
+        let account = &self.ledger[seller];
+        self.head.now < account.offer_expires_at
+            && self.bonded(Some(seller)).is_ok()
+            && account.offer.as_ref().is_some_and(|offer| self.check_price(seller, offer).is_ok())
+    }
+
+    fn check_price(&self, seller: AccountNo, offer: &Offer) -> Result<(), Refusal> {
+        let manifest = self.manifest(self.find_model(offer.model)?);
+        let least = least_tariff(self.head.terms, manifest, self.ledger[seller].clock.speed);
+        if offer.tariff.covers(least) { Ok(()) } else { Err(Refusal::Underpriced { least }) }
     }
 
     pub fn issue(&mut self, signer: PartyKey, to: PartyKey, total: Credits) -> Result<(), Refusal> {

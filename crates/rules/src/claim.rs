@@ -43,7 +43,9 @@ impl<S: Store> Court<S> {
         let price = order.tariff.price(lengths);
         let user = self.ledger.find(claim.order.signer);
         let user = self.ledger.covering(user, Fund::Balance, price)?;
-        let collateral = Quote::new(settings, self.head.terms, manifest, lengths).collateral(price);
+        let speed = self.ledger[server].clock.speed;
+        let collateral =
+            Quote::new(settings, self.head.terms, manifest, lengths, speed).collateral(price);
         self.ledger.covering(Some(server), Fund::Stake, collateral)?;
 
         let answer = Answer {

@@ -12,9 +12,10 @@ use tollgate_protocol::{
 };
 use tollgate_vm::{entry_root, halted_root};
 
+use crate::answer::Answer;
 use crate::clock::Debt;
 use crate::court::Court;
-use crate::dispute::{Dispute, Game, Standing, Wager};
+use crate::dispute::{Dispute, Game, Overload, Standing, Wager};
 use crate::effort::Effort;
 use crate::few::Few;
 use crate::ledger::AccountNo;
@@ -73,14 +74,17 @@ impl<S: Store> Court<S> {
         let terms_version = self.head.terms_version;
         let wager = dispute.current_wager(terms_version).unwrap_or_else(|| {
             let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
-            let Quote { fee, reserve, bond, .. } =
-                Quote::new(settings, self.head.terms, manifest, answer.lengths);
-            Wager { terms_version, bond, fee, reserve }
+            let speed = self.ledger[answer.server].clock.speed;
+            let Quote { fee, reserve, bond, overload_bond, .. } =
+                Quote::new(settings, self.head.terms, manifest, answer.lengths, speed);
+            Wager { terms_version, bond, overload_bond, fee, reserve }
         });
-        self.ledger.covering(signer, Fund::Stake, wager.bond + wager.reserve)?;
+        let overload = self.overload(challenger, answer);
+        let at_risk = wager.bond_with(overload) + wager.reserve;
+        self.ledger.covering(signer, Fund::Stake, at_risk)?;
         dispute.spots.page_with(&self.store, SpotNo::TOP.0)?;
 
-        self.ledger.lock(challenger, wager.bond + wager.reserve);
+        self.ledger.lock(challenger, at_risk);
         self.ledger.charge_fee(challenger, wager.fee);
         if dispute.is_empty() {
             let whole = self.course(answer.model).whole(answer.lengths);
@@ -93,11 +97,21 @@ impl<S: Store> Court<S> {
         if refunds {
             self.refund(&mut dispute.answer, challenger);
         }
-        let game = dispute.enter(challenger, wager);
+        let game = dispute.enter(challenger, wager, overload);
         self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
         self.head.counts.games += 1;
         self.head.counts.open_games += 1;
         Ok(self.arrive(dispute, game))
+    }
+
+    /// The cap refuses no challenge, or a flood could shut every watcher out. One that goes past it
+    /// pushes the challenger's deadlines beyond the horizon, and so has more to lose.
+    fn overload(&self, challenger: AccountNo, answer: &Answer) -> Option<Overload> {
+        let account = &self.ledger[challenger];
+        let speed = account.clock.speed;
+        let load =
+            account.obligations.load().0.saturating_add(answer.worst_move(Side::Challenger).0);
+        (load > self.genesis.settings.cap(speed).0).then(|| Overload::at(speed))
     }
 
     pub fn dissect(

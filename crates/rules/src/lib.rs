@@ -4,8 +4,8 @@
 //! is a [`Manifest`](tollgate_protocol::Manifest), and a run is a sequence of roots.
 //!
 //! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `verdict` (it is
-//! settled), `unwinding` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`
-//! and `ledger` the money, and `standby` what saves a server that is lost.
+//! settled), `unwinding` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`,
+//! `tariff` and `ledger` the money, and `standby` what saves a server that is lost.
 //! `shelf`, `roll`, `dissections` and `loading` only keep and fetch disputes,
 //! and decide nothing.
 //!
@@ -45,6 +45,7 @@ mod shelf;
 mod spot;
 mod standby;
 mod store;
+mod tariff;
 mod tick;
 mod unwinding;
 mod verdict;
@@ -60,6 +61,7 @@ pub use crate::outlook::Outlook;
 pub use crate::quote::Quote;
 use crate::shelf::Shelf;
 pub use crate::store::{FIRST_TOKENS, LOADED_ROWS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
+pub use crate::tariff::{default_tariff, least_tariff};
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;

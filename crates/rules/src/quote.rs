@@ -1,33 +1,55 @@
 //! What claims and challenges put at risk.
+//!
+//! ```text
+//! fee        = price of one replay + price of the server's time for its worst move
+//! reserve    = fee * most rounds
+//! bond       = base + reserve
+//! collateral = multiple * price + enough to leave two reserves after the burn
+//! ```
+//!
+//! The replay follows from the model and the lengths, and pays for the work that a demand causes. The
+//! time follows from the server's declared speed, and pays for the delay that a demand buys.
 
-use tollgate_protocol::{Course, Credits, Lengths, Manifest, Root, Settings, Side, Terms};
+use tollgate_protocol::{Course, Credits, Lengths, Manifest, Settings, Side, Speed, Terms};
 
-use crate::effort::FRAMING_BYTES;
+use crate::effort::Effort;
+use crate::tariff::replay_price;
 
 /// The amounts at stake on one answer. Parties can work them out before they act.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quote {
-    /// Burned by a challenge, and by each pick that demands a new dissection. It is in proportion
-    /// to the time that the demand adds to the server's deadlines, so delay is never free.
+    /// Burned by a challenge, and by each pick that demands a new dissection.
     pub fee: Credits,
     /// The most that one game can burn. A challenge sets it aside, so that nobody forfeits for lack
     /// of funds in mid-game.
     pub reserve: Credits,
     /// What a challenger loses if it is wrong.
     pub bond: Credits,
+    /// The price of the time that a challenger at floor speed is given for all its moves. One that
+    /// goes past its own cap adds this to its bond, divided by its speed.
+    pub overload_bond: Credits,
     terms: Terms,
 }
 
 impl Quote {
-    /// The amounts for an answer of these lengths, which the manifest must admit.
-    pub fn new(settings: &Settings, terms: Terms, manifest: &Manifest, lengths: Lengths) -> Self {
-        let course = Course::new(&manifest.graph, settings.arity);
-        let computing = manifest.floor.work(Side::Server, lengths, course.most_steps(lengths));
-        let widest_bytes = FRAMING_BYTES + usize::from(settings.arity - 1) * size_of::<Root>();
-        let work_ms = computing.ms().saturating_add(settings.delivery(widest_bytes).ms());
-        let fee = terms.fee_per_work_ms.times(work_ms);
-        let reserve = fee.times(course.round_bound(lengths).into());
-        Self { fee, reserve, bond: terms.bond + reserve, terms }
+    /// The amounts for an answer of these lengths, which the manifest must admit, from a server that
+    /// has declared `speed`. That can only rise while the answer is pending, so they can only fall.
+    pub fn new(
+        settings: &Settings,
+        terms: Terms,
+        manifest: &Manifest,
+        lengths: Lengths,
+        speed: Speed,
+    ) -> Self {
+        let rounds = Course::new(&manifest.graph, settings.arity).round_bound(lengths).into();
+        let Effort { computing, delivery } =
+            Effort::worst(settings, manifest, lengths, Side::Server);
+        let replay = manifest.worst_move(Side::Challenger, lengths);
+        let time_ms = speed.time_for(computing).ms().saturating_add(delivery.ms());
+        let fee = replay_price(terms, replay) + terms.fee_per_work_ms.times(time_ms);
+        let reserve = fee.times(rounds);
+        let overload_bond = terms.fee_per_work_ms.times(replay.ms()).times(rounds);
+        Self { fee, reserve, bond: terms.bond + reserve, overload_bond, terms }
     }
 
     /// What a server loses if an answer at `price` is overturned. Even for a free answer, what is

@@ -4,6 +4,9 @@
 //! The reward first repays the fees of all games in play, since a server chooses where and how it
 //! loses, and that may be far from an honest challenger's game. The rest goes to the *finder*: the
 //! first challenger that is still in play. So the way in which an answer falls steers no credits.
+//!
+//! Fees may take four reserves and half of the rest, and no more. A crowd of accomplices that is
+//! repaid loses nothing, so it could otherwise leave every finder empty-handed for free.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Credits, Refusal, Side};
@@ -18,7 +21,9 @@ use crate::store::Store;
 pub(crate) struct Unwinding {
     /// What the server has lost and is not burned. It is zero for an answer that is final.
     reward: Credits,
-    /// How much of that has been paid out for fees.
+    /// The most of that which may go to fees.
+    for_fees: Credits,
+    /// How much has been paid out for fees.
     repaid: Credits,
     /// The finder among the games released so far, after its number of earlier games.
     finder: Option<(u32, AccountNo)>,
@@ -29,11 +34,11 @@ pub(crate) struct Unwinding {
 }
 
 impl Unwinding {
-    /// The repayment for `fees`, out of the `total` that games in play have advanced. If the reward
-    /// falls short, all get the same fraction: the judge cannot tell an honest game that has not
+    /// The repayment for `fees`, out of the `total` that games in play have advanced. If there is
+    /// too little, all get the same fraction: the judge cannot tell an honest game that has not
     /// ended from an accomplice's.
     fn repayment(&self, fees: Credits, total: Credits) -> Credits {
-        let product = u128::from(self.reward.min(total).0) * u128::from(fees.0);
+        let product = u128::from(self.for_fees.min(total).0) * u128::from(fees.0);
         Credits(product.checked_div(total.0.into()).unwrap_or(0) as u64)
     }
 }
@@ -64,7 +69,9 @@ impl<S: Store> Court<S> {
             self.ledger[dispute.answer.server].recent.clear(dispute.answer.no);
         }
         self.head.counts.open_games -= u64::from(std::mem::take(&mut dispute.open_games));
-        dispute.unwinding = Some(Unwinding { reward, ..Unwinding::default() });
+        let four_games = dispute.wagers.first().map_or(Credits::ZERO, |it| it.reserve.times(4));
+        let for_fees = reward - (reward - four_games.min(reward)).percent(50);
+        dispute.unwinding = Some(Unwinding { reward, for_fees, ..Unwinding::default() });
     }
 
     /// Does the next chore of a dispute that is closing: first its games, then its spots.

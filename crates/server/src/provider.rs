@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use tollgate_client::{Client, Party};
-use tollgate_protocol::{Credits, Identity, Offer, Refusal, Tariff};
+use tollgate_protocol::{Credits, Identity, Offer, Refusal, Speed, Tariff};
 
 use crate::OpenError;
 use crate::estimate::Estimate;
@@ -30,6 +30,8 @@ pub struct Provider {
 pub(crate) struct OpenProvider {
     pub identity: Identity,
     pub tariff: Tariff,
+    /// What it had declared when it opened. Any later speed makes its collateral less.
+    pub speed: Speed,
     pub party: Party,
     pub stake: Mutex<Estimate>,
     renewals: JoinHandle<()>,
@@ -67,6 +69,7 @@ impl Provider {
         Ok(OpenProvider {
             identity: self.identity,
             tariff: self.tariff,
+            speed: view.speed,
             party,
             stake: stake.into(),
             renewals,

@@ -250,7 +250,13 @@ impl Sale {
 
     fn collateral(&self, lengths: Lengths) -> Credits {
         let (config, terms) = (&self.shared.config, *self.shared.terms.lock());
-        let quote = Quote::new(&config.client.genesis().settings, terms, &config.manifest, lengths);
+        let quote = Quote::new(
+            &config.client.genesis().settings,
+            terms,
+            &config.manifest,
+            lengths,
+            self.provider().speed,
+        );
         quote.collateral(self.order.body.tariff.price(lengths))
     }
 

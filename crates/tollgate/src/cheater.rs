@@ -19,7 +19,9 @@ pub struct Args {
     play: Play,
 }
 
-pub fn execute(Args { server, lie, play }: Args) -> anyhow::Result<()> {
+pub fn execute(Args { mut server, lie, play }: Args) -> anyhow::Result<()> {
+    // A request that names no server should hardly ever come here.
+    server.prices.markup = 2;
     server::run(server, |model, Conduct { runner, setup }| {
         // Each answer's id is random already, and a fixed seed keeps its lie the same after a restart.
         let cheat = Cheat::new(model.clone(), 0, move |_, _| Some(Plot { lie, play }));

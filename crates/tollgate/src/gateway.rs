@@ -14,7 +14,7 @@ use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Failure};
 use tollgate_gateway::openai::{Config, Gateway, Observer};
 use tollgate_node::Probes;
-use tollgate_protocol::{Credits, Identity, Tariff};
+use tollgate_protocol::{Credits, Identity, Manifest, Speed, Tariff, Terms};
 use tollgate_wire::market::{Connections, Network, Reach};
 use tollgate_wire::{check_secret, read_key};
 
@@ -37,9 +37,9 @@ pub struct Args {
     /// The model to offer: tiny, smollm2, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
-    /// The most that a server may ask for a token
-    #[arg(long, value_name = "CREDITS", default_value_t = 20)]
-    max_price: u64,
+    /// The most that a server may ask for a token [default: 20 times the least that the judge lists]
+    #[arg(long, value_name = "CREDITS")]
+    max_price: Option<u64>,
     /// Private networks in which servers may be dialled, such as 10.0.0.0/8,fd00::/8 [default: none,
     /// or loopback if all the replicas are there]
     #[arg(long, value_name = "CIDR", value_delimiter = ',')]
@@ -54,6 +54,13 @@ pub struct Args {
 
 /// What an API keys file holds. Paths are relative to the file.
 pub type ApiKeys = BTreeMap<String, PathBuf>;
+
+/// The most that the gateway pays. By default that is about ten times a server's default tariff.
+fn ceiling(max_price: Option<u64>, terms: Terms, manifest: &Manifest) -> Tariff {
+    let least = tollgate_rules::least_tariff(terms, manifest, Speed::new(u64::MAX));
+    let most = |least: Credits| max_price.map_or(least.max(Credits(1)).times(20), Credits);
+    Tariff { prompt_token: most(least.prompt_token), output_token: most(least.output_token) }
+}
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
     let (directory, users) = (link::directory(&args.cluster, None)?, read_users(&args.api_keys)?);
@@ -72,9 +79,8 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
             "the judge's {title} has another vocabulary; use the file that the operator registered"
         );
         let reach = Reach::for_cluster(&directory.cluster(), args.allow_network.clone());
+        let ceiling = ceiling(args.max_price, client.overview().await.terms, &manifest);
         let buyer = Buyer::new(client.clone(), Arc::new(Connections::new(reach)), manifest);
-        let ceiling =
-            Tariff { prompt_token: Credits(args.max_price), output_token: Credits(args.max_price) };
         let (seed, on_purchase) = (tollgate_wire::random(), publish_purchases(probes));
         let gateway = Gateway::open(
             client.clone(),

@@ -19,6 +19,7 @@ mod output;
 mod party;
 mod patience;
 mod perplexity;
+mod quote;
 mod run;
 mod server;
 mod settings;
@@ -64,6 +65,8 @@ enum Command {
     Answer(buy::answer::Args),
     /// Replay an answer and offer to challenge it, or check a saved receipt or step proof offline
     Verify(buy::verify::Args),
+    /// Work out what an answer costs, what is at stake on it, and how long its verdict can take
+    Quote(quote::Args),
     /// Show a party's credits
     Balance(buy::balance::Args),
     /// Move credits from a party's balance to its stake
@@ -137,6 +140,7 @@ impl Command {
             Self::Ask(args) => buy::ask::execute(args, output),
             Self::Answer(args) => buy::answer::execute(args, output),
             Self::Verify(args) => buy::verify::execute(args, output),
+            Self::Quote(args) => quote::execute(&args, output),
             Self::Balance(args) => buy::balance::execute(args, output),
             Self::Stake(args) => buy::stake::stake(&args, output),
             Self::Unstake(args) => buy::stake::unstake(&args, output),

@@ -53,7 +53,7 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
     let (mut owed, mut read) = (BTreeMap::<_, i128>::new(), BTreeSet::new());
     for dossier in evidence.answers.values() {
         let Some(view) = dossier.last_views(evidence.history.end_us).last() else { continue };
-        let collateral = i128::from(dossier.contest.map_or(0, |contest| contest.collateral));
+        let collateral = i128::from(view.collateral);
         let burned = collateral * i128::from(run.genesis.terms.burn_percent) / 100;
         let games =
             || dossier.last_games(evidence.history.end_us).unwrap_or_default().into_values();

@@ -54,8 +54,6 @@ pub struct Contest {
     pub watchers: Vec<Name>,
     pub positions: u32,
     pub most_steps: u32,
-    #[serde(default)]
-    pub collateral: u64,
 }
 
 #[derive(Deserialize)]

@@ -33,12 +33,11 @@ fn an_overcharge_is_caught_though_the_backlog_was_only_sampled() {
 
 #[test]
 fn a_reward_hides_no_missing_refund() {
-    let contest = json!({ "kind": "contest", "id": field(won_by_step(), "/receipt/id") });
     let user = json!({ "kind": "account", "key": field(won_by_step(), "/user") });
     let balance = field(user.clone(), "/balance").as_u64().unwrap();
     let rewarded = |credits| {
         change(won_by_step(), json!({ "by": "contradiction" }))
-            .change(contest.clone(), json!({ "collateral": 2000 }))
+            .change(json!({ "by": "contradiction" }), json!({ "collateral": 2000 }))
             .change(user.clone(), json!({ "balance": balance + credits }))
     };
     assert!(rewarded(1000).keeps("refunds"));
@@ -47,14 +46,13 @@ fn a_reward_hides_no_missing_refund() {
 
 #[test]
 fn a_contradiction_that_cuts_a_game_short_earns_the_user_nothing() {
-    let contest = json!({ "kind": "contest", "id": field(won_by_step(), "/receipt/id") });
     let user = json!({ "kind": "account", "key": field(won_by_step(), "/user") });
     let balance = field(user.clone(), "/balance").as_u64().unwrap();
     let mut game = field(won_by_step(), "/games/0");
     game["by"] = json!("contradiction");
     let rewarded = |credits| {
         change(won_by_step(), json!({ "by": "contradiction", "games": [game] }))
-            .change(contest.clone(), json!({ "collateral": 2000 }))
+            .change(json!({ "by": "contradiction" }), json!({ "collateral": 2000 }))
             .change(user.clone(), json!({ "balance": balance + credits }))
     };
     assert!(rewarded(0).keeps("refunds"));

@@ -26,6 +26,9 @@ struct Victim {
 impl Victim {
     async fn open(tariff: Tariff, trusted_tokens: u64) -> Self {
         let square = Square::open().await;
+        if !tariff.covers(TARIFF) {
+            square.allow_free_offers().await;
+        }
         let provider = Provider { tariff, ..square.provider("server").await };
         let mut config = square.config(&provider);
         config.limits.unclaimed_tokens = trusted_tokens;

@@ -61,6 +61,7 @@ impl Square {
 
     /// Posts a free offer with a full stake behind it.
     async fn free_offer(&self, endpoint: &str) -> Identity {
+        self.allow_free_offers().await;
         let party = self.client.party(self.party(PLENTY).await);
         party.stake(PLENTY).await.unwrap();
         let tariff = Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO };

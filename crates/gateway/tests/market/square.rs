@@ -13,8 +13,8 @@ use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Kernels, Model, Run};
 use tollgate_player::Honest;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, Credits, Funds, Identity, Manifest, Order, Sampling, Settings,
-    Signed, Status, Tariff, Task, Terms, Token,
+    Act, AnswerId, AnswerNo, AnswerRef, Credits, Funds, Identity, Manifest, Order, Refusal,
+    Sampling, Settings, Signed, Status, Tariff, Task, Terms, Token,
 };
 use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
@@ -59,6 +59,15 @@ impl Square {
         let endpoints = Arc::<Endpoints>::default();
         let buyer = Buyer::new(client.clone(), endpoints.clone(), manifest.clone());
         Self { judge, client, model, manifest, buyer, dir, endpoints }
+    }
+
+    /// The operator puts no price on work, so that answers may be given away.
+    pub async fn allow_free_offers(&self) {
+        let (replay_per_work_s, fee_per_work_ms) = (Credits::ZERO, Credits::ZERO);
+        let terms = Box::new(Terms { replay_per_work_s, fee_per_work_ms, ..Terms::default() });
+        let operator = self.client.party(self.judge.operator().clone());
+        let outcome = operator.act(Act::Amend { version: 1, terms }).await;
+        assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)));
     }
 
     /// A new party with this balance.

@@ -93,7 +93,7 @@ impl Run {
         let output: Vec<_> =
             (0..output_len).map(|_| random.random_range(0..manifest.vocabulary)).collect();
         let cache_root = Root::from(random.random::<[u8; 32]>());
-        let order = wish.order(ticket, server.key(), manifest.root());
+        let order = wish.order(ticket, server.key(), manifest.root(), self.tariff());
         let order = self.cast.identity(Member::User(wish.user)).sign(self.client.cluster(), order);
         (server, Claim::new(order, &manifest.image, &output, cache_root), wish.prompt, output)
     }

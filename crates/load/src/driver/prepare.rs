@@ -6,13 +6,13 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tollgate_client::Client;
-use tollgate_protocol::{Course, Credits, Identity, Lengths, PartyKey};
-use tollgate_rules::Quote;
+use tollgate_protocol::{Course, Credits, Identity, Lengths, PartyKey, Tariff};
+use tollgate_rules::default_tariff;
 
 use super::Run;
 use super::backlog::Backlog;
 use crate::history::describe;
-use crate::plan::{Member, TARIFF};
+use crate::plan::Member;
 
 /// More than the busiest user or server of a long run can spend or lock, and yet a small part of the
 /// supply, so that one cluster can take many runs.
@@ -48,6 +48,11 @@ impl Run {
 
     fn standby_key(&self, member: Member) -> Option<PartyKey> {
         self.plan.standby_of(member).map(|standby| self.cast.identity(standby).key())
+    }
+
+    /// What every server asks.
+    pub(super) fn tariff(&self) -> Tariff {
+        default_tariff(self.cluster.genesis.terms, &self.manifest)
     }
 
     /// What the driver knows and no client does: who is honest, and which answers are wrong.
@@ -94,7 +99,6 @@ impl Run {
         for contest in self.plan.contests() {
             let wish = self.plan.wish(contest.ticket, self.manifest.vocabulary);
             let lengths = Lengths { prompt: wish.task.prompt_len, output: wish.task.max_tokens };
-            let quote = Quote::new(&genesis.settings, genesis.terms, &self.manifest, lengths);
             let line = json!({
                 "kind": "contest",
                 "id": self.cast.id(genesis.cluster, self.manifest.root(), &wish),
@@ -104,7 +108,6 @@ impl Run {
                 "watchers": Vec::from_iter(contest.watchers.iter().map(|&it| watchers[it as usize])),
                 "honest_due_s": contest.honest_challenges_at.as_secs_f64(),
                 "false_due_s": contest.false_challenges_at.as_secs_f64(),
-                "collateral": quote.collateral(TARIFF.price(lengths)),
                 "positions": lengths.positions(),
                 "most_steps": Course::new(graph, genesis.settings.arity).most_steps(lengths),
             });

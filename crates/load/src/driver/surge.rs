@@ -90,7 +90,12 @@ impl Run {
         sale: Arc<Sale>,
     ) -> Result<()> {
         let Sale { ref wish, ref output, cache_root } = *sale;
-        let order = wish.order(Ticket::Surge(index), seller.party.key(), self.manifest.root());
+        let order = wish.order(
+            Ticket::Surge(index),
+            seller.party.key(),
+            self.manifest.root(),
+            self.tariff(),
+        );
         let order = seller.user.sign(self.client.cluster(), order);
         let claim = Claim::new(order, &self.manifest.image, output, cache_root);
         self.tally.lock().surged += 1;

@@ -118,6 +118,7 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::OutOfTurn => "out_of_turn",
         Refusal::BadProof => "bad_proof",
         Refusal::NoContradiction => "no_contradiction",
+        Refusal::Underpriced { .. } => "underpriced",
         Refusal::OverCap { .. } => "over_cap",
         Refusal::SpeedInUse { .. } => "speed_in_use",
     };
@@ -168,6 +169,7 @@ pub fn read(
                 "receipt": receipt(&view.receipt),
                 "user": view.user,
                 "server": view.server,
+                "collateral": view.collateral,
                 "refunded_by": view.refunded_by,
                 "log_time_ms": view.now,
                 "games_next": view.games.next,

@@ -1,12 +1,9 @@
 //! A run's parties and their keys.
 
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{AnswerId, ClusterId, Credits, Identity, Root, Tariff};
+use tollgate_protocol::{AnswerId, ClusterId, Identity, Root};
 
 use super::{Plan, Wish};
-
-/// What every server asks.
-pub const TARIFF: Tariff = Tariff { prompt_token: Credits(1), output_token: Credits(4) };
 
 /// One party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

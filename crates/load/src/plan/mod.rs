@@ -18,7 +18,7 @@ use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-pub use self::cast::{Cast, Member, TARIFF};
+pub use self::cast::{Cast, Member};
 pub use self::contest::Contest;
 pub use self::purchase::{Ticket, Wish};
 pub use self::shares::{Share, Split};

@@ -5,10 +5,10 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use rand_distr::{Gamma, LogNormal, Zipf};
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{LogTime, Order, PartyKey, Root, Sampling, Task, Token};
+use tollgate_protocol::{LogTime, Order, PartyKey, Root, Sampling, Tariff, Task, Token};
 use tollgate_vm::tokens_root;
 
-use super::{Plan, TARIFF};
+use super::Plan;
 use crate::workload::LengthLaw;
 
 /// How many answers in a row the backlog gets from one server, so that its batches are full.
@@ -48,9 +48,9 @@ pub struct Wish {
 
 impl Wish {
     /// For a claim that the driver files itself. It never expires, however long that takes.
-    pub fn order(&self, ticket: Ticket, server: PartyKey, model: Root) -> Order {
+    pub fn order(&self, ticket: Ticket, server: PartyKey, model: Root, tariff: Tariff) -> Order {
         let (nonce, task, expires_at) = (ticket.nonce(), self.task.clone(), LogTime(u64::MAX));
-        Order { nonce, server, model, task, tariff: TARIFF, expires_at }
+        Order { nonce, server, model, task, tariff, expires_at }
     }
 }
 

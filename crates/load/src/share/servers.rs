@@ -15,7 +15,7 @@ use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Run
 use super::dam::Dam;
 use super::{ShareOptions, Stage, Troupe};
 use crate::control::{Filed, Note, Stub};
-use crate::plan::{Member, Share, TARIFF};
+use crate::plan::{Member, Share};
 
 /// One port takes the orders of all the share's servers.
 const ROOM_BYTES: usize = 2 << 30;
@@ -67,7 +67,7 @@ pub async fn start(
     let provider = |(index, member): (usize, &Member)| Provider {
         identity: stage.briefing.cast.identity(*member),
         name: format!("{}/{index}", options.share),
-        tariff: TARIFF,
+        tariff: tollgate_rules::default_tariff(stage.client.genesis().terms, &stage.manifest),
         // The driver has staked for it, since the backlog needs collateral too.
         stake: Credits::ZERO,
     };

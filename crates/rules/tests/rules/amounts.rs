@@ -1,9 +1,11 @@
 //! Each term of a fee, a bond and a collateral, and each check that one can be paid, to the credit.
 
-use tollgate_protocol::{Act, Credits, Fund, Refusal};
+use tollgate_protocol::{Act, Credits, Fund, Refusal, Settings, Speed};
 
 use crate::courtroom::*;
-use crate::deadlines::{FLOOR, FRAMING_BYTES, SERVER_MS, SLOW, STEP_MS, most_steps, room_at};
+use crate::deadlines::{
+    CHALLENGER_MS, FLOOR, FRAMING_BYTES, SERVER_MS, SLOW, STEP_MS, most_steps, room_at,
+};
 use crate::toy::{OUTPUT, PROMPT, Run, task};
 
 /// At arity 4: two for five positions, one for four nodes, and three for the steps.
@@ -23,12 +25,16 @@ fn priced() -> (Courtroom, Amounts) {
         terms.min_stake = Credits(900);
         terms.bond = Credits(1234);
         terms.collateral_multiple = 17;
+        terms.replay_per_work_s = Credits(3000);
         terms.fee_per_work_ms = Credits(5);
         terms.burn_percent = 30;
     });
+    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(7) });
     assert!((17..=64).contains(&most_steps()), "the steps take three rounds");
     let delivery_ms = SLOW.delivery(FRAMING_BYTES + 3 * 32).ms();
-    let fee = 5 * (SERVER_MS + STEP_MS * most_steps() + delivery_ms);
+    let steps_ms = STEP_MS * most_steps();
+    let replay = 3 * (CHALLENGER_MS + steps_ms);
+    let fee = replay + 5 * ((SERVER_MS + steps_ms).div_ceil(7) + delivery_ms);
     let reserve = ROUNDS * fee;
     // Three reserves, since 70% of two would be less than twice the fees.
     (room, Amounts { fee, reserve, bond: 1234 + reserve, collateral: 17 * PRICE.0 + 3 * reserve })
@@ -128,4 +134,31 @@ fn a_lost_bond_is_burned_in_part_and_the_rest_of_the_reserve_comes_back() {
     room.wait_until(room.deadline(RIVAL, answer).after(1));
     assert_eq!(-room.gain(RIVAL) as u64, bond + fee);
     assert_eq!(room.gain(SERVER) as u64, bond - bond * 30 / 100);
+}
+
+#[test]
+fn a_challenge_past_the_challengers_cap_is_taken_and_has_the_price_of_its_time_at_risk() {
+    let lie = Run::lying(6, 9);
+    // The toy's moves take a server 5 ms and a challenger 7, so a speed of 2 has room for 114 games.
+    let mut room = Courtroom::with(Settings { horizon_ms: 400, ..SETTINGS }, 5);
+    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(100) });
+    room.must(RIVAL, Act::Declare { version: 1, speed: Speed::new(2) });
+    let quote = room.quote();
+    assert_eq!(quote.overload_bond, Credits(7 * ROUNDS));
+    let mut challenge = || {
+        let (answer, before) = (room.sell(&lie), room.account(RIVAL).funds.stake);
+        room.challenge(RIVAL, answer);
+        (answer, before - room.account(RIVAL).funds.stake - quote.bond - quote.reserve)
+    };
+    assert!((0..114).all(|_| challenge().1 == Credits::ZERO));
+    let (last, extra) = challenge();
+    assert_eq!(extra, Credits(7 * ROUNDS / 2));
+
+    room.restart();
+    let before = room.gain(RIVAL);
+    room.play_out(last, &[(SERVER, &lie), (RIVAL, &lie)]);
+    let lost = quote.bond + extra + room.answer(last).games.items[0].fees - quote.fee;
+    assert_eq!(before - room.gain(RIVAL), lost.0 as i64);
+    room.wait(SETTINGS.challenge_window_ms);
+    room.assert_at_rest();
 }

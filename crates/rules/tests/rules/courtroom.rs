@@ -239,7 +239,8 @@ impl<S: Store> Courtroom<S> {
     }
 
     pub fn quote(&self) -> Quote {
-        Quote::new(&self.genesis.settings, self.overview().terms, &TOY.manifest, LENGTHS)
+        let speed = self.account(SERVER).speed;
+        Quote::new(&self.genesis.settings, self.overview().terms, &TOY.manifest, LENGTHS, speed)
     }
 
     /// What a party has gained since it was funded.

@@ -151,7 +151,10 @@ fn the_stretch_is_a_batch_at_the_end_of_the_context_or_the_rest_of_a_move_if_tha
 #[test]
 fn no_move_is_given_more_than_a_week_of_work() {
     let mut room = room_at(FloorSpeed { move_ns: u64::MAX, attention_ns: u64::MAX, ..FLOOR });
-    room.amend(|terms| terms.fee_per_work_ms.0 = 0);
+    room.amend(|terms| {
+        terms.replay_per_work_s.0 = 0;
+        terms.fee_per_work_ms.0 = 0;
+    });
     let answer = room.sell(&Run::honest());
     room.challenge(WATCHER, answer);
     assert_eq!(room.account(SERVER).owed_work.0 / 1_000_000, 7 * 24 * 3600);

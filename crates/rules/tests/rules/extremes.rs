@@ -26,6 +26,7 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
             let terms = Terms {
                 min_stake: Credits(a),
                 bond: Credits(b),
+                replay_per_work_s: Credits(a ^ c),
                 fee_per_work_ms: Credits(c),
                 collateral_multiple: d as u32,
                 burn_percent: (d as u8).clamp(1, 99),

@@ -153,6 +153,7 @@ impl Riot {
         let terms = Box::new(Terms {
             bond: Credits(self.rng.random_range(0..5000)),
             collateral_multiple: self.rng.random_range(0..200),
+            replay_per_work_s: Credits(self.rng.random_range(0..4000)),
             fee_per_work_ms: Credits(self.rng.random_range(0..40)),
             burn_percent: self.rng.random_range(1..100),
             ..Terms::default()

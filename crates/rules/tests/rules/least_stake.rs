@@ -102,6 +102,22 @@ fn a_crowd_that_outspends_the_reward_loses_far_more_than_the_watcher_and_leaves_
     }
 }
 
+/// Attack 12.
+#[test]
+fn the_finder_gets_25_prices_less_a_reserve_whatever_a_crowd_of_accomplices_has_spent() {
+    let mut room = with_least_stake(WATCHER, 200);
+    let lie = Run::lying(4, 4);
+    let answer = room.sell(&lie);
+    room.challenge(WATCHER, answer);
+    room.play_to_proof(answer, &lie, (WATCHER, &Run::honest()));
+    // Few enough that what rounding leaves over is no reward.
+    (RIVAL.0..200).for_each(|accomplice| room.challenge(Party(accomplice), answer));
+    let before = room.gain(WATCHER);
+    contradict(&mut room, answer);
+    assert!(room.gain(WATCHER) - before >= (PRICE.times(25) - room.quote().reserve).0 as i64);
+    room.assert_at_rest();
+}
+
 #[test]
 fn fees_stop_counting_as_stake_once_their_payer_unstakes() {
     let mut room = with_least_stake(WATCHER, 300);

@@ -24,4 +24,5 @@ mod reference;
 mod refunds;
 mod speeds;
 mod standbys;
+mod tariffs;
 mod toy;

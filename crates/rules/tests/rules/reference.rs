@@ -248,9 +248,11 @@ impl Reference {
     /// Gives what is left of `reward`.
     fn repay_fees(&mut self, reward: Credits) -> Credits {
         let total: Credits = self.fees.values().copied().sum();
+        let reserve = self.challengers.first().map_or(0, |first| self.games[first].quote.reserve.0);
+        let for_fees = reward.0 - reward.0.saturating_sub(4 * reserve) / 2;
         let mut rest = reward;
         for (party, fees) in std::mem::take(&mut self.fees) {
-            let repaid = Credits(fees.0 * reward.min(total).0 / total.0.max(1));
+            let repaid = Credits(fees.0 * for_fees.min(total.0) / total.0.max(1));
             self.win(party, repaid);
             rest -= repaid;
         }

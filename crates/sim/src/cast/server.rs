@@ -9,7 +9,7 @@ use tollgate_server::{Config, Finished, Job, Limits, Progress, Provider, Runner,
 
 use super::{Actor, sleep_ms};
 use crate::checks::Promise;
-use crate::scenario::{MODEL, STAKE, TARIFF};
+use crate::scenario::{MODEL, STAKE};
 use crate::world::{Drive, Node, World};
 
 impl Actor {
@@ -43,7 +43,7 @@ impl Actor {
         let provider = |identity: Identity| Provider {
             identity,
             name: node.to_string(),
-            tariff: TARIFF,
+            tariff: world.scenario.tariff(),
             stake: STAKE,
         };
         let providers = world.scenario.identities(*node).into_iter().map(provider).collect();

@@ -107,7 +107,9 @@ impl Scenario {
         self.attack = Some(Attack::Scheme(scheme));
         self.make_room_for_attackers(3, luck);
         self.errands.truncate(luck.within(1..=8) as usize);
+        let tariff = self.tariff();
         for errand in self.errands.iter_mut() {
+            errand.purchase.servers.iter_mut().for_each(|listing| listing.tariff = tariff);
             let tokens = luck.within(1..=DECOY_TOKENS - 5);
             errand.purchase.prompt.resize(tokens as usize, 0);
         }

@@ -12,9 +12,9 @@ use tollgate_gateway::buyer::{Listing, Purchase};
 use tollgate_model::{Model, Shape, Weights};
 use tollgate_protocol::{
     AnswerId, ClusterId, Course, Credits, Genesis, Identity, Lengths, Manifest, Sampling, Settings,
-    Side, Tariff, Task, Terms, Token,
+    Side, Speed, Tariff, Task, Terms, Token,
 };
-use tollgate_rules::Quote;
+use tollgate_rules::{Quote, least_tariff};
 use tollgate_vm::tokens_root;
 
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
@@ -183,10 +183,20 @@ impl Scenario {
         }
     }
 
-    /// The stake that a challenge of such an answer locks.
+    /// What listed servers ask: [`TARIFF`], or the least that the judge lists if that is more. A
+    /// schemer needs no listing, and sells at `TARIFF` whatever the model's cost.
+    pub fn tariff(&self) -> Tariff {
+        let least = least_tariff(self.genesis.terms, &self.manifest, Speed::FLOOR);
+        Tariff {
+            prompt_token: TARIFF.prompt_token.max(least.prompt_token),
+            output_token: TARIFF.output_token.max(least.output_token),
+        }
+    }
+
+    /// The most stake that a challenge of such an answer locks, within the challenger's cap.
     pub fn wager(&self, lengths: Lengths) -> Credits {
         let Genesis { settings, terms, .. } = &self.genesis;
-        let quote = Quote::new(settings, *terms, &self.manifest, lengths);
+        let quote = Quote::new(settings, *terms, &self.manifest, lengths, Speed::FLOOR);
         quote.bond + quote.reserve
     }
 
@@ -216,7 +226,7 @@ impl Scenario {
         let listing = |node: Node| {
             let mut stalls = self.identities(node);
             luck.shuffle(&mut stalls);
-            Listing { server: stalls[0].key(), endpoint: node.to_string(), tariff: TARIFF }
+            Listing { server: stalls[0].key(), endpoint: node.to_string(), tariff: self.tariff() }
         };
         let mut users = self.identities(Node::GATEWAY);
         luck.shuffle(&mut users);

@@ -17,7 +17,7 @@ use tollgate_client::{Client, Party};
 use tollgate_model::Model;
 use tollgate_node::Probes;
 use tollgate_player::{Docket, Honest};
-use tollgate_protocol::{Credits, Manifest, PartyKey, Side, Status, Tariff};
+use tollgate_protocol::{Credits, Manifest, PartyKey, Side, Status};
 use tollgate_server::{Batcher, Provider, Runner};
 use tollgate_wire::read_key;
 
@@ -26,6 +26,7 @@ use crate::account::{self, Account};
 use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{RETRY, load};
+use crate::quote::Prices;
 
 #[derive(clap::Args)]
 #[group(id = "server")]
@@ -57,12 +58,8 @@ pub struct Args {
     /// The stake to top up to from its balance. Each pending answer locks some of it
     #[arg(long, value_name = "CREDITS")]
     stake: u64,
-    /// The price of a token of the prompt
-    #[arg(long, value_name = "CREDITS", default_value_t = 1)]
-    prompt_price: u64,
-    /// The price of a token of the output
-    #[arg(long, value_name = "CREDITS", default_value_t = 4)]
-    output_price: u64,
+    #[command(flatten)]
+    pub prices: Prices,
     /// Threads for running orders, and as many for defending answers [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -90,12 +87,12 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
 /// Runs a server whose conduct is whatever `adapt` makes of the honest one.
 pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> anyhow::Result<()> {
     let directory = link::directory(&args.cluster, Some(&args.data))?;
-    let (provider, endpoint) = (args.provider()?, args.endpoint()?);
-    let directory = directory.as_party(&provider.identity);
+    let (identity, endpoint) = (read_key(&args.key)?, args.endpoint()?);
+    let directory = directory.as_party(&identity);
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::follow(&directory);
         link::publish(probes, &client, &directory);
-        let party = client.party(provider.identity.clone());
+        let party = client.party(identity.clone());
         let account = Account::publish(probes, &client, party.key());
         let (model, manifest) = load(&client, args.model.clone()).await?;
         let obligations =
@@ -107,6 +104,9 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
         let advocate = Advocate::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &advocate);
         party.name_standby(args.standby).await.context("cannot name the standby")?;
+        let tariff = args.prices.tariff(client.overview().await.terms, &manifest);
+        let provider =
+            Provider { identity, name: args.name.clone(), tariff, stake: Credits(args.stake) };
         let sales = (!args.retire).then(|| Sales {
             meters: Meters::publish(probes, account.clone()),
             advocate: advocate.clone(),
@@ -153,16 +153,6 @@ async fn retire(party: &Party, obligations: &Obligations, probes: &Probes) {
 }
 
 impl Args {
-    fn provider(&self) -> anyhow::Result<Provider> {
-        let (prompt_token, output_token) = (Credits(self.prompt_price), Credits(self.output_price));
-        Ok(Provider {
-            identity: read_key(&self.key)?,
-            name: self.name.clone(),
-            tariff: Tariff { prompt_token, output_token },
-            stake: Credits(self.stake),
-        })
-    }
-
     fn endpoint(&self) -> anyhow::Result<String> {
         let is_reachable = !self.listen.ip().is_unspecified() && self.listen.port() != 0;
         let default = is_reachable.then(|| format!("http://{}", self.listen));

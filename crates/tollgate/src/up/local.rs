@@ -147,10 +147,7 @@ fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Ve
                 let data = node.data.clone();
                 node.flag("data", data.display())
             }
-            Role::Cheater => selling(node, ports.take()?)
-                .flag("stake", CHEATER_STAKE)
-                .flag("prompt-price", 2)
-                .flag("output-price", 8),
+            Role::Cheater => selling(node, ports.take()?).flag("stake", CHEATER_STAKE),
             _ => selling(node, ports.take()?).flag("stake", STAKE),
         })
     };

@@ -17,7 +17,8 @@ messages! {
         horizon_ms
     }
     Terms => Terms {
-        min_stake, bond, collateral_multiple, fee_per_work_ms, burn_percent, offer_lifetime_ms
+        min_stake, bond, collateral_multiple, replay_per_work_s, fee_per_work_ms, burn_percent,
+        offer_lifetime_ms
     }
     Counts => Counts { claimed, paid, overturned, games, open_games }
 

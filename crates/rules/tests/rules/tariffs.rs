@@ -1,0 +1,51 @@
+//! An offer's price must be in proportion to what it costs to dispute its answers.
+
+use tollgate_protocol::{Act, Credits, Offer, Query, Refusal, Reply, Speed, Tariff};
+use tollgate_rules::default_tariff;
+
+use crate::courtroom::*;
+use crate::toy::TOY;
+
+fn tariff(prompt_token: u64, output_token: u64) -> Tariff {
+    Tariff { prompt_token: Credits(prompt_token), output_token: Credits(output_token) }
+}
+
+fn offer(tariff: Tariff) -> Act {
+    let (name, endpoint) = (String::new(), String::new());
+    let offer = Offer { name, endpoint, model: TOY.manifest.root(), tariff };
+    Act::Offer { version: 1, offer: Some(Box::new(offer)) }
+}
+
+fn is_listed(room: &Courtroom) -> bool {
+    !ask!(room, Offers { from: 0 }).items.is_empty()
+}
+
+#[test]
+fn a_tariff_below_the_price_of_a_replay_is_refused_with_the_least_that_would_do() {
+    let mut room = Courtroom::new();
+    room.amend(|terms| terms.replay_per_work_s = Credits(7000));
+    let least = tariff(7, 14);
+    for low in [tariff(6, 1000), tariff(1000, 13)] {
+        assert_eq!(room.refusal(SERVER, &offer(low)), Refusal::Underpriced { least });
+    }
+    room.must(SERVER, offer(least));
+    assert!(is_listed(&room));
+    assert_eq!(default_tariff(room.overview().terms, &TOY.manifest), tariff(14, 28));
+
+    room.amend(|terms| terms.replay_per_work_s = Credits(7001));
+    assert!(!is_listed(&room));
+}
+
+/// Attack 31.
+#[test]
+fn a_seller_cannot_become_too_dear_to_challenge_by_declaring_less_once_it_is_listed() {
+    let mut room = Courtroom::new();
+    room.amend(|terms| terms.fee_per_work_ms = Credits(500));
+    let cheap = offer(tariff(1, 2));
+    assert_eq!(room.refusal(SERVER, &cheap), Refusal::Underpriced { least: tariff(50, 100) });
+    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(50) });
+    room.must(SERVER, cheap);
+    assert!(is_listed(&room));
+    room.must(SERVER, Act::Declare { version: 2, speed: Speed::new(49) });
+    assert!(!is_listed(&room));
+}

@@ -1,0 +1,154 @@
+//! `tollgate quote`: what is at stake on an answer under the default terms, with no cluster at hand.
+
+use std::fmt;
+use std::num::{NonZeroU32, NonZeroU64};
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::Serialize;
+use tollgate_catalog::{Catalog, ModelName};
+use tollgate_model::Shape;
+use tollgate_protocol::{Credits, Lengths, Manifest, Refusal, Settings, Speed, Tariff, Terms};
+use tollgate_rules::{Outlook, Quote, default_tariff, least_tariff};
+
+use crate::output::{Output, rough_span};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// tiny, smollm2, 7b-shape, or the path of a GGUF file
+    #[arg(long)]
+    model: ModelName,
+    /// The length of the prompt
+    #[arg(long, value_name = "N")]
+    prompt_tokens: NonZeroU32,
+    /// The length of the output
+    #[arg(long, value_name = "N")]
+    output_tokens: NonZeroU32,
+    /// How many such answers of one server are wrong, and challenged at once
+    #[arg(long, value_name = "N", default_value = "1")]
+    challenged: NonZeroU64,
+    /// How long an answer can be challenged [default: as for `tollgate operator init`]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    challenge_window: Option<Duration>,
+    /// The server's declared speed, in floors [default: the least at which the judge takes the claims]
+    #[arg(long, value_name = "V")]
+    speed: Option<NonZeroU32>,
+    #[command(flatten)]
+    prices: Prices,
+}
+
+// What a server asks.
+#[derive(clap::Args)]
+pub struct Prices {
+    /// The price of a token of the prompt [default: twice the operator's price of replaying it]
+    #[arg(long, value_name = "CREDITS")]
+    prompt_price: Option<u64>,
+    /// The price of a token of the output [default: likewise]
+    #[arg(long, value_name = "CREDITS")]
+    output_price: Option<u64>,
+    /// Multiplies the defaults.
+    #[arg(skip = 1u64)]
+    pub markup: u64,
+}
+
+#[derive(Serialize)]
+struct Report {
+    price: Credits,
+    fee: Credits,
+    reserve: Credits,
+    bond: Credits,
+    collateral: Credits,
+    speed: u64,
+    challenged: u64,
+    silent_verdict_s: f64,
+    stalling_verdict_s: f64,
+}
+
+impl Prices {
+    pub fn tariff(&self, terms: Terms, manifest: &Manifest) -> Tariff {
+        let usual = default_tariff(terms, manifest);
+        let price =
+            |asked: Option<u64>, usual: Credits| asked.map_or(usual.times(self.markup), Credits);
+        Tariff {
+            prompt_token: price(self.prompt_price, usual.prompt_token),
+            output_token: price(self.output_price, usual.output_token),
+        }
+    }
+}
+
+pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
+    let settings = args.settings()?;
+    let terms = Terms::default();
+    let manifest = manifest(&args.model)?;
+    let lengths = Lengths { prompt: args.prompt_tokens.get(), output: args.output_tokens.get() };
+    ensure!(
+        lengths.prompt.saturating_add(lengths.output) <= manifest.context,
+        "the prompt and the output must fit the model's context of {} tokens",
+        manifest.context
+    );
+    let challenged = args.challenged.get();
+    let speed = args.speed.map(|floors| Speed::new(floors.get().into()));
+    let Outlook { speed, silent_ms, stalling_ms } =
+        Outlook::new(&settings, &manifest, lengths, challenged, speed)?;
+    let tariff = args.prices.tariff(terms, &manifest);
+    let least = least_tariff(terms, &manifest, speed);
+    ensure!(tariff.covers(least), Refusal::Underpriced { least });
+
+    let price = tariff.price(lengths);
+    let quote = Quote::new(&settings, terms, &manifest, lengths, speed);
+    output.print(&Report {
+        price,
+        fee: quote.fee,
+        reserve: quote.reserve,
+        bond: quote.bond,
+        collateral: quote.collateral(price),
+        speed: speed.floors(),
+        challenged,
+        silent_verdict_s: silent_ms as f64 / 1e3,
+        stalling_verdict_s: stalling_ms as f64 / 1e3,
+    })
+}
+
+impl Args {
+    fn settings(&self) -> Result<Settings, Refusal> {
+        let mut settings = Settings::default();
+        if let Some(window) = self.challenge_window {
+            settings.challenge_window_ms = window.as_millis().try_into().unwrap_or(u64::MAX);
+        }
+        settings.horizon_ms = Settings::usual_horizon_ms(settings.challenge_window_ms);
+        settings.check().map(|()| settings)
+    }
+}
+
+fn manifest(model: &ModelName) -> anyhow::Result<Manifest> {
+    Ok(match model {
+        // Its weights take minutes to make, and no amount depends on them.
+        ModelName::SevenBShape => tollgate_player::outline(&Shape::LLAMA_2_7B, &model.title())?,
+        _ => tollgate_player::manifest(&Catalog::from_env().model(model)?, &model.title()),
+    })
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "From a server that has declared a speed of {}:", self.speed)?;
+        writeln!(f, "price      {:>14} credits", self.price.0)?;
+        for (name, amount, meaning) in [
+            ("fee", self.fee, "paid by a challenge, and for each dissection that it demands"),
+            ("reserve", self.reserve, "set aside by a challenge, for all its fees"),
+            ("bond", self.bond, "lost with a game"),
+            ("collateral", self.collateral, "lost with the answer"),
+        ] {
+            let prices = amount.0 as f64 / self.price.0 as f64;
+            writeln!(f, "{name:10} {:>14} credits, {prices:>7.1} prices: {meaning}", amount.0)?;
+        }
+        let span = |seconds: f64| rough_span((seconds * 1e3) as u64);
+        writeln!(
+            f,
+            "\nWith {} wrong and challenged, the last verdict comes within",
+            self.challenged
+        )?;
+        writeln!(f, "  {} if the server goes silent, and", span(self.silent_verdict_s))?;
+        writeln!(f, "  {} if it moves at the last moment.", span(self.stalling_verdict_s))?;
+        write!(f, "Accomplices can buy more time. The buyer is refunded with the challenge.")
+    }
+}

@@ -1,0 +1,59 @@
+//! `tollgate quote`, on the largest model.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+const TYPICAL: &str = "--prompt-tokens 1020 --output-tokens 129";
+
+fn quote(flags: &str) -> Result<Value, String> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    let arguments = format!("quote --json --model 7b-shape {flags}");
+    let output = command.args(arguments.split(' ')).output().unwrap();
+    serde_json::from_slice(&output.stdout).map_err(|_| String::from_utf8(output.stderr).unwrap())
+}
+
+/// The bond and the collateral, in prices.
+fn stakes(flags: &str) -> [f64; 2] {
+    let quote = quote(flags).unwrap();
+    ["bond", "collateral"].map(|it| quote[it].as_f64().unwrap() / quote["price"].as_f64().unwrap())
+}
+
+#[test]
+fn a_fast_servers_answer_takes_a_bond_of_ten_prices_at_most_and_a_collateral_of_150() {
+    let [bond, collateral] = stakes(&format!("{TYPICAL} --speed 6240"));
+    assert!(bond <= 10.0 && (100.0..=150.0).contains(&collateral), "{bond} and {collateral}");
+}
+
+#[test]
+fn the_slowest_seller_is_not_too_dear_to_challenge() {
+    let [bond, _] = stakes(&format!("{TYPICAL} --speed 1"));
+    assert!(bond <= 50.0, "{bond}");
+}
+
+#[test]
+fn the_shortest_purchase_locks_up_no_more_for_its_price_than_two_typical_ones() {
+    let [_, typical] = stakes(&format!("{TYPICAL} --speed 64"));
+    let [_, shortest] = stakes("--prompt-tokens 1 --output-tokens 1 --speed 64");
+    assert!(shortest <= 2.0 * typical, "{shortest} against {typical}");
+}
+
+#[test]
+fn the_last_of_8000_verdicts_is_bounded_in_hours_at_the_least_speed() {
+    let quote = quote(&format!("{TYPICAL} --challenged 8000 --challenge-window 1h")).unwrap();
+    let hours = |name: &str| quote[name].as_f64().unwrap() / 3600.0;
+    assert!((6.0..=7.0).contains(&hours("silent_verdict_s")), "{quote}");
+    assert!((7.0..=28.0).contains(&hours("stalling_verdict_s")), "{quote}");
+}
+
+#[test]
+fn what_cannot_work_is_refused_with_the_figure_that_would() {
+    for (flags, figure) in [
+        (format!("{TYPICAL} --prompt-price 1"), "at least 57 credits"),
+        (format!("{TYPICAL} --challenged 8000 --challenge-window 1h --speed 693"), "694"),
+        ("--prompt-tokens 4294967295 --output-tokens 1".to_owned(), "context of"),
+    ] {
+        let refusal = quote(&flags).unwrap_err();
+        assert!(refusal.contains(figure), "{refusal}");
+    }
+}
