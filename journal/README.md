@@ -22,6 +22,7 @@ and [rejoining](rejoining.md).
 |---|---|
 | [shared-dissections](shared-dissections.md) | One dissection for every game, against one for each; where the cuts fall |
 | [deadlines](deadlines.md) | Owed work, and whose the allowance is |
+| [declared-speed](declared-speed.md) | Bounding how long a cheater can stall, and why no honest party is late |
 | [floor-speed](floor-speed.md) | How slow an honest party may be |
 | [log-time](log-time.md) | A clock that stalls and floods cannot cheat |
 | [bonds](bonds.md) | What is locked, burned and rewarded |

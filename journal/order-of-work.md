@@ -53,6 +53,6 @@ In `tollgate sim --kind deadlines`, 61 of 100 runs failed before this and [the c
 
 ## What is left
 
-- A batch cannot be interrupted, and no deadline counts it. It is 96 positions: 8 ms for `tiny` at the floor speed, but 50 s for `7b-shape`. The formula should count one, or a batch should be cut to fit the window.
+- A batch cannot be interrupted, and no deadline counted it. It is 96 positions: 8 ms for `tiny` at the floor speed, but 50 s for `7b-shape`. The formula [now counts one](declared-speed.md).
 - An advocate that plays for several challengers has one queue. That is right if they have the same games, as in `load`. Otherwise one's long backlog is ahead of another's short deadline.
 - A watcher with one thread checks nothing while it has moves to work out. I had wanted games never to stop the checks, but with one core that time belongs to the deadlines.

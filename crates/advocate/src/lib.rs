@@ -16,6 +16,7 @@ mod setup;
 mod shard;
 mod solver;
 mod spare;
+mod speeds;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -25,7 +26,7 @@ use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 pub use tollgate_player::{Defence, PartyNo, Prosecution, Standby};
 use tollgate_player::{Docket, Trace};
-use tollgate_protocol::{PartyKey, Transcript};
+use tollgate_protocol::{PartyKey, Refusal, Speed, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
@@ -33,6 +34,7 @@ pub use crate::setup::{Courier, Notice, Setup, Threads, Workers};
 use crate::shard::{Shard, Shared};
 use crate::solver::Solver;
 pub use crate::spare::SpareWork;
+pub use crate::speeds::Speeds;
 
 /// After a gap, thousands of parties may all want to ask the judge at once.
 const MAX_QUERIES: usize = 32;
@@ -74,7 +76,11 @@ impl Advocate<Standby> {
     pub fn stand_by(client: &Client, servers: Vec<(PartyKey, Party)>, setup: Setup) -> Self {
         let (keys, standbys): (Vec<_>, _) = servers.into_iter().unzip();
         let settings = client.genesis().settings;
-        Self::start(client, standbys, &keys, setup, || Standby::new(&keys, &settings))
+        let advocate =
+            Self::start(client, standbys, &keys, setup, || Standby::new(&keys, &settings));
+        // Its servers may raise their speeds at any time, and do not tell it.
+        advocate.0.shared.solver.plan(|scheduler| scheduler.keep_up_with(Speed::new(u64::MAX)));
+        advocate
     }
 }
 
@@ -129,7 +135,14 @@ impl<D: Docket + 'static> Advocate<D> {
         for (number, messages) in messages.into_iter().enumerate() {
             tasks.spawn(Shard::new(shared.clone(), number, docket()).run(messages));
         }
+        tasks.spawn(keep_up_with_declared_speeds(shared.clone()));
         Self(Arc::new(Handle { shared, _tasks: tasks }))
+    }
+
+    /// Has `party`, which is one of its own, declare `speed`, and works at that pace from now on.
+    pub async fn declare(&self, party: &Party, speed: Speed) -> Result<(), Refusal> {
+        self.0.shared.solver.plan(|scheduler| scheduler.keep_up_with(speed));
+        party.declare(speed).await
     }
 
     /// Offers a trace that is at hand anyway. It saves a replay if a game needs it before the memory
@@ -164,6 +177,17 @@ impl<D: Docket + 'static> Advocate<D> {
     pub fn stats(&self) -> Stats {
         let open_answers = self.0.shared.open_answers.load(Ordering::Relaxed);
         Stats { open_answers, ..self.0.shared.solver.stats() }
+    }
+}
+
+/// A declaration outlasts a restart.
+async fn keep_up_with_declared_speeds<D>(shared: Arc<Shared<D>>) {
+    for party in &shared.parties {
+        if let Some(account) = shared.client.account(party.key()).await
+            && account.speed > Speed::FLOOR
+        {
+            shared.solver.plan(|scheduler| scheduler.keep_up_with(account.speed));
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use tokio::runtime::Handle;
 use tollgate_client::{Listener, Party};
 use tollgate_merkle::LEAF_BYTES;
 use tollgate_player::Strategy;
-use tollgate_protocol::{Act, AnswerNo, By, Manifest, PartyKey, Refusal, Status};
+use tollgate_protocol::{Act, AnswerNo, By, Manifest, PartyKey, Refusal, Side, Status};
 
 /// Where the system does not say.
 const ASSUMED_MEMORY_BYTES: usize = 8 << 30;
@@ -59,6 +59,15 @@ impl Setup {
     /// The same, with a cache of `mib` mebibytes if that is given.
     pub fn with_cache(self, mib: Option<u32>) -> Self {
         Self { cache_bytes: mib.map_or(self.cache_bytes, |mib| (mib as usize) << 20), ..self }
+    }
+
+    /// How many workers are on moves whenever deadlines need them. Opponents can make every trace a
+    /// whole context long, and a challenger's checks keep half of its workers.
+    pub fn sure_workers(&self, side: Side) -> usize {
+        let workers = self.workers.count().get();
+        let workers = if side == Side::Challenger { workers.div_ceil(2) } else { workers };
+        let traces = self.hand_positions() / u64::from(self.manifest.context);
+        traces.clamp(1, workers as u64) as usize
     }
 
     /// How many positions of traces fill [`Self::hand_bytes`], at a row of the cache for each.

@@ -108,22 +108,28 @@ pub fn check_fitness(
     if *registered != (Manifest { floor, ..manifest(model, &registered.name) }) {
         return Err(Unfit::OtherModel);
     }
-    let output = 2.min(registered.context - 1);
-    let prompt = (TRIAL_NS / floor_speed(model.shape()).prefill_ns).clamp(8, 256) as u32;
-    let lengths = Lengths { prompt: prompt.min(registered.context - output), output };
-    let steps = Course::new(model.graph(), 2).most_steps(lengths);
-    let allowed = Duration::from_micros(floor.work(Side::Challenger, lengths, steps).0);
-
     let mut took = Duration::MAX;
+    let mut allowed = Duration::ZERO;
     for _ in 0..3 {
         let start = clock();
-        std::hint::black_box(trial(model, lengths, steps));
+        allowed = make_trial_move(model, registered);
         took = took.min(clock().saturating_sub(start));
         if took <= allowed {
             return Ok(allowed.div_duration_f64(took));
         }
     }
     Err(Unfit::TooSlow { took, allowed })
+}
+
+/// Makes one move from nothing on this thread, and says how long it takes at floor speed.
+/// `registered` must describe `model`.
+pub fn make_trial_move(model: &Arc<Model>, registered: &Manifest) -> Duration {
+    let output = 2.min(registered.context - 1);
+    let prompt = (TRIAL_NS / floor_speed(model.shape()).prefill_ns).clamp(8, 256) as u32;
+    let lengths = Lengths { prompt: prompt.min(registered.context - output), output };
+    let steps = Course::new(model.graph(), 2).most_steps(lengths);
+    std::hint::black_box(trial(model, lengths, steps));
+    Duration::from_micros(registered.floor.work(Side::Challenger, lengths, steps).0)
 }
 
 /// The costliest move of a game: a replay, and then all through the longest node of its last position.
@@ -149,9 +155,15 @@ fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) -> Vec<Root> {
 mod tests {
     use std::cell::Cell;
 
-    use tollgate_model::Weights;
+    use tollgate_model::{Engine, Kernels, Weights};
 
     use super::*;
+
+    #[test]
+    fn a_replay_can_be_left_after_the_batch_that_deadlines_allow_for() {
+        let engine = Engine::new(narrow(), Kernels::best(), 1);
+        assert!(engine.batch_positions() <= FloorSpeed::BATCH_POSITIONS as usize);
+    }
 
     /// A clock by which each trial takes `trial`.
     fn clock(trial: Duration) -> impl Fn() -> Duration {

@@ -55,7 +55,7 @@ pub enum Decline {
         /// When to send it again.
         retry_after_ms: u32,
     },
-    /// The server is full, is defending its answers, is short of stake or cannot reach the judge.
+    /// The server is full or at its cap, is defending, is short of stake or cannot reach the judge.
     #[error("the server is busy; try again in {retry_after_ms} ms")]
     Busy {
         /// When to send it again.

@@ -12,7 +12,9 @@ use crate::Work;
 ///
 /// It is a promise that the judge holds the party to, and never checks. A higher speed lets a server
 /// have more answers pending, and shortens the party's deadlines in the same proportion.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Speed(NonZeroU32);
 
 impl Speed {

@@ -34,6 +34,7 @@ const REFILL_RATIO: u64 = 100;
 
 /// One party's time, over all its games.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(crate) struct Clock {
     pub owed_moves: u64,
     backlog: Backlog,
@@ -46,6 +47,7 @@ pub(crate) struct Clock {
 /// What the moves that a party owes come to. The sums are wider than [`Work`], because opponents
 /// choose how many moves are owed.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(crate) struct Backlog {
     pub computing_us: u128,
     pub delivery_us: u128,
@@ -55,6 +57,7 @@ pub(crate) struct Backlog {
 
 /// The cut-off that can still be survived. It starts out whole.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(crate) struct Allowance {
     /// How much of it was missing at `spent_at`.
     spent_ms: u64,
@@ -63,6 +66,7 @@ pub(crate) struct Allowance {
 
 /// A move that a party owes. Once fixed, its deadline never changes.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(crate) struct Debt {
     pub deadline: LogTime,
     pub effort: Effort,
@@ -146,6 +150,9 @@ impl Clock {
 pub(crate) fn narrow(us: u128) -> Work {
     Work(us.try_into().unwrap_or(u64::MAX))
 }
+
+#[cfg(test)]
+mod model;
 
 #[cfg(test)]
 mod tests {

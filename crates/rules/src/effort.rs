@@ -9,6 +9,7 @@ pub(crate) const FRAMING_BYTES: usize = 28;
 
 /// What one move takes. A faster party computes it sooner, but cannot deliver it sooner.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
 pub(crate) struct Effort {
     /// At floor speed, with nothing cached.
     pub computing: Work,

@@ -137,7 +137,7 @@ impl<S: Store> Court<S> {
                 return Err(Refusal::OutOfTurn);
             }
         };
-        if roots.len() + 1 != self.course(dispute.answer.model).segments(interval).into() {
+        if roots.len() + 1 != usize::from(self.course(dispute.answer.model).segments(interval)) {
             return Err(Refusal::malformed("a dissection has one root for each cut"));
         }
         if let Some(standby) = standby.filter(|_| dispute.cover != Cover::TakenOver) {

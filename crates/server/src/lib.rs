@@ -6,6 +6,7 @@
 //! transcript, from which an advocate can re-execute any state.
 
 mod batcher;
+mod capacity;
 mod estimate;
 mod exposure;
 mod filing;
@@ -16,6 +17,7 @@ mod sale;
 mod server;
 
 pub use batcher::Batcher;
+pub use capacity::Full;
 pub use filing::Filing;
 pub use outbox::{FileOutbox, Outbox};
 pub use provider::Provider;

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
-use tollgate_client::{Client, Party};
-use tollgate_protocol::{Credits, Identity, Offer, Refusal, Speed, Tariff};
+use tollgate_client::Party;
+use tollgate_protocol::{Credits, Identity, Offer, Refusal, Tariff};
 
-use crate::OpenError;
+use crate::capacity::Capacity;
 use crate::estimate::Estimate;
+use crate::{Config, OpenError};
 
 /// How soon an offer that the judge has refused is posted again.
 const RETRY: Duration = Duration::from_secs(10);
@@ -30,10 +31,9 @@ pub struct Provider {
 pub(crate) struct OpenProvider {
     pub identity: Identity,
     pub tariff: Tariff,
-    /// What it had declared when it opened. Any later speed makes its collateral less.
-    pub speed: Speed,
     pub party: Party,
     pub stake: Mutex<Estimate>,
+    pub capacity: Capacity,
     renewals: JoinHandle<()>,
 }
 
@@ -44,12 +44,13 @@ impl Drop for OpenProvider {
 }
 
 impl Provider {
-    /// Stakes and offers, unless an earlier start has done so, and keeps the offer from expiring.
+    /// Stakes, declares and offers, unless an earlier start has done so, and keeps the offer from expiring.
     pub(crate) async fn open(
         self,
-        client: &Client,
+        config: &Config,
         offer: Offer,
     ) -> Result<OpenProvider, OpenError> {
+        let client = &config.client;
         let key = self.identity.key();
         let view = client.account(key).await.ok_or(OpenError::NoAccount(key))?;
         let (funds, party) = (view.funds, client.party(self.identity.clone()));
@@ -60,6 +61,8 @@ impl Provider {
         if top_up > Credits::ZERO {
             refused(party.stake(funds.total_staked + top_up).await)?;
         }
+        let capacity =
+            Capacity::open(party.clone(), config.advocate.clone(), config.limits.speeds).await;
         let is_new = view.offer.as_ref() != Some(&offer);
         if is_new {
             refused(party.offer(Some(offer.clone())).await)?;
@@ -69,9 +72,9 @@ impl Provider {
         Ok(OpenProvider {
             identity: self.identity,
             tariff: self.tariff,
-            speed: view.speed,
             party,
             stake: stake.into(),
+            capacity,
             renewals,
         })
     }

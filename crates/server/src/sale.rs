@@ -22,8 +22,8 @@ use crate::{Finished, Job, Progress};
 
 pub const BUSY: Decline = Decline::Busy { retry_after_ms: 250 };
 
-/// Stake comes free only as answers are settled.
-const SHORT_OF_STAKE: Decline = Decline::Busy { retry_after_ms: 5000 };
+/// Stake, and room under the cap, come free only as answers are settled.
+const TOO_MUCH_PENDING: Decline = Decline::Busy { retry_after_ms: 5000 };
 /// The log time that an order must leave for its claim to reach the judge.
 const FILING_MS: u64 = 10_000;
 /// How long an order waits for the advocate to catch up.
@@ -73,7 +73,7 @@ impl Sale {
         let _ = funded.send(());
 
         let mut cost = Cost::default();
-        let result = self.serve_on_trust(self.collateral(longest), &mut cost).await;
+        let result = self.serve_on_trust(longest, &mut cost).await;
         self.shared.exposures.lock().release(risk, cost.price, cost.unpaid_tokens, Instant::now());
         result
     }
@@ -81,7 +81,7 @@ impl Sale {
     /// No stake is set aside until the order is known to be one that can be claimed.
     async fn serve_on_trust(
         &self,
-        collateral: Credits,
+        longest: Lengths,
         cost: &mut Cost,
     ) -> Result<Signed<Receipt>, Decline> {
         // Defence comes first: a forfeit costs a hundred times what a sale earns.
@@ -91,9 +91,16 @@ impl Sale {
             cost.unpaid_tokens = SPENT_NONCE_TOKENS;
             return Err(Refusal::Superseded { by: earlier.receipt.id }.into());
         }
+        let load = |lengths| self.shared.config.manifest.worst_move(Side::Server, lengths);
+        let reservation = timeout(JUDGE_PATIENCE, self.provider().capacity.reserve(load(longest)));
+        let reservation = reservation.await.map_err(|_| BUSY)?.map_err(|_| TOO_MUCH_PENDING)?;
+        let collateral = self.collateral(longest);
         self.reserve_collateral(collateral).await?;
         let result = self.run_and_claim(cost).await;
         self.provider().stake.lock().release(collateral, cost.collateral);
+        if let Ok(receipt) = &result {
+            reservation.claim(load(Lengths { output: receipt.body.output_len, ..longest }));
+        }
         result
     }
 
@@ -134,7 +141,7 @@ impl Sale {
         }
         let mut stake = stake.lock();
         if !stake.covers(collateral) {
-            return Err(SHORT_OF_STAKE);
+            return Err(TOO_MUCH_PENDING);
         }
         stake.reserve(collateral);
         Ok(())
@@ -162,6 +169,7 @@ impl Sale {
             Err(Refusal::Unfunded { fund: Fund::Stake, .. } | Refusal::NotBonded { .. }) => {
                 self.provider().stake.lock().doubt();
             }
+            Err(Refusal::OverCap { .. }) => self.provider().capacity.doubt(),
             Err(Refusal::Unfunded { fund: Fund::Balance, .. }) => {
                 cost.unpaid_tokens = BAD_FAITH * tokens;
             }
@@ -255,7 +263,7 @@ impl Sale {
             terms,
             &config.manifest,
             lengths,
-            self.provider().speed,
+            self.provider().capacity.declared(),
         );
         quote.collateral(self.order.body.tariff.price(lengths))
     }

@@ -9,24 +9,28 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
-use tollgate_advocate::{Advocate, Defence};
+use tollgate_advocate::{Advocate, Defence, Speeds};
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, Refusal, Signed, Terms, Token,
+    AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, Refusal, Signed, Speed, Terms,
+    Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
+use crate::capacity::FULL_FOR;
 use crate::exposure::Exposures;
 use crate::filing::refile;
 use crate::provider::OpenProvider;
 use crate::sale::{BUSY, Sale};
-use crate::{Filing, Outbox, Provider, Runner};
+use crate::{Filing, Full, Outbox, Provider, Runner};
 
 const PROVIDERS_OPENED_AT_ONCE: usize = 256;
 /// For strangers, and as many for customers. The port lets no more orders than this be checked at once.
 const QUERIES_AT_ONCE: usize = MAX_CHECKS;
 const HOUSEKEEPING: Duration = Duration::from_secs(10);
+/// A full server spends at most one part in so many of its time on measuring itself.
+const REST_PER_MEASUREMENT: u32 = 50;
 
 /// All that a server is made of.
 pub struct Config {
@@ -55,6 +59,8 @@ pub struct Limits {
     pub sales: usize,
     /// The most tokens that one user gets on trust, counting each order at its length limit.
     pub unclaimed_tokens: u64,
+    /// What each provider may declare, and so how much it may have pending.
+    pub speeds: Speeds,
 }
 
 /// Why a server cannot open.
@@ -107,9 +113,13 @@ pub(crate) struct Shared {
 }
 
 impl Limits {
-    /// Limits under which one user can have dozens of the longest orders under way.
+    /// Limits under which one user can have dozens of the longest orders under way, at the floor speed.
     pub fn for_model(manifest: &Manifest) -> Self {
-        Self { sales: 32_768, unclaimed_tokens: 64 * u64::from(manifest.context) }
+        Self {
+            sales: 32_768,
+            unclaimed_tokens: 64 * u64::from(manifest.context),
+            speeds: Speeds::exactly(Speed::FLOOR),
+        }
     }
 }
 
@@ -120,7 +130,7 @@ impl Server {
             let (name, endpoint) = (provider.name.clone(), config.endpoint.clone());
             let offer =
                 Offer { name, endpoint, model: config.manifest.root(), tariff: provider.tariff };
-            Ok((provider.identity.key(), provider.open(&config.client, offer).await?))
+            Ok((provider.identity.key(), provider.open(&config, offer).await?))
         };
         let providers =
             stream::iter(providers).map(open).buffered(PROVIDERS_OPENED_AT_ONCE).try_collect();
@@ -147,7 +157,27 @@ impl Server {
         self.0.sales.borrow().len()
     }
 
-    /// Waits until there are none.
+    /// Why a provider has just turned an order away for the judge's cap, if one has.
+    pub fn why_full(&self) -> Option<Full> {
+        self.0.providers.values().find_map(|provider| provider.capacity.why_full())
+    }
+
+    /// Has `measure` say again what the providers may declare, whenever that has held one back. An
+    /// earlier measurement may have been made while the machine was busy. It never returns.
+    pub async fn remeasure_when_full(self, measure: impl Fn() -> Speeds + Clone + Send + 'static) {
+        loop {
+            while self.why_full().is_none() {
+                tokio::time::sleep(FULL_FOR / 2).await;
+            }
+            self.0.config.advocate.idle().await;
+            let start = Instant::now();
+            let Ok(speeds) = tokio::task::spawn_blocking(measure.clone()).await else { continue };
+            self.0.providers.values().for_each(|it| *it.capacity.speeds.lock() = speeds);
+            tokio::time::sleep(start.elapsed() * REST_PER_MEASUREMENT).await;
+        }
+    }
+
+    /// Waits until no order is under way.
     pub async fn drained(&self) {
         let _ = self.0.sales.subscribe().wait_for(BTreeMap::is_empty).await;
     }

@@ -98,6 +98,11 @@ impl Account {
         probes.gauge("full_allowance_seconds", "An unspent allowance", move || seconds(full_ms));
         let allowance = self.level(move |reading| seconds(reading.view.allowance_ms));
         probes.gauge("allowance_seconds", "The cut-off that it could still survive", allowance);
+        let speed = self.level(|reading| reading.view.speed.floors() as f64);
+        probes.gauge("declared_speed", "What its deadlines are set for, in floor speeds", speed);
+        let settings = self.settings();
+        let needed = self.level(move |it| settings.least_speed(it.view.load).floors() as f64);
+        probes.gauge("needed_speed", "The least that holds its load within the horizon", needed);
         let left = self.level(move |reading| {
             reading.deadline.map_or(f64::INFINITY, |deadline| seconds(deadline.since(client.now())))
         });

@@ -153,7 +153,12 @@ impl Args {
             return Ok(Venue::Elsewhere { cluster, operator, listen });
         }
         let retention_ms = self.retention.as_millis().try_into()?;
-        let settings = Settings { arity: self.arity, retention_ms, ..Settings::default() };
+        let settings = Settings {
+            arity: self.arity,
+            retention_ms,
+            horizon_ms: Settings::NO_HORIZON_MS,
+            ..Settings::default()
+        };
         Ok(Venue::Here { dir, cores: Cores::reserve(self.judge_cores), settings })
     }
 }

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod lies;
+mod outlook;
 mod plays;
 mod table;
 mod transcripts;

@@ -19,7 +19,7 @@ pub(crate) struct Hands {
     most_positions: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct HandNo(usize);
 
 #[derive(Clone, Copy)]
@@ -54,6 +54,10 @@ impl Hands {
 
     pub(super) fn set_urgency(&mut self, no: HandNo, urgency: Urgency) {
         self.hands[no.0].as_mut().expect("the job is in hand").urgency = urgency;
+    }
+
+    pub(super) fn urgency(&self, no: HandNo) -> Urgency {
+        self.hands[no.0].expect("the job is in hand").urgency
     }
 
     /// Whether a worker is on a move that the deadline of a `waiting` one allows for.

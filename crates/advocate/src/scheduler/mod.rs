@@ -9,6 +9,11 @@
 //! and every game would last as long as the storm. Deadlines are set for one slow processor. So moves
 //! are taken by urgency only as fast as that one would take them; beyond that, games that have been
 //! begun go first, and only so many are begun at a time.
+//!
+//! A party that has declared more than the floor speed needs more than one worker, and its processor
+//! is that much faster. Once the moves fall behind it, every worker turns to the most urgent one, even
+//! if that means replaying an answer that another worker has in hand. Without that, challengers who
+//! scatter over one answer would hold the party to the speed of one thread.
 
 mod hands;
 mod pace;
@@ -20,7 +25,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustc_hash::FxHashMap;
 use tollgate_player::{Line, Trace};
-use tollgate_protocol::{AnswerNo, Duty, FloorSpeed, Interval, LogTime, SequenceNo, Transcript};
+use tollgate_protocol::{
+    AnswerNo, Duty, FloorSpeed, Interval, LogTime, SequenceNo, Speed, Transcript,
+};
 
 pub(crate) use self::hands::Hands;
 use self::hands::{Hand, HandNo};
@@ -37,6 +44,8 @@ pub(crate) struct Scheduler {
     /// Those that have not been worked on, and those that have.
     fresh: BTreeSet<Candidate>,
     begun: BTreeSet<Candidate>,
+    /// Those that a worker has in hand, and that have further duties.
+    occupied: BTreeSet<Candidate>,
     pace: Pace,
     hands: Hands,
     cache: Cache,
@@ -48,15 +57,21 @@ struct Entry {
     transcript: Option<Arc<Transcript>>,
     /// In order of [`rank`]. Nearly always there is one at most, for which a map would be large.
     duties: VecDeque<(Line, Duty)>,
-    /// Its urgency in `fresh` or `begun`, if it is there.
+    /// Its urgency in `fresh`, `begun` or `occupied`, if it is there.
     listed_at: Option<Urgency>,
     begun_at: Option<LogTime>,
-    /// The duty that a worker has.
-    in_hand: Option<(HandNo, (Line, Duty))>,
+    in_hand: Vec<InHand>,
+}
+
+/// A duty that a worker has.
+struct InHand {
+    hand: HandNo,
+    line: Line,
+    duty: Duty,
     is_abandoned: Arc<AtomicBool>,
 }
 
-/// One move to work out. Its worker has the answer's trace to itself.
+/// One move to work out. Its worker has a trace of the answer to itself.
 pub(crate) struct Job {
     pub line: Line,
     pub duty: Duty,
@@ -75,6 +90,12 @@ impl Entry {
     }
 }
 
+impl InHand {
+    fn abandon(self) {
+        self.is_abandoned.store(true, Ordering::Relaxed);
+    }
+}
+
 impl Job {
     /// Whether nobody needs the move any more.
     fn is_abandoned(&self) -> bool {
@@ -84,9 +105,9 @@ impl Job {
 
 impl Scheduler {
     pub fn new(hands: Hands, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
-        let (entries, fresh, begun, stats) = Default::default();
+        let (entries, fresh, begun, occupied, stats) = Default::default();
         let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
-        Self { entries, fresh, begun, pace, hands, cache, stats }
+        Self { entries, fresh, begun, occupied, pace, hands, cache, stats }
     }
 
     pub fn stats(&self) -> Stats {
@@ -94,7 +115,14 @@ impl Scheduler {
     }
 
     pub fn handle_time(&mut self, now: LogTime) {
-        self.pace.handle_time(now, self.most_urgent().is_none());
+        self.pace.handle_time(now, self.most_urgent().is_none() && self.occupied.is_empty());
+    }
+
+    pub fn keep_up_with(&mut self, speed: Speed) {
+        self.pace.keep_up_with(speed);
+        for answer in Vec::from_iter(self.entries.keys().copied()) {
+            self.relist(answer);
+        }
     }
 
     pub fn has_job(&self) -> bool {
@@ -118,7 +146,9 @@ impl Scheduler {
     pub fn promote(&mut self, line: Line, answer: AnswerNo, interval: Interval, to: SequenceNo) {
         let Some(entry) = self.entries.get_mut(&answer) else { return };
         let is_it = |it: &(Line, Duty)| (it.0, it.1.interval) == (line, interval);
-        if let Some((hand, (_, duty))) = entry.in_hand.as_mut().filter(|(_, it)| is_it(it)) {
+        let held =
+            entry.in_hand.iter_mut().find(|it| (it.line, it.duty.interval) == (line, interval));
+        if let Some(InHand { hand, duty, .. }) = held {
             duty.sequence = Some(to);
             self.hands.set_urgency(*hand, Urgency::of(duty));
         } else if let Some(index) = entry.duties.iter().position(is_it)
@@ -136,9 +166,7 @@ impl Scheduler {
         let before = entry.duties.len();
         entry.duties.retain(|(_, duty)| duty.interval != interval);
         self.stats.backlog -= before - entry.duties.len();
-        if entry.in_hand.take_if(|(_, (_, duty))| duty.interval == interval).is_some() {
-            std::mem::take(&mut entry.is_abandoned).store(true, Ordering::Relaxed);
-        }
+        entry.in_hand.extract_if(.., |it| it.duty.interval == interval).for_each(InHand::abandon);
         self.relist(answer);
     }
 
@@ -168,7 +196,7 @@ impl Scheduler {
     pub fn abandon(&mut self, answer: AnswerNo) -> Option<Box<dyn Trace>> {
         self.unlist(answer);
         if let Some(entry) = self.entries.remove(&answer) {
-            entry.is_abandoned.store(true, Ordering::Relaxed);
+            entry.in_hand.into_iter().for_each(InHand::abandon);
             if let Some(begun_at) = entry.begun_at {
                 self.pace.end(answer, begun_at);
             }
@@ -190,14 +218,22 @@ impl Scheduler {
         self.unlist(answer);
         let entry = self.entries.get_mut(&answer)?;
         let (line, duty) = entry.duties.pop_front()?;
-        let (transcript, is_abandoned) = (entry.transcript.clone()?, entry.is_abandoned.clone());
+        let transcript = entry.transcript.clone()?;
+        let is_abandoned = Arc::<AtomicBool>::default();
         let hand =
             self.hands.take(Hand { urgency, lengths: transcript.lengths(), is_out_of_order });
-        entry.in_hand = Some((hand, (line, duty.clone())));
+        entry.in_hand.push(InHand {
+            hand,
+            line,
+            duty: duty.clone(),
+            is_abandoned: is_abandoned.clone(),
+        });
         entry.begun_at.get_or_insert_with(|| self.pace.begin(answer));
-        if self.pace.is_due() && urgency.is_owed() {
+        let is_first = self.occupied.first().is_none_or(|first| next < *first);
+        if self.pace.is_due() && urgency.is_owed() && is_first {
             self.pace.count(transcript.lengths());
         }
+        self.relist(answer);
 
         let (trace, form) = self.cache.take(answer).unzip();
         self.stats.replays += u64::from(form != Some(Form::Whole));
@@ -214,7 +250,13 @@ impl Scheduler {
     pub fn must_yield(&self, job: &Job) -> bool {
         let is_due = self.pace.is_due() || self.hands.is_lone();
         let is_in_the_way = self.hands.are_full() || (self.hands.are_all_taken() && is_due);
-        job.is_abandoned() || (!job.is_out_of_order && is_in_the_way && self.is_falling_behind())
+        let is_needed = self.pace.needs_all_workers()
+            && self
+                .most_urgent()
+                .is_some_and(|(waiting, _)| !waiting.can_wait_for(self.hands.urgency(job.hand)));
+        job.is_abandoned()
+            || is_needed
+            || (!job.is_out_of_order && is_in_the_way && self.is_falling_behind())
     }
 
     pub fn finish(&mut self, job: Job) {
@@ -235,19 +277,28 @@ impl Scheduler {
         self.stats.backlog -= 1;
         let answer = job.duty.answer;
         // An abandoned answer may have a new entry by now, which is not this job's.
-        if let Some(entry) = self.entries.get_mut(&answer).filter(|_| !job.is_abandoned()) {
-            if let Some((_, duty)) = entry.in_hand.take().filter(|_| is_unfinished) {
-                self.stats.backlog += usize::from(entry.insert(duty));
-            }
-            if let Some(trace) = job.trace {
-                self.cache.put(job.transcript, trace, Need::Likely);
-            }
-            self.relist(answer);
+        if job.is_abandoned() {
+            return;
         }
+        self.unlist(answer);
+        let Some(entry) = self.entries.get_mut(&answer) else { return };
+        let held = entry.in_hand.extract_if(.., |it| it.hand == job.hand).next();
+        if let Some(InHand { line, duty, .. }) = held.filter(|_| is_unfinished) {
+            self.stats.backlog += usize::from(entry.insert((line, duty)));
+        }
+        // Another worker may have left a trace of the same answer.
+        if let Some(trace) = job.trace
+            && (!is_unfinished || self.cache.transcript(answer).is_none())
+        {
+            self.cache.take(answer);
+            self.cache.put(job.transcript, trace, Need::Likely);
+        }
+        self.relist(answer);
     }
 
     fn most_urgent(&self) -> Option<Candidate> {
-        self.fresh.first().into_iter().chain(self.begun.first()).min().copied()
+        let occupied = self.occupied.first().filter(|_| self.pace.needs_all_workers());
+        [self.fresh.first(), self.begun.first(), occupied].into_iter().flatten().min().copied()
     }
 
     fn next(&self) -> Option<Candidate> {
@@ -268,6 +319,7 @@ impl Scheduler {
         {
             let list = if entry.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
             list.remove(&(urgency, answer));
+            self.occupied.remove(&(urgency, answer));
         }
     }
 
@@ -276,10 +328,14 @@ impl Scheduler {
         if let Some(entry) = self.entries.get_mut(&answer)
             && let Some((urgency, ..)) = entry.duties.front().map(rank)
             && entry.transcript.is_some()
-            && entry.in_hand.is_none()
+            && (entry.in_hand.is_empty() || self.pace.is_above_floor())
         {
             entry.listed_at = Some(urgency);
-            let list = if entry.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
+            let list = match entry.begun_at {
+                None => &mut self.fresh,
+                Some(_) if entry.in_hand.is_empty() => &mut self.begun,
+                Some(_) => &mut self.occupied,
+            };
             list.insert((urgency, answer));
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_protocol::{AnswerNo, FloorSpeed, Lengths, LogTime, Side};
+use tollgate_protocol::{AnswerNo, FloorSpeed, Lengths, LogTime, Side, Speed, Work};
 
 /// Few enough that each game is over before its followers have to move. Half as many left the judge
 /// waiting on round trips.
@@ -10,9 +10,10 @@ pub(super) const MOST_IN_PLAY: usize = 8192;
 
 pub(super) struct Pace {
     floor: FloorSpeed,
+    speed: Speed,
     window_ms: u64,
     now: LogTime,
-    /// When one processor at floor speed would have finished the moves that were taken as due.
+    /// When one processor at the declared speed would have finished the moves that were taken as due.
     due_at_us: u64,
     /// The answers in play, by when they were begun.
     in_play: BTreeSet<(LogTime, AnswerNo)>,
@@ -20,7 +21,30 @@ pub(super) struct Pace {
 
 impl Pace {
     pub fn new(floor: FloorSpeed, window_ms: u64) -> Self {
-        Self { floor, window_ms, now: LogTime(0), due_at_us: 0, in_play: BTreeSet::new() }
+        Self {
+            floor,
+            speed: Speed::FLOOR,
+            window_ms,
+            now: LogTime(0),
+            due_at_us: 0,
+            in_play: BTreeSet::new(),
+        }
+    }
+
+    /// It never slows down, since that could only ever save a few replays.
+    pub fn keep_up_with(&mut self, speed: Speed) {
+        self.speed = self.speed.max(speed);
+    }
+
+    /// Whether deadlines may be set for more than one worker.
+    pub fn is_above_floor(&self) -> bool {
+        self.speed > Speed::FLOOR
+    }
+
+    /// Whether deadlines need every worker now. The response window covers the wait for this.
+    pub fn needs_all_workers(&self) -> bool {
+        let grace_us = self.window_ms.saturating_mul(1000) / 8;
+        self.is_above_floor() && self.due_at_us.saturating_add(grace_us) <= self.now_us()
     }
 
     /// Time in which there was nothing to take leaves nothing to make up for.
@@ -44,7 +68,8 @@ impl Pace {
     /// allows for any move on its answer, and for little enough that a new one never waits long.
     pub fn count(&mut self, lengths: Lengths) {
         let work = self.floor.work(Side::Server, lengths, 0);
-        self.due_at_us += work.0.min(self.window_ms.saturating_mul(1000) / 20);
+        let most = Work(self.window_ms.saturating_mul(1000) / 20);
+        self.due_at_us += self.speed.time_for(work.min(most)).0;
     }
 
     /// A move has been put off, and its worker is to take the most urgent one.

@@ -324,3 +324,36 @@ fn a_withdrawn_move_gets_no_more_time_and_the_answers_other_moves_go_on() {
     scheduler.finish(job);
     assert_eq!((scheduler.has_job(), scheduler.stats().backlog), (false, 0));
 }
+
+#[test]
+fn workers_share_one_answer_only_when_its_moves_fall_behind_a_declared_speed() {
+    for (floors, workers_on_it) in [(1, 1), (4, 4)] {
+        let mut scheduler = scheduler(4, usize::MAX);
+        scheduler.keep_up_with(Speed::new(floors));
+        (1..=6).for_each(|deadline| owe(&mut scheduler, 1, deadline));
+        let mut jobs = vec![scheduler.take().unwrap()];
+        assert!(!scheduler.has_job(), "the trace in hand may yet serve all six");
+        scheduler.handle_time(LogTime(WINDOW_MS / 4));
+        jobs.extend((0..3).filter_map(|_| scheduler.take()));
+        assert_eq!(jobs.len(), workers_on_it);
+
+        jobs.into_iter().for_each(|job| scheduler.finish(Job { trace: Some(ballast()), ..job }));
+        assert_eq!(work_while_allowed(&mut scheduler).len(), 6 - workers_on_it);
+        assert_eq!((scheduler.stats().backlog, scheduler.cache.bytes() / TRACE_BYTES), (0, 1));
+    }
+}
+
+#[test]
+fn behind_a_declared_speed_every_worker_leaves_what_no_deadline_counts() {
+    for (floors, must_yield) in [(1, false), (2, true)] {
+        let mut scheduler = scheduler(2, usize::MAX);
+        scheduler.keep_up_with(Speed::new(floors));
+        expect_pick(&mut scheduler, 9, None);
+        let unowed = scheduler.take().unwrap();
+        (1..=2).for_each(|answer| expect_pick(&mut scheduler, answer, Some(answer)));
+        let counted = scheduler.take().unwrap();
+        scheduler.handle_time(LogTime(WINDOW_MS / 4));
+        assert_eq!(scheduler.must_yield(&unowed), must_yield);
+        assert!(!scheduler.must_yield(&counted));
+    }
+}

@@ -2,6 +2,7 @@
 
 mod api;
 mod buying;
+mod capacity;
 mod dawdling;
 mod freeloading;
 mod memory;

@@ -49,8 +49,11 @@ impl Sellers for Endpoints {
 
 impl Square {
     pub async fn open() -> Self {
+        Self::open_with(Settings { challenge_window_ms: 20_000, ..Settings::default() }).await
+    }
+
+    pub async fn open_with(settings: Settings) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let settings = Settings { challenge_window_ms: 20_000, ..Settings::default() };
         let judge = LocalJudge::start(dir.path(), settings, Terms::default()).unwrap();
         judge.ready().await;
         let (client, model) = (Client::connect(judge.cluster()), Arc::new(Model::tiny()));

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tokio::net::TcpListener;
 use tollgate_adversary::{Cheat, Forger};
-use tollgate_advocate::Advocate;
+use tollgate_advocate::{Advocate, Setup, Speeds};
 use tollgate_listener::Listener;
 use tollgate_player::{Honest, Vouching};
-use tollgate_protocol::Credits;
+use tollgate_protocol::{Credits, Settings, Side, Speed};
 use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
 
 use super::dam::Dam;
@@ -32,6 +32,8 @@ pub async fn start(
     let endpoint = stage.briefing.endpoint.clone().unwrap_or_else(|| format!("http://{address}"));
 
     let mut setup = stage.honest_setup();
+    let measure = measurer(stage, options.share, &setup);
+    let speeds = measure.as_ref().map_or_else(Speeds::least_admitted, |measure| measure());
     let batcher = Batcher::new(&stage.model, stage.manifest.floor, setup.workers.count());
     let mut runner: Arc<dyn Runner> = Arc::new(batcher);
     if let Some(cheat) = cheat {
@@ -61,7 +63,7 @@ pub async fn start(
         runner,
         advocate: advocate.clone(),
         outbox: Arc::new(FileOutbox::open(options.data.join("outbox"))?),
-        limits: Limits::for_model(&stage.manifest),
+        limits: Limits { speeds, ..Limits::for_model(&stage.manifest) },
         on_filing: Box::new(on_filing),
     };
     let provider = |(index, member): (usize, &Member)| Provider {
@@ -73,6 +75,9 @@ pub async fn start(
     };
     let server =
         Server::open(config, stage.members.iter().enumerate().map(provider).collect()).await?;
+    if let Some(measure) = measure {
+        tokio::spawn(server.clone().remeasure_when_full(measure));
+    }
     let orders = Listener::for_many(orders, ROOM_BYTES);
     tokio::spawn(tollgate_wire::market::serve(orders, Arc::new(server), std::future::pending()));
     Ok(Box::new(move || advocate.stats().replays))
@@ -89,4 +94,19 @@ pub fn start_standbys(stage: &Stage) -> Troupe {
     setup.strategy = Arc::new(Vouching(Honest(stage.model.clone())));
     let advocate = Advocate::stand_by(&stage.client, servers, setup);
     Box::new(move || advocate.stats().replays)
+}
+
+/// How honest servers learn what they may declare. Others, and any with no horizon, have no limit.
+fn measurer(
+    stage: &Stage,
+    share: Share,
+    setup: &Setup,
+) -> Option<impl Fn() -> Speeds + Clone + use<>> {
+    let cheats = matches!(share, Share::Storm(storm) if stage.plan.workload.storms[storm as usize].wrong > 0.0);
+    let is_capped = stage.client.genesis().settings.horizon_ms < Settings::NO_HORIZON_MS;
+    let (model, setup) = (stage.model.clone(), setup.clone());
+    // They share the process, so each declares no more than its load calls for.
+    let measure =
+        move || Speeds { opening: Speed::FLOOR, ..Speeds::measure(&model, &setup, Side::Server) };
+    (is_capped && !cheats).then_some(measure)
 }

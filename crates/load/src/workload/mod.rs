@@ -30,6 +30,8 @@ pub struct Workload {
     pub(crate) challenge_window_s: Seconds,
     pub(crate) response_window_s: Seconds,
     pub(crate) max_cutoff_s: Seconds,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) horizon_s: Option<Seconds>,
     pub(crate) limit_s: Seconds,
     #[serde(default)]
     pub(crate) storms: Vec<Storm>,
@@ -189,6 +191,7 @@ impl Workload {
             challenge_window_ms: ms(self.challenge_window_s),
             response_window_ms: ms(self.response_window_s),
             allowance_ms: ms(self.max_cutoff_s),
+            horizon_ms: self.horizon_s.map_or(settings.horizon_ms, ms),
             ..settings
         }
     }

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream};
 use tollgate_adversary::Mob;
 use tollgate_advocate::{Advocate, PartyNo};
 use tollgate_client::{News, Party};
-use tollgate_protocol::{AnswerNo, Batch, Event, Topics, Transcript, encode};
+use tollgate_protocol::{AnswerNo, Batch, Event, Side, Speed, Topics, Transcript, encode};
 use tollgate_watcher::{Config, Watcher};
 use tollgate_wire::{MIN_CREDIT, Submission};
 
@@ -26,7 +26,14 @@ impl Actor {
         let all = (0..parties.len() as u32).map(PartyNo);
         let identity = parties[0].identity().clone();
         let keys = Vec::from_iter(parties.iter().map(Party::key));
-        let advocate = Advocate::prosecute(&client, parties, setup);
+        let speed = self.speed(&setup, Side::Challenger);
+        let advocate = Advocate::prosecute(&client, parties.clone(), setup);
+        for party in parties.iter().filter(|_| speed > Speed::FLOOR) {
+            // It is refused only before the market is open, and is then tried again.
+            while advocate.declare(party, speed).await.is_err() {
+                sleep_ms(100).await;
+            }
+        }
         let (accuser, world) = (advocate.clone(), self.world.clone());
         let accuse = move |wrong: Arc<Transcript>| {
             for &key in &keys {
@@ -60,7 +67,9 @@ impl Actor {
             let News::Events { events, .. } = feed.next().await else { continue };
             for event in events {
                 let Event::Claimed(claim) = event else { continue };
-                for (no, party) in (0..).zip(&parties).filter(|_| luck.one_in(4)) {
+                for (no, party) in
+                    (0..).zip(&parties).filter(|_| scenario.is_siege() || luck.one_in(4))
+                {
                     mob.enrol(party.key(), claim.answer, luck.choose(&scenario.plays));
                     let window_ms = scenario.genesis.settings.challenge_window_ms;
                     let delay_ms = if luck.one_in(4) { luck.within(0..=window_ms) } else { 0 };

@@ -20,7 +20,7 @@ use tollgate_client::{Client, Party};
 use tollgate_judge::host::Cpu;
 use tollgate_judge::{Boot, Config, Host, Replica, Stopped};
 use tollgate_player::Honest;
-use tollgate_protocol::Side;
+use tollgate_protocol::{Side, Speed};
 
 use self::paced::Paced;
 use crate::scenario::{Attack, MODEL, PartyMachine};
@@ -123,18 +123,32 @@ impl Actor {
         (client.clone(), parties.collect())
     }
 
+    /// What an honest party with these means declares.
+    fn speed(&self, setup: &Setup, side: Side) -> Speed {
+        self.world
+            .scenario
+            .party_machine
+            .map_or(Speed::FLOOR, |it| it.speed(setup.sure_workers(side)))
+    }
+
     /// An honest advocate's means, once the judge has named the model. Some have no cache at all.
     async fn setup(&self, client: &Client) -> Setup {
         let manifest = client.models().await.pop().expect("the market is open");
         if let Some(machine) = self.world.scenario.party_machine
             && (Node::HONEST_PLAYERS.contains(&self.node) || self.node == Node::STANDBY)
         {
-            let PartyMachine { cores, percent, cache_bytes } = machine;
+            let PartyMachine { cores, percent, cache_bytes, .. } = machine;
             let side =
                 if Node::WATCHERS.contains(&self.node) { Side::Challenger } else { Side::Server };
             let strategy = Arc::new(Paced { floor: manifest.floor, side, percent });
             let workers = Arc::new(Cores::new(cores));
-            return Setup { workers, cache_bytes, ..Setup::new(manifest, strategy) };
+            // Not the host's memory, on which no run may depend.
+            return Setup {
+                workers,
+                cache_bytes,
+                hand_bytes: 1 << 30,
+                ..Setup::new(manifest, strategy)
+            };
         }
         Setup {
             workers: Processor::new(&self.world, self.node),

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use tollgate_client::{Client, Party};
 use tollgate_protocol::{
     Act, AnswerNo, AnswerRef, Claim, Contradiction, Duty, Excerpt, Lengths, LogTime, Order,
-    Receipt, Root, Sampling, Scope, Status, Task,
+    Receipt, Refusal, Root, Sampling, Scope, Status, Task,
 };
 use tollgate_vm::tokens_root;
 
@@ -119,7 +119,12 @@ impl Schemer {
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let claim = Claim::new(order, &manifest.image, &output, self.made_up_root());
-        let filed = self.server.claim(&claim, &prompt, &output).await;
+        let mut filed = self.server.claim(&claim, &prompt, &output).await;
+        while let Err(Refusal::OverCap { needed }) = filed {
+            // Another of its claims may have needed more meanwhile.
+            let _ = self.server.declare(needed).await;
+            filed = self.server.claim(&claim, &prompt, &output).await;
+        }
         let fail = |why: &_| {
             let story = &mut world.history.lock().story;
             story.fail(Promise::Progress, format!("the schemer cannot file a claim: {why}"));

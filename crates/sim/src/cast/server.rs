@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tollgate_adversary::{Assignment, Forger, Forgery};
-use tollgate_advocate::{Advocate, Workers};
-use tollgate_protocol::Identity;
+use tollgate_advocate::{Advocate, Speeds, Workers};
+use tollgate_protocol::{Identity, Side};
 use tollgate_server::{Config, Finished, Job, Limits, Progress, Provider, Runner, Server};
 
 use super::{Actor, sleep_ms};
@@ -17,7 +17,9 @@ impl Actor {
         let (Self { world, node, .. }, (client, parties)) = (&self, self.connect());
         let mut setup = self.setup(&client).await;
         let mut runner: Arc<dyn Runner> = Arc::new(Dripper(world.clone()));
+        let mut speeds = Speeds::exactly(self.speed(&setup, Side::Server));
         if *node == Node::CHEATER {
+            speeds = Speeds::least_admitted();
             let (cheat, workers) =
                 (world.scenario.cheat(), Arc::<dyn Workers>::clone(&setup.workers));
             setup = cheat.setup(setup);
@@ -32,7 +34,7 @@ impl Actor {
         }
         let config = Config {
             advocate,
-            limits: Limits::for_model(&manifest),
+            limits: Limits { speeds, ..Limits::for_model(&manifest) },
             endpoint: node.to_string(),
             outbox: Drive::new(world, *node),
             on_filing: Box::new(|_| {}),

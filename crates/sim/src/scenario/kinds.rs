@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::str::FromStr;
 
 use tollgate_adversary::Play;
-use tollgate_protocol::{Credits, FloorSpeed, Identity, Lengths, Side};
+use tollgate_protocol::{Credits, FloorSpeed, Identity, Lengths, Side, Speed};
 
 use super::scheme::DECOY_TOKENS;
 use super::{Attack, Flood, JudgeMachine, Rogue, Scenario, Scheme};
@@ -50,6 +50,15 @@ pub struct PartyMachine {
     /// How long a core takes, as a percentage of the time at floor speed.
     pub percent: u64,
     pub cache_bytes: usize,
+    /// Whether it declares all the speed that it has, and is besieged.
+    pub declares: bool,
+}
+
+impl PartyMachine {
+    /// What it declares, if deadlines can count on so many `workers`.
+    pub fn speed(self, workers: usize) -> Speed {
+        Speed::new(if self.declares { workers as u64 * 100 / self.percent } else { 1 })
+    }
 }
 
 impl Kind {
@@ -84,10 +93,13 @@ impl FromStr for Kind {
 impl Scenario {
     pub(super) fn tighten_deadlines(&mut self, luck: &Luck) {
         self.manifest.floor = SLOW_FLOOR;
+        // Deadlines allow for a batch at the end of the context, which must not be time to spare.
+        self.manifest.context = DECOY_TOKENS as u32;
         self.party_machine = Some(PartyMachine {
             cores: NonZeroUsize::MIN.saturating_add(luck.choose(&[0, 0, 0, 1, 3])),
             percent: luck.choose(&[100, 100, 100, 90, 50]),
             cache_bytes: luck.choose(&[0, 0, 0, 1 << 30]),
+            declares: false,
         });
         self.step_ms = 20;
         let settings = &mut self.genesis.settings;
@@ -120,6 +132,30 @@ impl Scenario {
             let spare = luck.choose(&[Credits::ZERO, Credits::ZERO, dearest.percent(50)]);
             self.genesis.terms.min_stake = self.watcher_stake - spare;
         }
+        let luck = Luck::new(self.seed, "speeds");
+        if luck.one_in(2) {
+            self.declare_speeds(&luck);
+        }
+    }
+
+    /// Honest parties have many slow cores, nothing cached, and no speed in hand. One key sells all the
+    /// right answers, and a larger mob scatters over each of them.
+    fn declare_speeds(&mut self, luck: &Luck) {
+        self.party_machine = Some(PartyMachine {
+            cores: NonZeroUsize::MIN.saturating_add(luck.choose(&[1, 3, 7, 7])),
+            percent: luck.choose(&[100, 100, 100, 50]),
+            cache_bytes: 0,
+            declares: true,
+        });
+        self.genesis.settings.horizon_ms = luck.choose(&[2000, 10_000]);
+        let server = self.identities(Node::SERVER)[0].key();
+        let listings = self.errands.iter_mut().flat_map(|errand| &mut errand.purchase.servers);
+        listings
+            .filter(|it| it.endpoint == Node::SERVER.to_string())
+            .for_each(|it| it.server = server);
+        self.plays = vec![Play::Scatter];
+        let member = |_| (Node::MOB, Identity::from_secret(luck.bytes()));
+        self.identities.extend((0..luck.within(0..=13)).map(member));
     }
 
     pub(super) fn overload_the_judge(&mut self, luck: &Luck) {

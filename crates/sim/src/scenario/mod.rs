@@ -170,6 +170,11 @@ impl Scenario {
         (AnswerId::of(cluster, user, purchase.nonce, self.manifest.root(), &task), task)
     }
 
+    /// Whether honest parties declare all their speed, and the whole mob challenges every answer.
+    pub fn is_siege(&self) -> bool {
+        self.party_machine.is_some_and(|machine| machine.declares)
+    }
+
     pub fn course(&self) -> Course<'_> {
         Course::new(&self.manifest.graph, self.genesis.settings.arity)
     }

@@ -31,6 +31,11 @@ pub struct Args {
     #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().allowance_ms))]
     allowance: humantime::Duration,
 
+    /// The most that a server's pending answers may take to replay at its declared speed. A shorter
+    /// one brings verdicts sooner, and lets servers sell less [default: twice the challenge window]
+    #[arg(long, value_name = "DURATION")]
+    horizon: Option<humantime::Duration>,
+
     /// The most log time that one commit adds; keep it above the time that a commit takes
     #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().max_tick_ms))]
     max_tick: humantime::Duration,
@@ -61,14 +66,16 @@ struct Replica {
 pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
     let cluster_file = Founding::cluster_path(dir);
     ensure!(!cluster_file.exists(), "{} holds a cluster already; use another --dir", dir.display());
+    let challenge_window_ms = args.challenge_window.as_millis().try_into()?;
+    let horizon_ms = args.horizon.map(|horizon| horizon.as_millis().try_into()).transpose()?;
     let settings = Settings {
         arity: args.arity,
-        challenge_window_ms: args.challenge_window.as_millis().try_into()?,
+        challenge_window_ms,
         response_window_ms: args.response_window.as_millis().try_into()?,
         allowance_ms: args.allowance.as_millis().try_into()?,
         max_tick_ms: args.max_tick.as_millis().try_into()?,
         retention_ms: args.retention.as_millis().try_into()?,
-        horizon_ms: Settings::default().horizon_ms,
+        horizon_ms: horizon_ms.unwrap_or(Settings::usual_horizon_ms(challenge_window_ms)),
     };
     let founding = tollgate_wire::found(args.hosts, settings, Terms::default())?;
     founding.write(dir)?;

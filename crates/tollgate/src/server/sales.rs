@@ -11,11 +11,11 @@ use anyhow::Context;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tokio::sync::watch;
-use tollgate_advocate::{Advocate, Defence, check_fitness};
+use tollgate_advocate::{Advocate, Defence, Speeds, check_fitness};
 use tollgate_client::Client;
 use tollgate_model::Model;
 use tollgate_node::{Probes, Stop, in_bulkhead};
-use tollgate_protocol::Manifest;
+use tollgate_protocol::{Manifest, Side};
 use tollgate_server::{Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
 use tollgate_wire::Directory;
 
@@ -56,8 +56,10 @@ impl Sales {
         let threads = std::thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD);
         let attempts = async {
             sales.wait_until_fit().await?;
+            let measurer = sales.clone();
+            let speeds = tokio::task::spawn_blocking(move || measurer.measure()).await?;
             loop {
-                let selling = sales.clone().sell(stop.clone());
+                let selling = sales.clone().sell(speeds, stop.clone());
                 let Err(error) = in_bulkhead("sales", threads, selling).await else {
                     return Ok(());
                 };
@@ -88,13 +90,20 @@ impl Sales {
         }
     }
 
+    fn measure(&self) -> Speeds {
+        let speeds @ Speeds { measured, most, .. } =
+            Speeds::measure(&self.model, self.advocate.setup(), Side::Server);
+        tracing::info!("measured {measured} times the floor speed, and declares at most {most}");
+        speeds
+    }
+
     fn stand_by(&self, why: String) {
         let why = format!("defending, but not selling: {why}");
         tracing::warn!("{why}");
         self.meters.server.send_modify(|server| *server = Err(why));
     }
 
-    async fn sell(self: Arc<Self>, stop: Stop) -> anyhow::Result<()> {
+    async fn sell(self: Arc<Self>, speeds: Speeds, stop: Stop) -> anyhow::Result<()> {
         let orders = tollgate_node::listen(self.listen)?;
         let outbox = FileOutbox::open(self.data.join("outbox"))
             .with_context(|| format!("cannot write in {}", self.data.display()))?;
@@ -105,7 +114,7 @@ impl Sales {
             runner: self.runner.clone(),
             advocate: self.advocate.clone(),
             outbox: Arc::new(outbox),
-            limits: Limits::for_model(&self.manifest),
+            limits: Limits { speeds, ..Limits::for_model(&self.manifest) },
             on_filing: self.meters.on_filing(),
         };
         let server = Server::open(config, vec![self.provider.clone()]).await?;
@@ -113,7 +122,10 @@ impl Sales {
         self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
         let key = self.provider.identity.key();
         tracing::info!(%key, model = self.manifest.name, address = %self.listen, "selling");
-        tollgate_wire::market::serve(orders, Arc::new(server.clone()), stop).await;
+        tokio::select! {
+            _ = tollgate_wire::market::serve(orders, Arc::new(server.clone()), stop) => {}
+            () = server.clone().remeasure_when_full(move || self.measure()) => {}
+        }
         server.drained().await;
         Ok(())
     }
@@ -137,7 +149,9 @@ impl Meters {
         });
         let server = meters.server.subscribe();
         probes.ready_when(move || {
-            server.borrow().as_ref().map_err(String::clone)?;
+            if let Some(why) = server.borrow().as_ref().map_err(String::clone)?.why_full() {
+                return Err(format!("defending, but not selling: {why}"));
+            }
             account.readiness()
         });
         meters

@@ -34,6 +34,10 @@ pub struct Wishes {
     /// The longest cut-off that a party survives [default: 30s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub allowance: Option<Duration>,
+    /// The most that a server's pending answers may take to replay at its declared speed
+    /// [default: twice the challenge window]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub horizon: Option<Duration>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,12 +52,14 @@ impl Wishes {
     /// The settings for a new cluster. The defaults are short enough to sit and watch.
     pub fn settings(&self) -> Settings {
         let (challenge_window_ms, response_window_ms, allowance_ms) = (60_000, 10_000, 30_000);
-        self.applied_to(Settings {
+        let settings = self.applied_to(Settings {
             challenge_window_ms,
             response_window_ms,
             allowance_ms,
             ..Settings::default()
-        })
+        });
+        let horizon_ms = Settings::usual_horizon_ms(settings.challenge_window_ms);
+        self.applied_to(Settings { horizon_ms, ..settings })
     }
 
     fn applied_to(&self, old: Settings) -> Settings {
@@ -64,6 +70,7 @@ impl Wishes {
             challenge_window_ms: ms(self.challenge_window, old.challenge_window_ms),
             response_window_ms: ms(self.response_window, old.response_window_ms),
             allowance_ms: ms(self.allowance, old.allowance_ms),
+            horizon_ms: ms(self.horizon, old.horizon_ms),
             ..old
         }
     }

@@ -8,9 +8,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Setup, Threads};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
+use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Setup, Speeds, Threads};
 use tollgate_catalog::ModelName;
-use tollgate_client::Client;
+use tollgate_client::{Client, Party};
 use tollgate_node::Probes;
 use tollgate_player::Honest;
 use tollgate_protocol::{Credits, Refusal, Side, Status, Transcript};
@@ -21,7 +23,7 @@ use self::bookmark::Bookmark;
 use crate::account::Account;
 use crate::link;
 use crate::obligations::Obligations;
-use crate::party::{fitness, load, stake};
+use crate::party::{RETRY, fitness, load, stake};
 
 /// What is kept out of the stake. At the default tariff a challenge locks about ten prices or more,
 /// so this has a refund for each.
@@ -106,8 +108,10 @@ async fn start(
     setup.notify = Arc::new(listener(bookmark.clone(), probes));
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
 
-    let headroom = fitness(&model, &manifest, probes).await?;
+    fitness(&model, &manifest, probes).await?;
     stake(&party, args.stake.map(Credits), REFUND_PERCENT, probes).await;
+    let speeds = block_in_place(|| Speeds::measure(&model, advocate.setup(), Side::Challenger));
+    adjust_speed(&party, &advocate, speeds).await;
     account.refresh();
 
     let (accuser, accused) = (advocate.clone(), bookmark.clone());
@@ -122,8 +126,31 @@ async fn start(
     let config = Config { identity, from, select, accuse: Arc::new(accuse) };
     let watcher = Watcher::start(&client, advocate.clone(), config);
     publish(probes, account, &watcher, &advocate);
-    tracing::info!(key = %party.key(), "watching, at {headroom:.1} times the floor speed");
+    tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
+    tokio::spawn(async move {
+        loop {
+            sleep(RETRY).await;
+            adjust_speed(&party, &advocate, speeds).await;
+        }
+    });
     Ok((obligations, async move { bookmark.follow(watcher.progress()).await }))
+}
+
+/// Declares what its games call for. It challenges whatever its speed: a lie must not go free.
+async fn adjust_speed(party: &Party, advocate: &Advocate<Prosecution>, speeds: Speeds) {
+    let Some(account) = party.client().account(party.key()).await else { return };
+    let needed = party.client().genesis().settings.least_speed(account.load);
+    let speed = speeds.choose(&account, needed);
+    if speed != account.speed
+        && let Err(refusal) = advocate.declare(party, speed).await
+    {
+        tracing::warn!("cannot declare a speed of {speed}: {refusal}");
+    } else if speed > speeds.measured {
+        let measured = speeds.measured;
+        tracing::warn!(
+            "its games are at risk: it is held to a speed of {speed}, and has {measured}"
+        );
+    }
 }
 
 fn listener(bookmark: Arc<Bookmark>, probes: &Probes) -> impl Fn(Notice) + use<> {

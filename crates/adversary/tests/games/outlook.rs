@@ -1,0 +1,170 @@
+//! 8,000 wrong answers of `7b-shape`, on the real rules in simulated time. No model is run: the
+//! cheater makes its roots up, and the challenger heads for the last step of the longest node.
+
+use std::collections::BTreeMap;
+
+use tollgate_model::Shape;
+use tollgate_player::outline;
+use tollgate_protocol::{
+    Act, AnswerNo, Claim, ClusterId, Course, Credits, Done, Event, Genesis, Identity, Interval,
+    Lengths, LogTime, Manifest, NodeIndex, Order, Refusal, Root, Sampling, Settings, Speed, Tariff,
+    Task, Terms,
+};
+use tollgate_rules::{MemoryStore, Outlook, Rules};
+use tollgate_vm::tokens_root;
+
+const HOUR_MS: u64 = 3_600_000;
+const ANSWERS: u64 = 8000;
+const LENGTHS: Lengths = Lengths { prompt: 1020, output: 129 };
+const CLUSTER: ClusterId = ClusterId([1; 32]);
+
+struct Storm {
+    rules: Rules<MemoryStore>,
+    settings: Settings,
+    manifest: Manifest,
+    server: Identity,
+    watcher: Identity,
+    speed: Speed,
+}
+
+impl Storm {
+    /// The server raises its speed only when the judge refuses a claim.
+    fn sell() -> Self {
+        let [operator, user, server, watcher] =
+            [1, 2, 3, 4].map(|n| Identity::from_secret([n; 32]));
+        let settings = Settings {
+            challenge_window_ms: HOUR_MS,
+            horizon_ms: 2 * HOUR_MS,
+            ..Settings::default()
+        };
+        let (key, terms) = (operator.key(), Terms::default());
+        let genesis = Genesis { cluster: CLUSTER, operator: key, judge: key, settings, terms };
+        let mut rules = Rules::open(MemoryStore::default(), &genesis).unwrap();
+        let manifest = outline(&Shape::LLAMA_2_7B, "7b-shape").unwrap();
+        rules.act(key, &Act::Register(Box::new(manifest.clone()))).unwrap();
+        for party in [&user, &server, &watcher] {
+            rules.act(key, &Act::Issue { to: party.key(), total: Credits(1 << 60) }).unwrap();
+            rules.act(party.key(), &Act::Stake { total: Credits(1 << 59) }).unwrap();
+        }
+
+        let prompt = vec![1; LENGTHS.prompt as usize];
+        let output = vec![2; LENGTHS.output as usize];
+        let task = Task {
+            prompt_len: LENGTHS.prompt,
+            prompt_root: tokens_root(&prompt),
+            sampling: Sampling::GREEDY,
+            stop: vec![],
+            max_tokens: LENGTHS.output,
+        };
+        let mut speed = Speed::FLOOR;
+        for nonce in 0..u128::from(ANSWERS) {
+            let order = Order {
+                nonce: nonce.to_le_bytes(),
+                server: server.key(),
+                model: manifest.root(),
+                task: task.clone(),
+                tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
+                expires_at: LogTime(1),
+            };
+            let order = user.sign(CLUSTER, order);
+            let claim = Claim::new(order, &manifest.image, &output, Root::from([0; 32]));
+            for piece in claim.pieces(&prompt, &output) {
+                if let Err(Refusal::OverCap { needed }) = rules.act(server.key(), &piece) {
+                    speed = needed;
+                    rules
+                        .act(server.key(), &Act::Declare { version: speed.floors(), speed })
+                        .unwrap();
+                    rules.act(server.key(), &piece).unwrap();
+                }
+            }
+        }
+        Self { rules, settings, manifest, server, watcher, speed }
+    }
+
+    /// The intervals that the server is asked to dissect, and the pick after each.
+    fn longest_path(&self) -> Vec<(Interval, u8)> {
+        let graph = &self.manifest.graph;
+        let course = Course::new(graph, self.settings.arity);
+        let nodes = (0..LENGTHS.positions() * graph.nodes_per_position()).map(NodeIndex);
+        let longest = nodes.max_by_key(|&node| graph.steps(node)).unwrap();
+        let mut path = vec![];
+        let mut interval = course.whole(LENGTHS);
+        while interval.lone_step().is_none() {
+            let is_before =
+                |&cut: &u32| matches!(interval, Interval::Steps { .. }) || cut <= longest.0;
+            let segment = course.cuts(interval).filter(is_before).count() as u8;
+            path.push((interval, segment));
+            interval = course.segment(interval, segment).unwrap();
+        }
+        path
+    }
+
+    /// When the last answer falls, if each gets at most so many `dissections`, at the last moment. It
+    /// never gets the last one, since the step proof would follow that at once.
+    fn last_verdict_ms(&mut self, dissections: usize) -> u64 {
+        let path = self.longest_path();
+        let course = Course::new(&self.manifest.graph, self.settings.arity);
+        for answer in (0..ANSWERS).map(AnswerNo) {
+            self.rules.act(self.watcher.key(), &Act::challenge(answer)).unwrap();
+        }
+        let mut due = BTreeMap::new();
+        let mut settled = 0;
+        loop {
+            for event in self.rules.events() {
+                settled += u64::from(matches!(event, Event::Settled { .. }));
+                if let Event::Demanded { answer, interval, deadline, .. } = event {
+                    let round = path.iter().position(|(at, _)| *at == interval).unwrap();
+                    due.extend(
+                        (round < dissections.min(path.len() - 1))
+                            .then_some(((deadline, answer), round)),
+                    );
+                }
+            }
+            let now = self.rules.now();
+            if settled == ANSWERS {
+                return now.0;
+            }
+            match due.first_entry() {
+                Some(first) if first.key().0 == now => {
+                    let ((_, answer), round) = first.remove_entry();
+                    let (interval, segment) = path[round];
+                    let roots = course.cuts(interval).map(|_| Root::from([9; 32])).collect();
+                    let dissection = Act::Dissect { answer, interval, roots };
+                    assert_eq!(self.rules.act(self.server.key(), &dissection), Ok(Done::Accepted));
+                    let pick = Act::Pick { answer, round: round as u8, segment };
+                    self.rules.act(self.watcher.key(), &pick).unwrap();
+                }
+                _ if self.rules.has_chores() => self.rules.tick(0),
+                first => self.rules.tick(first.map_or(u64::MAX, |first| first.key().0.since(now))),
+            }
+        }
+    }
+
+    /// Plays it, and holds the last verdict against the prediction and against a limit.
+    fn check(dissections: usize, predicted_ms: fn(Outlook) -> u64, most_hours: u64) {
+        let mut storm = Self::sell();
+        let outlook =
+            Outlook::new(&storm.settings, &storm.manifest, LENGTHS, ANSWERS, None).unwrap();
+        assert_eq!(outlook.speed, storm.speed);
+        let (took_ms, bound_ms) = (storm.last_verdict_ms(dissections), predicted_ms(outlook));
+        let hours = |ms| ms as f64 / HOUR_MS as f64;
+        println!(
+            "speed {}: {:.2} h, of at most {:.2}",
+            storm.speed,
+            hours(took_ms),
+            hours(bound_ms)
+        );
+        assert!((bound_ms / 100 * 95..=bound_ms).contains(&took_ms));
+        assert!(bound_ms <= most_hours * HOUR_MS);
+    }
+}
+
+#[test]
+fn a_silent_cheater_at_7b_loses_all_within_7_hours_as_predicted() {
+    Storm::check(0, |outlook| outlook.silent_ms, 7);
+}
+
+#[test]
+fn a_stalling_cheater_at_7b_loses_all_within_28_hours_as_predicted() {
+    Storm::check(usize::MAX, |outlook| outlook.stalling_ms, 28);
+}

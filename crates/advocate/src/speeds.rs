@@ -1,0 +1,74 @@
+//! What speed a party declares, so that its operator does not have to choose one.
+//!
+//! It measures itself, and never declares more than half of the result. It opens at half of that
+//! again, and raises its speed only when its load calls for it. So a measurement that comes out lower
+//! after a restart seldom falls short of what the party is already held to.
+
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tollgate_model::Model;
+use tollgate_player::make_trial_move;
+use tollgate_protocol::{AccountView, Side, Speed};
+
+use crate::{Setup, thread_time};
+
+/// Each thread makes moves for this long, and at least one.
+const TRIAL: Duration = Duration::from_millis(100);
+
+/// The speeds that a party is willing to declare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Speeds {
+    /// What it declares with no load.
+    pub opening: Speed,
+    /// The most that it declares.
+    pub most: Speed,
+    /// What it has by processor time, which a busy start cannot lower. It takes on nothing new while
+    /// it is held to more.
+    pub measured: Speed,
+}
+
+impl Speeds {
+    /// Those of a party that declares `speed` and has no more.
+    pub fn exactly(speed: Speed) -> Self {
+        Self { opening: speed, most: speed, measured: speed }
+    }
+
+    /// Those of a cheater, who wants the longest deadlines and does not mean to keep them.
+    pub fn least_admitted() -> Self {
+        Self { opening: Speed::FLOOR, ..Self::exactly(Speed::new(u64::MAX)) }
+    }
+
+    /// Times moves on all the threads that `side`'s deadlines can count on, at once and by the wall
+    /// clock, so that shared cores and shared memory count against it. It blocks meanwhile. The
+    /// machine must have passed [`check_fitness`](crate::check_fitness).
+    pub fn measure(model: &Arc<Model>, setup: &Setup, side: Side) -> Self {
+        let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let start = Instant::now();
+        let work = || {
+            let before = thread_time();
+            let mut done = make_trial_move(model, &setup.manifest);
+            while start.elapsed() < TRIAL {
+                done += make_trial_move(model, &setup.manifest);
+            }
+            (done, done.div_duration_f64(thread_time() - before))
+        };
+        let (done, floors): (Vec<Duration>, Vec<f64>) = thread::scope(|scope| {
+            let threads =
+                Vec::from_iter((0..setup.sure_workers(side).min(cores)).map(|_| scope.spawn(work)));
+            threads.into_iter().map(|thread| thread.join().expect("a trial does not panic")).unzip()
+        });
+        let together = done.iter().sum::<Duration>().div_duration_f64(start.elapsed()) as u64;
+        let measured = Speed::new(together.max(floors.iter().sum::<f64>() as u64));
+        Self { opening: Speed::new(together / 4), most: Speed::new(together / 2), measured }
+    }
+
+    /// What the owner of `account` should declare, if its load calls for `needed`.
+    pub fn choose(&self, account: &AccountView, needed: Speed) -> Speed {
+        let wanted = needed.clamp(self.opening, self.most);
+        let must_lower = account.speed > self.most && account.obligations.is_empty();
+        if must_lower { wanted } else { wanted.max(account.speed) }
+    }
+}

@@ -1,0 +1,82 @@
+//! A server under the judge's cap.
+
+use futures::future::join_all;
+use tollgate_advocate::Speeds;
+use tollgate_gateway::buyer::{Failure, Listing};
+use tollgate_protocol::{Decline, Lengths, Settings, Side, Speed};
+use tollgate_server::{Config, Full, Server};
+
+use crate::square::{OUTPUT_LEN, PLENTY, PROMPT, Square, purchase};
+
+const HORIZON_MS: u64 = 400;
+
+fn up_to(floors: u64) -> Speeds {
+    Speeds { opening: Speed::FLOOR, ..Speeds::exactly(Speed::new(floors)) }
+}
+
+async fn capped_square() -> Square {
+    Square::open_with(Settings { horizon_ms: HORIZON_MS, ..Settings::default() }).await
+}
+
+/// Buys until the server is full. Says how many answers that took, and why it is full.
+async fn fill(square: &Square, server: &Server, listing: &Listing) -> (u64, Full) {
+    let user = square.party(PLENTY).await;
+    let mut sold = 0;
+    loop {
+        match square.buyer.buy(purchase(&user, &[listing])).await {
+            Ok(_) => sold += 1,
+            Err(failure) => {
+                assert!(matches!(failure, Failure::Declined(Decline::Busy { .. })), "{failure}");
+                if let Some(why) = server.why_full() {
+                    return (sold, why);
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_raises_its_speed_as_it_sells_and_stops_before_the_cap_refuses_it() {
+    let square = capped_square().await;
+    let provider = square.provider("server").await;
+    let mut config = square.config(&provider);
+    config.limits.speeds = up_to(2);
+    config.on_filing = Box::new(|filing| assert!(filing.result.is_ok(), "a run was wasted"));
+    let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+    let listing = square.list("server", &provider.identity, server.clone());
+
+    let buyers = join_all((0..8).map(|_| fill(&square, &server, &listing))).await;
+    let sold: u64 = buyers.iter().map(|(sold, _)| sold).sum();
+    let lengths = Lengths { prompt: PROMPT.len() as u32, output: OUTPUT_LEN };
+    let room = 2 * HORIZON_MS * 1000 / square.manifest.worst_move(Side::Server, lengths).0;
+    // Each sale under way may have been counted twice.
+    assert!(sold > 0 && (room.saturating_sub(8)..=room).contains(&sold), "{sold} of {room}");
+    assert_eq!(buyers[0].1, Full::AtCap { needed: Speed::new(3), most: Speed::new(2) });
+
+    let user = square.party(PLENTY).await;
+    tokio::spawn(server.remeasure_when_full(|| up_to(3)));
+    while square.client.account(listing.server).await.unwrap().speed <= Speed::new(2) {
+        let _ = square.buyer.buy(purchase(&user, &[&listing])).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_a_slower_machine_a_server_lowers_its_speed_or_else_sells_nothing() {
+    let square = capped_square().await;
+    let (user, provider) = (square.party(PLENTY).await, square.provider("server").await);
+    let start = async |floors| {
+        let mut config: Config = square.config(&provider);
+        config.limits.speeds = Speeds::exactly(Speed::new(floors));
+        let server = Server::open(config, vec![provider.clone()]).await.unwrap();
+        let listing = square.list("server", &provider.identity, server.clone());
+        (square.client.account(listing.server).await.unwrap().speed.floors(), server, listing)
+    };
+    assert_eq!(start(90).await.0, 90);
+    let (declared, _, listing) = start(50).await;
+    assert_eq!(declared, 50);
+    square.buyer.buy(purchase(&user, &[&listing])).await.unwrap();
+
+    let (declared, server, listing) = start(49).await;
+    let slowed = Full::Slowed { declared: Speed::new(declared), measured: Speed::new(49) };
+    assert_eq!((declared, fill(&square, &server, &listing).await), (50, (0, slowed)));
+}

@@ -1,0 +1,222 @@
+//! A model check of the deadline rule, on the real [`Clock`].
+//!
+//! A party has declared one floor for each of its threads, and has no more. It caches nothing. An
+//! opponent chooses when moves come to be owed and how large they are, when idle threads take up other
+//! work, when the party crashes, and when it is cut off. There is no response window to hide an error.
+
+use stateright::{Checker, Model, Property};
+
+use super::*;
+
+/// The model's unit of time. A stretch of other work and a delivery take one each.
+const STEP_MS: u64 = 1000;
+const MOVE_STEPS: [u64; 2] = [1, 3];
+const MOVES: u8 = 4;
+/// No move is demanded after this step.
+const LAST_DEMAND: u64 = 4;
+const ALLOWANCE_STEPS: u64 = 2;
+
+const NEVER_LATE: &str = "no move is late";
+
+/// All but the first are mistakes, of the judge's or of the party's.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    Shipped,
+    NoStretch,
+    NoTimeForACrash,
+    LargestDivided,
+    DeliveryDivided,
+    /// The party works on one move at a time, as if all were on one answer with one trace.
+    OneThread,
+    NewestFirst,
+}
+
+struct Scope {
+    rule: Rule,
+    threads: u64,
+    delivery_steps: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct World {
+    now: LogTime,
+    clock: Clock,
+    /// In the order in which they were counted.
+    owed: Vec<Move>,
+    moves_left: u8,
+    cutoff_steps_left: u64,
+    can_crash: bool,
+    /// Threads that other work keeps for the coming step.
+    distracted: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Move {
+    debt: Debt,
+    steps: u64,
+    steps_done: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Demand { steps: u64 },
+    Distract,
+    Crash,
+    CutOff,
+    Step,
+}
+
+fn work(steps: u64) -> Work {
+    Work(steps * STEP_MS * 1000)
+}
+
+fn settings() -> Settings {
+    Settings {
+        response_window_ms: 0,
+        allowance_ms: ALLOWANCE_STEPS * STEP_MS,
+        ..Settings::default()
+    }
+}
+
+impl Move {
+    fn is_computed(&self) -> bool {
+        self.steps_done == self.steps
+    }
+
+    fn is_in_hand(&self) -> bool {
+        self.steps_done > 0 && !self.is_computed()
+    }
+}
+
+impl Scope {
+    fn demand(&self, world: &mut World, steps: u64) {
+        let mut effort = Effort { computing: work(steps), delivery: work(self.delivery_steps) };
+        if self.rule == Rule::DeliveryDivided {
+            effort.delivery = world.clock.speed.time_for(effort.delivery);
+        }
+        let stretch = work((self.rule != Rule::NoStretch).into());
+        let allowance = world.clock.allowance;
+        let mut debt = world.clock.owe(&settings(), world.now, effort, stretch, allowance);
+        let largest_ms = world.clock.backlog.largest.ms();
+        if self.rule == Rule::NoTimeForACrash {
+            debt.deadline.0 -= largest_ms;
+        } else if self.rule == Rule::LargestDivided {
+            debt.deadline.0 -= largest_ms - largest_ms / self.threads;
+        }
+        world.owed.push(Move { debt, steps, steps_done: 0 });
+        world.moves_left -= 1;
+    }
+
+    fn step(&self, world: &mut World) {
+        world.now = world.now.after(STEP_MS);
+        let on_the_wire = world.owed.iter().position(Move::is_computed);
+        let threads = if self.rule == Rule::OneThread { 1 } else { self.threads };
+        let threads = threads.saturating_sub(std::mem::take(&mut world.distracted));
+        let mut queue = Vec::from_iter(world.owed.iter_mut().filter(|it| !it.is_computed()));
+        if self.rule == Rule::NewestFirst {
+            queue.reverse();
+        }
+        queue.sort_by_key(|it| !it.is_in_hand());
+        queue.into_iter().take(threads as usize).for_each(|it| it.steps_done += 1);
+
+        for place in (0..world.owed.len()).rev() {
+            let Move { debt, .. } = world.owed[place];
+            let is_instant = self.delivery_steps == 0 && world.owed[place].is_computed();
+            if (is_instant || on_the_wire == Some(place)) && world.now <= debt.deadline {
+                world.clock.discharge(&settings(), world.now, debt);
+                world.owed.remove(place);
+            }
+        }
+    }
+}
+
+impl Model for Scope {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World {
+            now: LogTime(0),
+            clock: Clock { speed: Speed::new(self.threads), ..Clock::default() },
+            owed: vec![],
+            moves_left: MOVES,
+            cutoff_steps_left: ALLOWANCE_STEPS,
+            can_crash: true,
+            distracted: 0,
+        }]
+    }
+
+    fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        let can_demand = world.moves_left > 0 && world.now.0 <= LAST_DEMAND * STEP_MS;
+        if can_demand {
+            actions.extend(MOVE_STEPS.map(|steps| Action::Demand { steps }));
+            let busy = world.owed.iter().filter(|it| !it.is_computed()).count() as u64;
+            actions.extend((busy + world.distracted < self.threads).then_some(Action::Distract));
+        }
+        if !world.owed.is_empty() {
+            actions.extend(world.can_crash.then_some(Action::Crash));
+            actions.extend((world.cutoff_steps_left > 0).then_some(Action::CutOff));
+        }
+        let is_on_time = world.owed.iter().all(|it| world.now <= it.debt.deadline);
+        actions
+            .extend((is_on_time && (can_demand || !world.owed.is_empty())).then_some(Action::Step));
+    }
+
+    fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        let mut world = world.clone();
+        match action {
+            Action::Demand { steps } => self.demand(&mut world, steps),
+            Action::Distract => world.distracted += 1,
+            Action::Crash => {
+                world.can_crash = false;
+                world.distracted = 0;
+                // A move that waits for the wire is lost as well.
+                world.owed.iter_mut().for_each(|it| it.steps_done = 0);
+            }
+            Action::CutOff => {
+                world.cutoff_steps_left -= 1;
+                world.now = world.now.after(STEP_MS);
+            }
+            Action::Step => self.step(&mut world),
+        }
+        Some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![Property::always(NEVER_LATE, |_, world: &World| {
+            world.owed.iter().all(|it| world.now <= it.debt.deadline)
+        })]
+    }
+}
+
+/// The shortest way to a late move, if there is one.
+fn forfeit(rule: Rule, threads: u64, delivery_steps: u64) -> Option<Vec<Action>> {
+    let checker = Scope { rule, threads, delivery_steps }.checker().spawn_bfs().join();
+    println!("{rule:?}, {threads} threads: {} states", checker.unique_state_count());
+    checker.discovery(NEVER_LATE).map(|path| path.into_actions())
+}
+
+#[test]
+fn a_party_at_exactly_its_declared_speed_is_never_late() {
+    for threads in 1..=3 {
+        for delivery_steps in 0..=1 {
+            assert_eq!(forfeit(Rule::Shipped, threads, delivery_steps), None, "{threads} threads");
+        }
+    }
+}
+
+#[test]
+fn every_term_of_the_rule_is_needed_and_so_are_all_threads_and_the_order() {
+    let mistakes = [
+        (Rule::NoStretch, 1, 1),
+        (Rule::NoTimeForACrash, 2, 0),
+        (Rule::LargestDivided, 2, 0),
+        (Rule::DeliveryDivided, 3, 1),
+        (Rule::OneThread, 2, 0),
+        (Rule::NewestFirst, 2, 0),
+    ];
+    let missed = mistakes
+        .into_iter()
+        .filter(|&(rule, threads, steps)| forfeit(rule, threads, steps).is_none());
+    assert_eq!(Vec::from_iter(missed), []);
+}

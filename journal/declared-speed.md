@@ -1,0 +1,74 @@
+# Declared speed
+
+## The problem
+
+A deadline counted every owed move at the speed of one slow core. A cheater who hurries to lose hides that. One who goes silent on 8,000 answers at 7B was owed 58 days,
+and one who moves at the last moment 578 (computed). On `storm.json` the same plays took 137 s and 665 s (measured).
+
+Delay cannot be abolished, because a staller looks like an honest server under siege. But no server sells 8,000 such answers on one slow core.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A higher floor | Shuts out small machines, and a cheater with more answers is owed more again |
+| Shorten a server's other deadlines once one lie is proven | Its right answers fall (reasoned) |
+| Refuse challenges past some load | A cheater fills the quota with accomplices |
+| **A declared speed, and a cap on claims** | Chosen. To sell much, a server must have declared much, and its deadlines are set for what it declared |
+
+    deadline = now + window + stretch + (owed - largest) / speed + 2 * largest + delivery owed + allowance
+
+A party's *load* is one worst move for each pending answer and open game. The judge refuses a claim that would take it past the speed times the operator's *horizon*.
+A speed can be lowered only with nothing open. So `owed / speed` is at most the horizon while each answer has one move owed.
+
+## Why an honest party is never late
+
+Say that the party has *m* threads, each at least as fast as the floor, and that together they have its declared speed *v*. It starts moves in the order in which the judge counted them.
+Take a move of work *w* that is counted at time *t*, when the party owes *W* in all and no move is larger than *L*.
+
+1. Work that no deadline counts is left at its next break. So from *t* + `stretch` until our move starts, every thread is on a move that was owed at *t*.
+2. Those moves come to at most *W* - *w*, and are worked off at the rate *v*. So our move starts within (*W* - *w*) / *v* more.
+3. One thread makes it, in at most *w*. As *v* is at least 1, (*W* - *w*) / *v* + *w* is at most (*W* - *L*) / *v* + *L*.
+4. A crash loses what the threads have in hand, which is at most *L* of each one's time. That is the second *L*. What further crashes lose comes out of the allowance.
+5. Moves wait to be sent in the order of their urgency. Ours waits for no more than the delivery of all that was owed at *t*, which no speed shortens.
+6. A cut-off delays all this by its length, and the allowance is added whole. A late move takes from the allowance only as much as it was late by, so what is left covers what remains of the cut-off.
+
+A server goes by deadlines, since each answer has its own allowance. Of the moves that go before ours, take the one that was counted last. Its deadline counts them all, and is no later than ours.
+Raising a speed changes no deadline that is set, and step 2 holds for later ones because the party has the speed before it declares it.
+
+The response window covers what is left out: the time for news to arrive, the moves already sent, and the eighth of a window by which the scheduler lets moves fall behind before it calls in every thread.
+
+## The model check
+
+`rules/src/clock/model.rs` runs the real `Clock` under stateright, with no response window. The party has one to three threads, exactly its declared speed, and no cache. An opponent places four moves
+of two sizes, other work on idle threads, one crash, and cut-offs that use the whole allowance. @MODEL@
+
+It leaves out a server's allowance for each answer, a speed that rises in mid-game, and the real scheduler. The simulator has the first and the last.
+
+## What the formula asked of the scheduler
+
+The scheduler kept *one* worker on the most urgent move. That is all that the floor speed needs, and too little for any other. Reading it against the argument found three faults.
+
+- **One answer had one worker**, which owned its trace. Challengers who scatter over one answer then hold a party to one thread, while its deadlines are divided by all. Once moves fall behind, further workers now replay the same answer.
+- **Only one worker gave way** to an urgent move. Now all do, once moves fall behind.
+- **Memory and checks take threads.** Opponents can make every trace a whole context long, and a watcher's checks keep half of its workers. A party measures only the threads that are left (`Setup::sure_workers`).
+
+## What a party declares
+
+It times moves on all those threads at once, by the wall clock, and declares at most half of the result. It opens at a quarter, and raises that when its load calls for it. Opening at half would leave no room for
+a lower measurement after a restart. Opening at 1 would make a fast server dear to challenge. A server sets each order's load aside before it runs it, so the cap never refuses a finished run.
+
+At first a server measured itself only once. In the first run of `storm-stalling.json` the honest servers started on a machine with five times as many busy threads as cores, and could vouch for a speed of only 1.
+The busiest stopped selling, and the run could not end. A server now measures again whenever its limit holds it back.
+
+## Results
+
+@RESULTS@
+
+## What is left
+
+- **The horizon is still in every round.** A server that has just dissected an answer has its trace, so a prompt pick could be priced warm. But a server cannot keep 8,000 traces at 7B, and the rule above promises
+  no forfeit with nothing cached. This was not built.
+- Accomplices who scatter add moves that the cap does not count. They pay a fee for each.
+- A watcher measures itself only when it starts. `load` does not take a `backlog` under a horizon.
+- One key that plays on two models, or one process that plays for two keys, must have the sum of their speeds. Nothing checks that.
