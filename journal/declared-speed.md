@@ -41,7 +41,10 @@ The response window covers what is left out: the time for news to arrive, the mo
 ## The model check
 
 `rules/src/clock/model.rs` runs the real `Clock` under stateright, with no response window. The party has one to three threads, exactly its declared speed, and no cache. An opponent places four moves
-of two sizes, other work on idle threads, one crash, and cut-offs that use the whole allowance. @MODEL@
+of two sizes, other work on idle threads, one crash, and cut-offs that use the whole allowance. No move is late. The checker finds a forfeit for each of six mistakes: no stretch, no time for a crash, the largest move
+divided by the speed, delivery divided by it, a party that uses one thread, and one that takes the newest move first.
+
+Its first counterexample was other work that outlived a crash and so made a second stretch. The model now ends that work with the process, and the roles start their games before any other work.
 
 It leaves out a server's allowance for each answer, a speed that rises in mid-game, and the real scheduler. The simulator has the first and the last.
 
@@ -63,7 +66,20 @@ The busiest stopped selling, and the run could not end. A server now measures ag
 
 ## Results
 
-@RESULTS@
+| 8,000 `7b-shape` answers at the least speed admitted, 694; window 1 h, horizon 2 h, allowance 4 h | Before (computed) | Real rules, simulated time | `rules::Outlook` |
+|---|--:|--:|--:|
+| Silent | 58 d | 6.37 h | 6.37 h |
+| Last moment | 578 d | 27.68 h | 27.69 h |
+
+The challenger there moves at once. The test is `adversary/tests/games/outlook.rs`.
+
+On real processes, with a development build on a machine that had four to five times as many busy threads as cores, one run each:
+
+- `storm-silent.json`: verdict p99 77.7 s, which **misses the goal of 65**. The formula gives at most about 60 s from the demand that goes unanswered. The rest is presumably the prompt rounds before it, which that machine made slow.
+- `storm-stalling.json`: 7,996 of 8,000 had fallen 216 s after the challenges, against a goal of 220 for p99. That is from the progress lines, since this was the run that could not end.
+
+Half of the runs of `tollgate sim --kind deadlines` now have honest parties with 2 to 8 slow cores, no cache and all their speed declared, under a mob of up to 16 that scatters over every answer. No honest party
+forfeited in 300 runs of that kind. Such a mob on a *wrong* answer can outspend the reward, so that an honest watcher gets only part of its fees back. That limit was known, and these runs reach it often.
 
 ## What is left
 
