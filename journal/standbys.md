@@ -60,6 +60,23 @@ A standby lodges once for each move, so replayed acts change nothing. Its succes
 
 A standby signs an ordinary dissection, which is kept in the row that the server's would take. So a server without one pays a flag for each interval and for each dispute.
 
+## What was measured
+
+One run each, with the dev profile on one busy machine, so the times are rough. The servers had declared no more than the floor speed.
+
+| Run | Right answers of lost servers | Clearing time, p50 and max | One deadline |
+|---|---|---|---|
+| `lost-server.json` | 330, all final. The 30 wrong ones fell | 9.5 and 10.1 s | 9 s and the owed work |
+| `siege-to-lose.json`, with the server frozen for good at 43 s | 3,000 under 60,000 games, all final | 219 and 281 s | Up to 270 s, with 17,000 moves owed |
+
+So an answer clears in about one deadline. In the siege that is long, because the floor speed makes it so: the standby had lodged everything over 20 s before the first was due.
+
+An answer there has several moves lodged, and each waits for its own deadline. The judge could count them all at the takeover. By the deadlines in that run, the median answer
+would gain about 20 s and the last nothing, so it was not built.
+
+In 200 runs of `sim --kind standby`, 133 servers were lost and none of their answers fell. The rest had a lying standby. Two planted bugs are caught:
+`standby-counts-at-once` in the first run, and `restarted-standby-forgets` in the 25th.
+
 ## What is left
 
 - An overloaded judge guarantees a standby the rate of one party, while each of its servers' deadlines counts a rate of its own. The guide says to run one for each server that may be besieged.
