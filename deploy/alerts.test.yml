@@ -142,6 +142,8 @@ tests:
       - {series: 'tollgate_standby_uncovered_servers{instance="unnamed"}', values: 1+0x10}
       - {series: 'tollgate_standby_late_servers{instance="unnamed"}', values: 1+0x10}
       - {series: 'tollgate_disputed_answers{instance="unnamed"}', values: 0+0x10}
+      - {series: 'tollgate_standby_speed{instance="playing"}', values: 20+0x10}
+      - {series: 'tollgate_standby_needed_speed{instance="playing"}', values: 21+0x10}
       - {series: 'tollgate_standby_uncovered_servers{instance="playing"}', values: 0+0x10}
       - {series: 'tollgate_standby_late_servers{instance="playing"}', values: 1+0x10}
       - {series: 'tollgate_disputed_answers{instance="playing"}', values: 3+0x10}
@@ -151,3 +153,4 @@ tests:
         exp_samples:
           - {labels: '{alertname="StandbyCannotDefend"}', value: 1}
           - {labels: '{alertname="StandbyDefending"}', value: 1}
+          - {labels: '{alertname="StandbyTooSlow"}', value: 1}

@@ -73,6 +73,14 @@ groups:
           summary: "{{ $labels.instance }} could not defend {{ $value }} of its servers"
           action: Its log says which. Each must name it with --standby, and sell its model.
 
+      - alert: StandbyTooSlow
+        expr: tollgate_standby_speed < tollgate_standby_needed_speed
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slower than its servers together have declared"
+          action: Give it more cores, or fewer servers. It may be late if they are besieged and lost.
+
       - alert: StandbyDefending
         expr: tollgate_standby_late_servers > 0 and tollgate_disputed_answers > 0
         labels: {severity: page}

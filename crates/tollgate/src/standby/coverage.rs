@@ -20,20 +20,24 @@ struct Reading {
     gaps: Vec<String>,
     /// How many servers have used up over half of an allowance.
     late: usize,
+    /// The sum of their declared speeds, in floor speeds.
+    needed_speed: u64,
 }
 
 impl Coverage {
     /// Reads the accounts of `servers` every few seconds from now on, and publishes what they show.
     pub fn publish(probes: &Probes, standby: &Party, servers: Vec<PartyKey>, model: Root) -> Self {
         let (readings, reading) = watch::channel(None::<Reading>);
-        let level = |of: fn(&Reading) -> usize| {
+        let level = |of: fn(&Reading) -> f64| {
             let reading = reading.clone();
-            move || reading.borrow().as_ref().map_or(f64::NAN, |it| of(it) as f64)
+            move || reading.borrow().as_ref().map_or(f64::NAN, of)
         };
         let help = "Its servers that do not name it, or have answers on another model";
-        probes.gauge("standby_uncovered_servers", help, level(|it| it.gaps.len()));
+        probes.gauge("standby_uncovered_servers", help, level(|it| it.gaps.len() as f64));
         let help = "Its servers that have used up over half of an allowance";
-        probes.gauge("standby_late_servers", help, level(|it| it.late));
+        probes.gauge("standby_late_servers", help, level(|it| it.late as f64));
+        let help = "The sum of the speeds that its servers have declared, in floor speeds";
+        probes.gauge("standby_needed_speed", help, level(|it| it.needed_speed as f64));
         let standby = standby.clone();
         tokio::spawn(async move {
             loop {
@@ -68,7 +72,9 @@ async fn read(standby: &Party, servers: &[PartyKey], model: Root) -> Reading {
         Some(format!("server {server} has answers on model {}; run that model", other.model))
     };
     let half_ms = client.genesis().settings.allowance_ms / 2;
+    let speeds = accounts.iter().flatten().map(|account| account.speed.floors());
     Reading {
+        needed_speed: speeds.fold(0, u64::saturating_add),
         gaps: servers.iter().zip(&accounts).filter_map(gap).collect(),
         late: accounts.iter().flatten().filter(|account| account.allowance_ms < half_ms).count(),
     }

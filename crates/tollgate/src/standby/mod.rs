@@ -9,12 +9,13 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use tollgate_advocate::{Advocate, Setup, Threads};
+use tokio::task::block_in_place;
+use tollgate_advocate::{Advocate, Setup, Speeds, Threads};
 use tollgate_catalog::ModelName;
 use tollgate_client::Client;
 use tollgate_node::Probes;
 use tollgate_player::{Honest, Vouching};
-use tollgate_protocol::{Credits, PartyKey};
+use tollgate_protocol::{Credits, PartyKey, Side};
 use tollgate_wire::read_key;
 
 use self::coverage::Coverage;
@@ -83,12 +84,17 @@ async fn start(args: Args, probes: &Probes) -> anyhow::Result<impl Future<Output
     publish_defence(probes, &advocate);
     let coverage = Coverage::publish(probes, &party, servers, manifest.root());
 
-    let headroom = fitness(&model, &manifest, probes).await?;
+    fitness(&model, &manifest, probes).await?;
     // An overloaded judge makes time only for bonded parties.
     stake(&party, args.stake.map(Credits), 0, probes).await;
     account.refresh();
+    // Its own games would count against it.
+    advocate.idle().await;
+    let speed = block_in_place(|| Speeds::measure(&model, advocate.setup(), Side::Server)).measured;
+    let help = "What it has measured of itself, in floor speeds";
+    probes.gauge("standby_speed", help, move || speed.floors() as f64);
+    tracing::info!(key = %party.key(), "standing by, at {speed} times the floor speed");
     probes.ready_when(move || account.readiness().and_then(|()| coverage.readiness()));
-    tracing::info!(key = %party.key(), "standing by, at {headroom:.1} times the floor speed");
     Ok(async move {
         let _defending = advocate;
         pending().await

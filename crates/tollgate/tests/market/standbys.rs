@@ -45,6 +45,7 @@ fn every_right_answer_of_a_lost_server_becomes_final_though_its_standby_is_kille
     standby.wait_until("not named by server");
     name(&mut local, SERVER, key(&dir.join("standby.key")));
     standby.wait_until("ready");
+    assert!(level(&standby, "standby_speed").min(level(&standby, "standby_needed_speed")) >= 1.0);
 
     let hands = [(); 4].map(|()| Hand::join(&local));
     let ids = [(); 4].map(|()| local.buy(SERVER));
