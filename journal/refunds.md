@@ -36,6 +36,19 @@ leader and head count are gone. The finder is found in the pass that gives the b
 
 A contradiction now rewards the user only if no game is in play. Otherwise a cheater could still void every bounty, by way of a user of its own.
 
+## What was measured
+
+The storm without its backlog, once each, in a development build on a machine with five to seven times as many busy threads as cores. So only the ratios mean much.
+
+| The cheater | Refund p50, p99 | Verdict p50, p99 |
+|---|--:|--:|
+| hurries | 2.2 s, 5.9 s | 4.7 s, 6.7 s |
+| goes silent | 2.7 s, 4.4 s | 112 s, 178 s |
+
+The refund no longer depends on the cheater. **The goal of 1 s has not been shown.** We had guessed that a refund would take a small part of a prompt verdict's time, and at p99 it takes
+nine tenths. The likely cause is that all 50 watchers challenge in the order of the answers, so the last answer's first challenge comes behind nearly all 400,000. If each began at a place of its own,
+every answer would be challenged within the first tenth or so. That must not delay an answer whose window is about to close, and has not been tried.
+
 ## What is left
 
 A cheater that challenges its own lie first is its own finder, and halves its loss. Following earns nothing, so a second watcher's only motive is that the first may throw the game.
