@@ -76,10 +76,11 @@ The challenger there moves at once. The test is `adversary/tests/games/outlook.r
 On real processes, with a development build on a machine that had four to five times as many busy threads as cores, one run each:
 
 - `storm-silent.json`: verdict p99 77.7 s, which **misses the goal of 65**. The formula gives at most about 60 s from the demand that goes unanswered. The rest is presumably the prompt rounds before it, which that machine made slow.
-- `storm-stalling.json`: 7,996 of 8,000 had fallen 216 s after the challenges, against a goal of 220 for p99. That is from the progress lines, since this was the run that could not end.
+- `storm-stalling.json`: verdict p99 197.9 s and at most 217.1, against a goal of 220. An earlier run could not end (above), and another was stopped because the machine was far busier still.
+- `siege-capped.json`: no forfeit in 60,000 games, and clearing p99 52.3 s.
 
 Half of the runs of `tollgate sim --kind deadlines` now have honest parties with 2 to 8 slow cores, no cache and all their speed declared, under a mob of up to 16 that scatters over every answer. No honest party
-forfeited in 300 runs of that kind. Such a mob on a *wrong* answer can outspend the reward, so that an honest watcher gets only part of its fees back. That limit was known, and these runs reach it often.
+forfeited in 500 runs of that kind. With the scheduler as it was (`sim/planted/one-worker-for-any-speed.patch`), an honest server forfeits in 2 of 150. Such a mob on a *wrong* answer can outspend the reward, so that an honest watcher gets only part of its fees back. That limit was known, and these runs reach it often.
 
 ## What is left
 
