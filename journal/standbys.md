@@ -74,11 +74,18 @@ So an answer clears in about one deadline. In the siege that is long, because th
 An answer there has several moves lodged, and each waits for its own deadline. The judge could count them all at the takeover. By the deadlines in that run, the median answer
 would gain about 20 s and the last nothing, so it was not built.
 
+Two later runs **failed**, at the same time on one machine with a load average of about 300. Neither had a forfeit or a wrong verdict, and neither was repeated.
+
+- `siege-lost.json` missed its limit of 540 s. Its 3,000 answers cleared in 293 s at the median and 431 s at worst. Purchases go on until then, and the last 4,875 were still in their 90 s windows.
+  The likely cause is that the workload has no horizon, so its server stays at the floor speed and one deadline is that long. The run was not tried with a faster declared speed.
+- `siege-to-lose.json`, now with the default horizon, cleared in 140 and 165 s, and every answer became final. It failed on the 1 ms: 9 slow checks against the control's 1. They were of six kinds, and all but one had a context switch.
+
 In 200 runs of `sim --kind standby`, 133 servers were lost and none of their answers fell. The rest had a lying standby. Two planted bugs are caught:
 `standby-counts-at-once` in the first run, and `restarted-standby-forgets` in the 25th.
 
 ## What is left
 
+- `siege-lost.json` does not yet end within its limit.
 - An overloaded judge guarantees a standby the rate of one party, while each of its servers' deadlines counts a rate of its own. The guide says to run one for each server that may be besieged.
 - A standby is not paid. That is between it and its server.
 - A lost server's offer stays listed until it lapses, and gateways pass over it by their probes.
