@@ -73,9 +73,9 @@ The busiest stopped selling, and the run could not end. A server now measures ag
 
 The challenger there moves at once. The test is `adversary/tests/games/outlook.rs`.
 
-On real processes, with a development build on a machine that had four to five times as many busy threads as cores, one run each:
+On real processes, with a development build on a shared machine that mostly had four to six times as many busy threads as cores:
 
-- `storm-silent.json`: verdict p99 77.7 s, which **misses the goal of 65**. The formula gives at most about 60 s from the demand that goes unanswered. The rest is presumably the prompt rounds before it, which that machine made slow.
+- `storm-silent.json`: verdict p99 77.7 s, which misses the goal of 65. A second run, of a later build while the machine was emptying, gave 58.8 s. The formula gives at most about 60 s from the demand that goes unanswered. The prompt rounds before it come on top, and a busy machine makes those slow.
 - `storm-stalling.json`: verdict p99 197.9 s and at most 217.1, against a goal of 220. An earlier run could not end (above), and another was stopped because the machine was far busier still.
 - `siege-capped.json`: no forfeit in 60,000 games, and clearing p99 52.3 s.
 
