@@ -45,14 +45,15 @@ impl Routes {
         self.leader.iter().chain(&self.followers)
     }
 
-    fn choose(&self, prefer: Prefer, turn: &AtomicU64) -> Option<Route> {
-        let follower = || {
-            let place = turn.fetch_add(1, Relaxed).checked_rem(self.followers.len() as u64)?;
-            self.followers.get(place as usize)
+    /// With no way to the leader, moves keep to the follower at `seed`. Each line has credit of its
+    /// own, so by way of them all a party would pile four times its share on a new leader.
+    fn choose(&self, prefer: Prefer, seed: u64, turn: &AtomicU64) -> Option<Route> {
+        let follower = |place: u64| {
+            self.followers.get(place.checked_rem(self.followers.len() as u64)? as usize)
         };
         let line = match prefer {
-            Prefer::Leader => self.leader.as_ref().or_else(follower),
-            Prefer::Follower => follower().or(self.leader.as_ref()),
+            Prefer::Leader => self.leader.as_ref().or_else(|| follower(seed)),
+            Prefer::Follower => follower(turn.fetch_add(1, Relaxed)).or(self.leader.as_ref()),
         };
         Some(Route { line: line?.clone(), term: self.term })
     }
@@ -62,6 +63,7 @@ pub(crate) struct Router {
     pub(crate) clock: watch::Sender<LogTime>,
     routes: watch::Sender<Routes>,
     known: Mutex<Known>,
+    seed: u64,
     turn: AtomicU64,
 }
 
@@ -77,6 +79,7 @@ impl Router {
             clock: watch::Sender::default(),
             routes: watch::Sender::default(),
             known: Mutex::new(Known { survey, lines }),
+            seed,
             turn: seed.into(),
         }
     }
@@ -128,7 +131,7 @@ impl Router {
 
     /// Waits until there is a good replica.
     pub(crate) async fn route(&self, prefer: Prefer) -> Route {
-        self.wait_for(|routes| routes.choose(prefer, &self.turn)).await
+        self.wait_for(|routes| routes.choose(prefer, self.seed, &self.turn)).await
     }
 
     /// Waits for `work` for as long as `route` is good. A new term ends even a good follower's

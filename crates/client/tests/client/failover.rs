@@ -18,6 +18,16 @@ async fn moves_go_to_the_leader_and_the_rest_to_each_follower_in_turn() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn moves_keep_to_one_follower_until_the_new_leader_is_heard_from() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| (script.term, script.leader, script.frozen) = (1, 4, vec![4]));
+    sleep(ROUND_TRIP).await;
+    let acts = futures::future::join_all((0..5000).map(|answer| party.act(pick(answer))));
+    assert!(tokio::time::timeout(10 * ROUND_TRIP, acts).await.is_err());
+    assert_eq!(stage.replicas_sent_to(), [0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_stuck_at_a_paused_leader_goes_to_the_next_as_soon_as_it_is_elected() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.frozen = vec![0]);
