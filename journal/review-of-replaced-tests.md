@@ -80,3 +80,23 @@ As before, a batch's signature, an act before the log and the same act in the ru
 and saving a checkpoint are in no check. Instructions are counted only for the toy model's proofs.
 
 It is also stricter than a sound judge can always meet: [the rule fails some runs by chance](work-meter.md#the-clock-and-its-control).
+
+## The simulator's timed runs
+
+Five things in the [timed runs](simulated-time.md) were changed after they had failed. A second reader asked whether each first version was wrong. Figures are *measured*, on `overload` seeds from 0.
+
+| Change | Was the first version wrong? | Is the replacement as strict as it can be? |
+|---|---|---|
+| A freeze may last 5 s and the `Burden` | Yes. At worst the guarantee alone is 7.7 s of work in a log-second (*calculated*) | It was not. A hand-over excused 27 batches, and now 4, since a reign begins with the narrowest pipeline. No freeze in 860 runs needs more |
+| A batch may wait 5 s and a backlog | For the slowest machines: the first batches of 16 owners take 4.5 s (*calculated*). 10 of 600 runs pass 5 s | Unchanged. With 4 for 27, three of 600 runs come within 7% of it |
+| The weak processor charges by the meter, and holds results back | Yes. Results came before their time had passed, and signatures had one price whatever their number | Yes in kind. The divisor of 18 is a calibration that no test holds |
+| A winner may lose its fees on an outspent answer | Yes. The rules cannot repay more than the reward | No. It excuses all those fees, and not only the fraction that was short |
+| `deadlines` ran with full-sized lanes | Moot: lanes no longer have a size | |
+
+**Seed 860 of `overload` breaks Response**, with the limit as it was before this review. After six hand-overs, a flooder's batch waits over 7.36 s on one core that is 200 times too slow.
+The cause has not been found. The limit leaves out the rogues, and here three bonded ones send batches that are 3.5 times as dear as the crowd's.
+
+Two terms of the freeze's bound excuse the design, and not what any judge must do:
+
+- A rogue's batch is excused at every tick, because a batch is checked in one piece. At seed 183 forged signatures freeze log time for 10 s, though the crowd has one connection.
+- The 5 s are added to the burden, and do not overlap it. The larger of 5 s and a second plus the burden would fail seeds 183 and 480, of 600. In all, 92 of those runs freeze for over 5 s.

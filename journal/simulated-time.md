@@ -38,7 +38,7 @@ came at once. That made a new leader believe that its rules were infinitely fast
 The first bound on pace was a flat five seconds, and that was wrong. Ten hand-overs in four seconds break it by design, since each new
 leader waits half a second. So does a judge that serves eight batches a second and owes sixteen parties their guarantee. The bound now has
 terms for the guarantee, for the batches in hand at each tick, and for each hand-over that the operator asked for (`scenario::Burden`).
-None grows with how much a flood sends. The limit on an unanswered batch has the hand-over's term too. On the slowest machines with many
+None grows with how much a flood sends. The limit on an unanswered batch has a like term. On the slowest machines with many
 hand-overs these terms come to tens of seconds, and such a run checks little.
 
 ## What it found

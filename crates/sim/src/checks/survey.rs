@@ -55,7 +55,7 @@ impl Survey {
         if let Some(calm_ms) = calm_since_ms
             && let Some((sent_ms, [party, replica])) = history.unanswered.values().min()
         {
-            let patience_ms = ANSWER_MS + world.scenario.burden().reign_ms;
+            let patience_ms = ANSWER_MS + world.scenario.burden().backlog_ms;
             let is_recent = world.now_ms() < calm_ms.max(*sent_ms) + patience_ms;
             let story = &mut history.story;
             require!(

@@ -56,9 +56,10 @@ pub struct JudgeMachine {
 pub struct Burden {
     /// In each second of log time: every owner's guarantee, and what is in hand when a tick falls due.
     pub log_second_ms: u64,
-    /// When a reign begins: every owner's first batches, and what is proposed before the leader has
-    /// learned how slow it is.
+    /// When a reign begins: every owner's first batches, and what is in hand.
     pub reign_ms: u64,
+    /// What a batch may wait behind: every owner's first batches, and the widest pipeline.
+    pub backlog_ms: u64,
 }
 
 impl Junk {
@@ -74,10 +75,10 @@ impl Junk {
 
 impl Flood {
     pub(super) fn burden(&self, machine: JudgeMachine, max_tick_ms: u64) -> Burden {
-        /// The narrowest pipeline, and the batch that overfills it.
+        /// The narrowest pipeline, with which a reign begins, and the batch that overfills it.
         const BATCHES_IN_HAND: u64 = 4;
-        /// A new leader's pipeline holds this many batches of picks, or twice as many dissections.
-        const FIRST_BATCHES: u64 = 27;
+        /// The widest holds this many batches of picks, or twice as many dissections.
+        const MOST_BATCHES: u64 = 27;
 
         let largest_us = self.junk.iter().map(|junk| junk.batch_us()).max().unwrap_or(0);
         let rogue_us = self.rogues.iter().map(|rogue| rogue.junk.batch_us()).max().unwrap_or(0);
@@ -88,7 +89,8 @@ impl Flood {
         let ms = |us| us * u64::from(machine.slowness) / 1000;
         Burden {
             log_second_ms: ms(owners * guarantee_us + ticks * in_hand_us),
-            reign_ms: ms((FIRST_BATCHES + 2 * owners) * largest_us),
+            reign_ms: ms((BATCHES_IN_HAND + 2 * owners) * largest_us),
+            backlog_ms: ms((MOST_BATCHES + 2 * owners) * largest_us),
         }
     }
 
