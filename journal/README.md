@@ -42,6 +42,7 @@ and [rejoining](rejoining.md).
 | [backlog](backlog.md) | Fourteen million answers in level memory |
 | [slow-checks](slow-checks.md) | What lands inside the 1 ms, and two earlier ways to measure it |
 | [work-meter](work-meter.md) | The 1 ms by a meter, without the disk, and by the clock beside a control |
+| [cost-of-closing-the-holes](cost-of-closing-the-holes.md) | What the meter, credit and overflow checks cost a storm, and the half that is unexplained |
 
 | The parties | |
 |---|---|
