@@ -57,9 +57,10 @@ Credit, the fair queue and the fence passed every test, and **made the flood wor
 
 The one-connection runs mix none, one and eight hand-overs. Four runs of the second and fourth rows missed the workload's limit of 240 s.
 
-The simulator found five more: credit ignored the wait for the rules, withdrawn batches still counted against their owner, a batch read while its connection was being
+The simulator found six more: credit ignored the wait for the rules, withdrawn batches still counted against their owner, a batch read while its connection was being
 identified stayed a stranger's, and being sent elsewhere during an election was quick, and so *raised* everyone's credit. The last showed in 2 of 900 runs. In 1 of
 2,100 more, moves that were sent in the instant of a hand-over went by all four followers, each with its own credit, and waited 14 s behind each other. They now keep to one.
+And in 1 of 1,500 more, full batches of challenges held the clock for 6 s while they waited for their lane's turn. Expediting now reaches across both timed lanes.
 
 ### Tried, and not kept
 

@@ -4,7 +4,8 @@
 //! equally between owners. An item is tagged with the service that its flow will have had once the
 //! item is served, and the lowest tag goes first. So a small item of a quiet owner is served almost
 //! at once, however much the others have waiting. Items that log time is waiting for are
-//! [expedited](FairQueue::expedite) inside their class, or each tick would wait for a whole round.
+//! [expedited](FairQueue::expedite) past the other moves and challenges, or each tick would wait for
+//! a whole round.
 //!
 //! The queue refuses nothing. [Credit](super::credit) bounds what each session has in it, and an
 //! item leaves as soon as nobody waits for its result.
@@ -115,7 +116,7 @@ impl<T> FairQueue<T> {
         Place { queue: self.clone(), class: flow.class(), key }
     }
 
-    /// Puts the first item of `flow` ahead of all in their class that are not expedited.
+    /// Puts the first item of `flow` ahead of all moves and challenges that are not expedited.
     pub fn expedite(&self, flow: Flow) {
         let class = &mut self.0.lock().classes[flow.class()];
         if let Some(backlog) = class.flows.get(&flow) {
@@ -125,17 +126,18 @@ impl<T> FairQueue<T> {
 
     /// The item whose turn it is.
     pub fn pop(&self) -> Option<T> {
-        self.pop_unless(|_| false)
+        self.pop_for(false)
     }
 
-    /// The same, passing over the classes whose next item is of a flow that `must_wait`, unless that
-    /// item is expedited.
-    pub fn pop_unless(&self, must_wait: impl Fn(Flow) -> bool) -> Option<T> {
+    /// The same. Moves and challenges that are not expedited are passed over while any that are have
+    /// yet to be served, and whenever the clock `is_late`.
+    pub fn pop_for(&self, is_late: bool) -> Option<T> {
         let state = &mut *self.0.lock();
+        let is_urgent = is_late || state.classes.iter().any(|class| !class.expedited.is_empty());
         let head = |(at, (class, weight)): (usize, (&mut Class<T>, u64))| {
             let &key = class.expedited.first().or(class.items.keys().next())?;
             let Item { flow, cost, .. } = class.items[&key];
-            if class.expedited.is_empty() && must_wait(flow) {
+            if class.expedited.is_empty() && is_urgent && flow.is_timed() {
                 // Like an idle class it saves up nothing, or it would later starve the others.
                 class.served = class.served.max(state.served);
                 return None;
@@ -256,6 +258,15 @@ mod tests {
     }
 
     #[test]
+    fn a_large_expedited_challenge_does_not_wait_for_its_lanes_turn() {
+        let (moves, challenges) = (party(0, Lane::Moves), party(1, Lane::Challenges));
+        let queue = FairQueue::default();
+        let _places = [fill(&queue, moves, LONE, 100), fill(&queue, challenges, FULL, 1)];
+        queue.expedite(challenges);
+        assert_eq!(queue.pop(), Some(challenges));
+    }
+
+    #[test]
     fn what_an_owner_has_withdrawn_does_not_count_against_it() {
         let (fickle, steady) = (party(0, Lane::Moves), party(1, Lane::Moves));
         let queue = FairQueue::default();
@@ -299,7 +310,7 @@ mod tests {
         let (moves, claims) = (party(0, Lane::Moves), party(0, Lane::Claims));
         let queue = FairQueue::default();
         let _places = [fill(&queue, moves, LONE, 1000), fill(&queue, claims, LONE, 1000)];
-        assert!((0..500).all(|_| queue.pop_unless(Flow::is_timed) == Some(claims)));
+        assert!((0..500).all(|_| queue.pop_for(true) == Some(claims)));
         assert!(serve(&queue, 11).contains(&claims));
     }
 

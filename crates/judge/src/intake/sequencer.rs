@@ -218,7 +218,7 @@ impl Proposer {
         let is_late = self.is_clock_late();
         let (mut batches, mut weight) = (vec![], 0);
         while weight < self.pipeline.entry_weight()
-            && let Some(batch) = self.shared.queue.pop_unless(|flow| is_late && flow.is_timed())
+            && let Some(batch) = self.shared.queue.pop_for(is_late)
         {
             weight += batch.weight;
             batches.push(batch);
