@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{LogTime, Settings};
+use tollgate_protocol::{Lane, LogTime, PartyKey, Settings};
 
 use super::queue::Flow;
 
@@ -40,7 +40,7 @@ pub struct Hold {
     guarantees: Guarantees,
     flow: Flow,
     number: u64,
-    cost: u64,
+    paid_ms: u64,
 }
 
 impl Guarantees {
@@ -56,11 +56,24 @@ impl Guarantees {
             _ if flow.is_timed() => flow,
             _ => return None,
         };
+        let settings = self.0.lock().settings;
+        // A full batch of picks must not keep its owner's next move waiting for long.
+        let paid_ms = (settings.service_time(cost).0 / 1000).min(settings.response_window_ms / 4);
+        Some(self.take(flow, paid_ms))
+    }
+
+    /// A hold on the judge's own account. It pays for nothing, so the end of one lets no tick past
+    /// another.
+    pub fn stop(&self, judge: PartyKey) -> Hold {
+        self.take(Flow::Bonded(judge, Lane::Moves), 0)
+    }
+
+    fn take(&self, flow: Flow, paid_ms: u64) -> Hold {
         let mut state = self.0.lock();
         let number = state.taken;
         state.taken += 1;
         state.accounts.entry(flow).or_default().holds.insert(number, Instant::now());
-        Some(Hold { guarantees: self.clone(), flow, number, cost })
+        Hold { guarantees: self.clone(), flow, number, paid_ms }
     }
 
     /// The flows that keep the clock from moving on from `now`, each with its oldest hold's time.
@@ -82,10 +95,7 @@ impl Drop for Hold {
         // But service beyond the guarantee runs up no debt.
         let from =
             account.paid_until.clamp(LogTime(now.0.saturating_sub(settings.max_tick_ms)), *now);
-        // A full batch of picks must not keep its owner's next move waiting for long.
-        let paid_ms =
-            (settings.service_time(self.cost).0 / 1000).min(settings.response_window_ms / 4);
-        account.paid_until = from.after(paid_ms);
+        account.paid_until = from.after(self.paid_ms);
     }
 }
 
@@ -93,7 +103,7 @@ impl Drop for Hold {
 mod tests {
     use std::collections::VecDeque;
 
-    use tollgate_protocol::{Batch, Lane, PartyKey};
+    use tollgate_protocol::Batch;
 
     use super::*;
 
@@ -124,6 +134,14 @@ mod tests {
             let served = served(step_ms, cost);
             assert!(served.abs_diff(guaranteed) <= 4, "{served} of {cost} by {step_ms} ms");
         }
+    }
+
+    #[test]
+    fn the_clock_stays_stopped_when_one_of_two_stops_ends() {
+        let (guarantees, judge) = (Guarantees::new(Settings::default()), PartyKey([0; 32]));
+        let _staying = guarantees.stop(judge);
+        drop(guarantees.stop(judge));
+        assert_eq!(guarantees.arrears(LogTime(0)).len(), 1);
     }
 
     #[test]

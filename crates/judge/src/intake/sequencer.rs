@@ -10,7 +10,7 @@ use openraft::type_config::alias::CommittedLeaderIdOf;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{Lane, LogTime, encode};
+use tollgate_protocol::{LogTime, encode};
 use tollgate_rules::Entry;
 
 use super::guarantee::{Guarantees, Hold};
@@ -78,9 +78,9 @@ impl Sequencer {
         self.0.guarantees.hold(flow, cost)
     }
 
-    /// Stops log time, within a tick, until the result is dropped. It is on the judge's own account.
+    /// Stops log time until the result is dropped.
     pub fn stop_clock(&self) -> impl Send + use<> {
-        self.hold(Flow::Bonded(self.0.machine.genesis.judge, Lane::Moves), 0)
+        self.0.guarantees.stop(self.0.machine.genesis.judge)
     }
 
     /// Queues `batch` at once. Dropping the future withdraws it, if it has yet to be proposed.
