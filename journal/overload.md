@@ -62,6 +62,9 @@ identified stayed a stranger's, and being sent elsewhere during an election was 
 2,100 more, moves that were sent in the instant of a hand-over went by all four followers, each with its own credit, and waited 14 s behind each other. They now keep to one.
 And in 1 of 1,500 more, full batches of challenges held the clock for 6 s while they waited for their lane's turn. Expediting now reaches across both timed lanes.
 
+Making every batch pay for a tick broke the port's own stop of the clock, which was a hold of no cost: each probe that ended let a tick past the other stop.
+A test of the port failed now and then, by exactly 40 ms. A stop now pays for nothing.
+
 ### Tried, and not kept
 
 All with thirty connections.
@@ -78,11 +81,23 @@ All with thirty connections.
 **Wrong guesses.** I expected the fence and short queues to be the whole cure, as they nearly were in the trial. But the trial's window also bounded the pipeline, by accident.
 I then blamed checkpoints for the worst spans, because they coincided. They take a third of the core, but the clock was slow in the same way without them.
 
+## The result
+
+At `dfb3493`, one run on each of as many machines, and no run repeated:
+
+| Workload | Passed | Freeze | Run time |
+|---|--:|---|---|
+| `flood-transfer.json` | 10 of 10 | 2.2 to 2.7 | 91 to 106 s |
+| `flood-transfers.json` (eight) | 10 of 10 | 2.3 to 3.2 | 93 to 107 s |
+| `flood.json --mob-connections 30` | 5 of 5 | 2.7 to 4.5 | 168 to 184 s |
+
 ## What it costs
 
 - A flood takes longer to play out: 84 to 119 s, against 55 in one run of the old build that did not stall. With thirty connections it is 150 to 194 s,
   against 154, and the limit is 240.
-- Receipts in the flood have a p99 of 0.6 to 3.0 s, against 0.6.
+- Receipts in the flood have a p99 of 0.6 to 4.3 s, against 0.6.
+- With thirty connections, verdicts in the flood have a p99 of 8 to 30 s, against 8. The workload's ten watchers share one connection, and so one share in thirty-one.
+- In `surge.json` on one core, ordinary receipts have a p99 of 34 s (one run). Its 400 servers share one connection too.
 - Identical step proofs are no longer merged before the log. Followers hold their picks, so few are sent.
 - [The storm](cost-of-closing-the-holes.md).
 
@@ -90,5 +105,7 @@ I then blamed checkpoints for the worst spans, because they coincided. They take
 
 - The guarantee is the limit. Thirty backlogged owners are owed 60,000 acts a log-second, and the shared core does 25,000 to 40,000.
   [Two hundred stakes](attacks-repeated.md) nearly stop the clock of a replica with two cores.
+- Seed 860 of the simulator's `overload` runs still fails: a flooder's batch waits longer than the check allows, on a replica 200 times too slow.
+  Three more connections flood with that flooder's stake or its fellows', which the limit leaves out. That is the likely cause, and was not traced.
 - The guaranteed rate is tied to the longest tick. A longer tick, for distant sites, would lower it and lengthen deadlines.
 - `tollgate check` does not hold a history against the guaranteed rate. Only the judge's and the client's tests do.
