@@ -63,11 +63,16 @@ fn is_disturbed(evidence: &Evidence, batch: &Batch) -> bool {
     absences.any(|it| batch.span.overlaps(Span { sent_us: it.from_us, returned_us: it.until_us }))
 }
 
-/// Each party's claims and challenges, with every attempt at them.
+/// Each party's claims and challenges, with every attempt at them. Attempts at one challenge may differ
+/// in whether they offer the refund, and are listed under the first.
 fn requests<'h>(evidence: &Evidence<'h>) -> BTreeMap<(Name, &'h Deed), Vec<Attempt<'h>>> {
     let mut requests = BTreeMap::<_, Vec<_>>::new();
+    let mut challenges = BTreeMap::new();
     for attempt in evidence.attempts() {
-        let deed = &attempt.act.deed;
+        let mut deed = &attempt.act.deed;
+        if let Deed::Challenge { answer, .. } = deed {
+            deed = *challenges.entry((attempt.batch.signer, *answer)).or_insert(deed);
+        }
         if let (Some(signer), Deed::Claim { .. } | Deed::Challenge { .. }) =
             (attempt.batch.signer, deed)
         {
