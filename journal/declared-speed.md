@@ -82,6 +82,19 @@ On real processes, with a development build on a shared machine that mostly had 
 Half of the runs of `tollgate sim --kind deadlines` now have honest parties with 2 to 8 slow cores, no cache and all their speed declared, under a mob of up to 16 that scatters over every answer. No honest party
 forfeited in 500 runs of that kind. With the scheduler as it was (`sim/planted/one-worker-for-any-speed.patch`), an honest server forfeits in 2 of 150. Such a mob on a *wrong* answer can outspend the reward, so that an honest watcher gets only part of its fees back. That limit was known, and these runs reach it often.
 
+At `b3ad081`, in a release build, each run on a quiet virtual machine of 8 cores, and with its history checked:
+
+| Workload | Verdict p99 | Goal | Refund p99, against 1 s |
+|---|---|--:|---|
+| `storm-silent.json` | 59.0, 59.0, 59.6 s | 65 | **1.24, 1.31, 1.79 s** |
+| `storm-stalling.json` | 194.4, 194.4, 194.7 s | 220 | 0.78, 0.86, **1.12 s** |
+
+`siege.json`, `siege-capped.json` and `two-faced.json` had no forfeit. Nor had 10,000 `deadlines` runs (seeds 100,000 on), of which about half are at exactly the declared speed. **Four of them broke other checks**, which were left as they are:
+
+- At seed 101279 a wrong answer became final. Both watchers had the least stake, and decoys had taken them past their caps. A challenge then locked 8,740 credits in place of 6,220,
+  and neither could afford that. So the price of going past the cap helps decoys to shut out a poor watcher. It needs another rule.
+- At seeds 100905, 105389 and 108367 a watcher that only won ended 1 or 2 credits poorer, as in four of 2,000 `overload` runs (by up to 8). The likely cause is the [cap on repaid fees](refunds.md#the-finder), of which the check knows nothing.
+
 ## What is left
 
 - **The horizon is still in every round.** A server that has just dissected an answer has its trace, so a prompt pick could be priced warm. But a server cannot keep 8,000 traces at 7B, and the rule above promises

@@ -91,6 +91,8 @@ At `dfb3493`, one run on each of as many machines, and no run repeated:
 | `flood-transfers.json` (eight) | 10 of 10 | 2.3 to 3.2 | 93 to 107 s |
 | `flood.json --mob-connections 30` | 5 of 5 | 2.7 to 4.5 | 168 to 184 s |
 
+After the last fixes, and with declared speed and refunds (`b3ad081`), all 25 passed again. Their freezes were 2.2 to 2.9, 2.3 to 3.3, and 2.7 to 4.1.
+
 ## What it costs
 
 - A flood takes longer to play out: 84 to 119 s, against 55 in one run of the old build that did not stall. With thirty connections it is 150 to 194 s,
@@ -105,7 +107,8 @@ At `dfb3493`, one run on each of as many machines, and no run repeated:
 
 - The guarantee is the limit. Thirty backlogged owners are owed 60,000 acts a log-second, and the shared core does 25,000 to 40,000.
   [Two hundred stakes](attacks-repeated.md) nearly stop the clock of a replica with two cores.
-- Seed 860 of the simulator's `overload` runs still fails: a flooder's batch waits longer than the check allows, on a replica 200 times too slow.
-  Three more connections flood with that flooder's stake or its fellows', which the limit leaves out. That is the likely cause, and was not traced.
+- **About one in a thousand of the simulator's `overload` runs still fails**, and no limit was changed for them. All three known ones have sixteen flooders on one core that is 200 times too slow.
+  At seed 860 a flooder's own batch waits too long, probably behind further connections of the same stake. Seed 569 failed the same check at `8fef86b`, and passes since the
+  scenarios changed. At seed 110291 log time freezes for over 9 s. None was traced.
 - The guaranteed rate is tied to the longest tick. A longer tick, for distant sites, would lower it and lengthen deadlines.
 - `tollgate check` does not hold a history against the guaranteed rate. Only the judge's and the client's tests do.

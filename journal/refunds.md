@@ -49,6 +49,8 @@ The refund no longer depends on the cheater. **The goal of 1 s has not been show
 nine tenths. The likely cause is that all 50 watchers challenge in the order of the answers, so the last answer's first challenge comes behind nearly all 400,000. If each began at a place of its own,
 every answer would be challenged within the first tenth or so. That must not delay an answer whose window is about to close, and has not been tried.
 
+On quiet machines the refund's p99 was [0.8 to 1.8 s](declared-speed.md#results).
+
 ## What is left
 
 A cheater that challenges its own lie first is its own finder, and halves its loss. Following earns nothing, so a second watcher's only motive is that the first may throw the game.

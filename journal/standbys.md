@@ -80,6 +80,9 @@ Two later runs **failed**, at the same time on one machine with a load average o
   The likely cause is that the workload has no horizon, so its server stays at the floor speed and one deadline is that long. The run was not tried with a faster declared speed.
 - `siege-to-lose.json`, now with the default horizon, cleared in 140 and 165 s, and every answer became final. It failed on the 1 ms: 9 slow checks against the control's 1. They were of six kinds, and all but one had a context switch.
 
+On separate machines, in a release build, `siege-to-lose.json` kept every promise when the server's machine was destroyed at 43 s. All 9,522 answers became final, under 60,000 games,
+and the last cleared in 211 s (one run). `siege-lost.json` was started once more on a quiet machine, and stopped at 414 s with 1,363 of 3,000 cleared.
+
 In 200 runs of `sim --kind standby`, 133 servers were lost and none of their answers fell. The rest had a lying standby. Two planted bugs are caught:
 `standby-counts-at-once` in the first run, and `restarted-standby-forgets` in the 25th.
 

@@ -67,7 +67,8 @@ Equal time always would double the cost of checks on a full judge. More time aft
 | It has as much | 0.3% | 4% | 12% | 8% | 2% |
 | It has a thousand times as much | 0.4% | 5% | 4% | 0.6% | 0 |
 
-And in a process with under 10,000 checks, p99.99 is the longest reading. So one stop fails a run as small as `smoke.json`.
+And in a process with under 10,000 checks, p99.99 is the longest reading. So one stop fails a run as small as `smoke.json`. That failed the default tests twice on a busy machine, so
+those that run `load` no longer heed the clock's verdict. They still hold the meter and the disk, and `load` itself still fails such a run. A slowness that only the clock sees now needs a benchmark to show.
 
 ## The old causes, planted again
 
