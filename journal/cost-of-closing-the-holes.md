@@ -11,7 +11,18 @@ Each table is of release builds that took turns on a 32-core virtual AMD EPYC wi
 and none broke a promise. Compare only within a table: `81b9cd0` alone is a tenth slower in the first than in the second. Its full storm
 is also slower here than the 1.0 s of the [benchmarks](../docs/benchmarks.md), which are of an earlier commit on another machine.
 
-## At the end: `81b9cd0` and `51c687e`
+## Later: `81b9cd0` and `b3ad081`
+
+That build also has the last fixes to the intake, and declared speed, refunds and standbys. The full `storm.json`, with a fresh seed for each run:
+
+| Build | Verdict p99, s | Refund p99, s | Receipt p99 in the storm, ms | Purchase p99, ms | Judge, CPU s | Replica, MiB | Parties, CPU s |
+|---|---|---|---|---|---|---|---|
+| old | 1.29, 1.13, 0.97 | | 51, 40, 34 | 43, 37, 29 | 45, 44, 42 | 429, 436, 431 | 227, 216, 212 |
+| new | 1.67, 1.58, 1.49 | 1.49, 1.37, 1.30 | 49, 46, 52 | 51, 49, 47 | 61, 59, 57 | 452, 468, 460 | 222, 218, 210 |
+
+The median verdict p99 is 40% longer. The host was busy during the old build's first run.
+
+## With the holes closed: `81b9cd0` and `51c687e`
 
 *Short* is the whole storm with no backlog, 10 s after the start. The market is 30 s at 2,300 purchases a second, with no backlog.
 
