@@ -6,21 +6,39 @@
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tollgate_protocol::{ClusterId, encode};
 
-use crate::Position;
-use crate::host::{LogDisk, StateDisk, Vote};
+use crate::host::{Link, LogDisk, StateDisk, Vote};
 use crate::os::{FileLog, FileState, MAX_MESSAGE_BYTES, claim_directory};
-use crate::peer::proto::SnapshotPart;
-use crate::peer::snapshot;
+use crate::peer::{Peers, snapshot, unexpected};
+use crate::proto::{Nothing, SnapshotPart, request, response};
 use crate::rejoin::NOBODY;
+use crate::{Position, ReplicaId};
 
 const MAGIC: &[u8; 18] = b"tollgate backup 1\n";
 
+impl Peers {
+    /// Copies the last checkpoint of `replica` to `file`, from which it can be
+    /// [restored](restore), and says which entry that is.
+    pub async fn back_up(
+        &self,
+        replica: ReplicaId,
+        cluster: ClusterId,
+        file: impl io::Write,
+    ) -> io::Result<Position> {
+        let request = stream::iter([request::Kind::Export(Nothing {})]);
+        let parts = self.exchange(replica, Link::Bulk, request).map(|response| match response? {
+            response::Kind::Exported(part) => Ok(part),
+            _ => Err(unexpected()),
+        });
+        write(cluster, parts, file).await
+    }
+}
+
 /// Writes a whole snapshot of `cluster` to `file`, and says where in the log it was taken.
-pub(crate) async fn write(
+async fn write(
     cluster: ClusterId,
     mut parts: impl Stream<Item = io::Result<SnapshotPart>> + Unpin,
     mut file: impl Write,

@@ -5,16 +5,20 @@
 //! leader's choice may be of a process that has since restarted on an old disk.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_ok;
 use openraft::raft::TransferLeaderRequest;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::peer::others;
-use crate::peer::proto::Succession;
-use crate::raft::{self, Wire};
-use crate::{Peers, Position, Replica, ReplicaId, Standing};
+use crate::proto::Succession;
+use crate::raft::{self, Leadership, Raft, Wire};
+use crate::rejoin::Rejoin;
+use crate::state::Machine;
+use crate::{Peers, Position, ReplicaId, Standing};
 
 /// How long an heir has to catch up. Writes go on meanwhile.
 const CATCHING_UP: Duration = Duration::from_secs(2);
@@ -27,9 +31,18 @@ const SLOW: Duration = Duration::from_millis(250);
 /// It gives way once it has been that slow this many times more than it has not.
 const LAPSES: u32 = 6;
 
-impl Replica {
-    /// Passes the lead to `heir`, or else to the first peer that is fit for it, and says who leads
-    /// then. If none is fit, this replica goes on leading undisturbed.
+#[derive(Clone)]
+pub(crate) struct Handover {
+    pub id: ReplicaId,
+    pub raft: Raft,
+    pub peers: Peers,
+    pub rejoin: Arc<Rejoin>,
+    pub machine: Arc<Machine>,
+    pub leadership: watch::Receiver<Leadership>,
+}
+
+impl Handover {
+    /// See [`Replica::hand_over`](crate::Replica::hand_over).
     pub async fn hand_over(&self, heir: Option<ReplicaId>) -> io::Result<ReplicaId> {
         let own = self.rejoin.report().await?;
         if own.standing != Standing::Leading {
@@ -50,7 +63,7 @@ impl Replica {
     }
 
     /// Hands over whenever this replica leads, applies entries slowly, and has a peer that does not.
-    pub(crate) async fn give_way_if_slow(self) {
+    pub async fn give_way_if_slow(self) {
         let mut lapses = 0u32;
         loop {
             let committed = raft::committed(&self.raft);
@@ -84,7 +97,7 @@ impl Replica {
     }
 
     /// Takes a leader's word that it is giving way.
-    pub(crate) async fn succeed(&self, succession: Succession) -> io::Result<()> {
+    pub async fn succeed(&self, succession: Succession) -> io::Result<()> {
         if !self.rejoin.is_serving() {
             return Err(io::Error::other("this replica is rejoining, and may not campaign"));
         }
@@ -126,7 +139,8 @@ mod tests {
 
         let before = vote().await;
         let succession = Succession { vote: Some(before.encode()), heir, last: None };
-        assert!(replica.succeed(succession).await.unwrap_err().to_string().contains("rejoining"));
+        let refusal = replica.handover.succeed(succession).await.unwrap_err();
+        assert!(refusal.to_string().contains("rejoining"));
         assert_eq!(vote().await, before);
     }
 }

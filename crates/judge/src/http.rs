@@ -36,6 +36,7 @@ fn failure(status: StatusCode, why: impl ToString) -> Failure {
 
 async fn read(replica: &Replica, query: Query) -> Result<Reply, Failure> {
     replica
+        .reads
         .read(query, Asker::Stranger)
         .await
         .map_err(|why| failure(StatusCode::SERVICE_UNAVAILABLE, why))
@@ -61,7 +62,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
 
 pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
     let probes = Probes::default();
-    replica.intake.publish_latencies(&probes);
+    replica.intake.latencies.publish(&probes);
     let probed = replica.clone();
     probes.ready_when(move || match probed.status() {
         _ if book.is_shut_out() => Err("a peer has this replica at another address".to_owned()),

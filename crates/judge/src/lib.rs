@@ -4,7 +4,8 @@
 //! |---|---|
 //! | `intake` | a batch's way to the log: credit, screening, forwarding, fair queues, entries |
 //! | `ticker` | when log time may move |
-//! | `raft`, `peer` | agreeing on the log |
+//! | `raft` | agreeing on the log |
+//! | `peer`, `serve`, `proto` | what replicas ask of each other, and how they answer |
 //! | `rejoin` | what a replica may do after it boots |
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; checkpoints and snapshots |
@@ -17,8 +18,12 @@
 //!
 //! A [`Replica`] is everything above the last row, and runs on any [`Host`]. A [`Daemon`] is one on
 //! this machine, and a [`LocalJudge`] is five of those.
+//!
+//! No two modules depend on each other, however indirectly. Each part holds handles on the parts
+//! below it, and only `serve` and the last row know of the whole [`Replica`].
 
 mod backup;
+mod config;
 mod daemon;
 mod door;
 mod feed;
@@ -31,23 +36,28 @@ mod local;
 mod meters;
 mod os;
 mod peer;
+mod position;
+mod proto;
 mod raft;
 mod reads;
 mod rejoin;
 mod replica;
+mod serve;
 mod state;
 mod ticker;
 mod timing;
 mod uplink;
 
 pub use backup::restore;
+pub use config::Config;
 pub use daemon::{Daemon, Listeners, Setup};
 pub use halt::Stopped;
 pub use host::Host;
 pub use local::LocalJudge;
 pub use meters::Reading;
-pub use peer::{Peers, Request, Response};
-pub use rejoin::{Boot, Position, Report, Standing, Vouch};
-pub use replica::{Config, Replica, Role, Status};
+pub use peer::{Peers, Report, Standing, Vouch};
+pub use position::{Boot, Position};
+pub use proto::{Request, Response};
+pub use replica::{Replica, Role, Status};
 pub use state::TABLES;
 use tollgate_wire::ReplicaId;

@@ -12,9 +12,11 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tollgate_protocol::{Query, Reply};
 use tollgate_wire::Unavailable;
 
+use crate::ReplicaId;
 use crate::peer::Peers;
 use crate::raft::{Leadership, Raft};
-use crate::{Replica, ReplicaId};
+use crate::rejoin::Rejoin;
+use crate::state::Machine;
 
 /// A replica that takes longer is cut off or far behind, and another will do better.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -31,6 +33,9 @@ pub(crate) enum Asker {
 }
 
 pub(crate) struct Reads {
+    id: ReplicaId,
+    rejoin: Arc<Rejoin>,
+    machine: Arc<Machine>,
     asking: mpsc::UnboundedSender<oneshot::Sender<u64>>,
     parties: Arc<Semaphore>,
     strangers: Arc<Semaphore>,
@@ -42,6 +47,8 @@ impl Reads {
         id: ReplicaId,
         raft: Raft,
         peers: Peers,
+        rejoin: Arc<Rejoin>,
+        machine: Arc<Machine>,
         mut leadership: watch::Receiver<Leadership>,
     ) -> (Self, impl Future<Output = ()>) {
         let (asking, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<u64>>();
@@ -70,7 +77,7 @@ impl Reads {
         };
         let parties = Semaphore::new(RUNNING_FOR_PARTIES).into();
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
-        (Self { asking, parties, strangers }, task)
+        (Self { id, rejoin, machine, asking, parties, strangers }, task)
     }
 }
 
@@ -81,15 +88,15 @@ pub(crate) async fn lead_read(raft: &Raft) -> io::Result<u64> {
     Ok(read.read_log_id().index())
 }
 
-impl Replica {
+impl Reads {
     /// The reply that the leader would have given at some moment during this call.
-    pub(crate) async fn read(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
+    pub async fn read(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
         self.become_current().await?;
         self.ask_rules(query, asker).await
     }
 
     /// The first half of a read: waits until all that was committed before this call has been applied.
-    pub(crate) async fn become_current(&self) -> Result<(), Unavailable> {
+    pub async fn become_current(&self) -> Result<(), Unavailable> {
         if !self.rejoin.is_serving() {
             return Err(self.unavailable("is rejoining"));
         }
@@ -100,10 +107,10 @@ impl Replica {
     }
 
     /// The second half. A query keeps its place until it has run, even if its asker has given up.
-    pub(crate) async fn ask_rules(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
+    pub async fn ask_rules(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
         let line = match asker {
-            Asker::Party => &self.reads.parties,
-            Asker::Stranger => &self.reads.strangers,
+            Asker::Party => &self.parties,
+            Asker::Stranger => &self.strangers,
         };
         let place = line.clone().acquire_owned().await.expect("it is never closed");
         self.machine.query(query, place).await.map_err(|_| self.unavailable("has stopped"))
@@ -115,7 +122,7 @@ impl Replica {
 
     async fn catch_up(&self) -> Option<()> {
         let (reader, index) = oneshot::channel();
-        self.reads.asking.send(reader).ok()?;
+        self.asking.send(reader).ok()?;
         let index = index.await.ok()?;
         self.machine
             .progress()
@@ -135,8 +142,11 @@ async fn a_party_s_query_does_not_wait_behind_strangers() {
     let replica = judge.replica(judge.ready().await).unwrap();
     let _running = replica.reads.strangers.acquire_many(RUNNING_FOR_STRANGERS as u32).await;
     let mut crowd = Vec::from_iter(
-        (0..5000).map(|_| replica.ask_rules(Query::Models, Asker::Stranger).boxed()),
+        (0..5000).map(|_| replica.reads.ask_rules(Query::Models, Asker::Stranger).boxed()),
     );
     assert!(crowd.iter_mut().all(|query| query.now_or_never().is_none()));
-    assert_eq!(replica.ask_rules(Query::Models, Asker::Party).await, Ok(Reply::Models(vec![])));
+    assert_eq!(
+        replica.reads.ask_rules(Query::Models, Asker::Party).await,
+        Ok(Reply::Models(vec![]))
+    );
 }

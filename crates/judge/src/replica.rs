@@ -1,6 +1,7 @@
 //! One replica, put together. It knows no transport: parties reach it through [`Judge`], and peers
 //! through [`Replica::exchange`].
 
+use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,39 +10,22 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use tokio::sync::watch;
-use tollgate_protocol::{Genesis, Identity, LogTime, Query, Reply, Topics};
+use tollgate_protocol::{Identity, LogTime, Query, Reply, Topics};
 use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pulse, Submission, Unavailable};
 
 use crate::halt::{Halt, Stopped};
+use crate::handover::Handover;
 use crate::host::Pool;
-use crate::intake::{Forwarder, Intake, Sequencer, Session};
+use crate::intake::{Intake, Session};
 use crate::raft::{self, Leadership, Raft};
 use crate::reads::{Asker, Reads};
 use crate::rejoin::Rejoin;
 use crate::state::Machine;
 use crate::uplink::Uplink;
-use crate::{Host, Peers, Reading, ReplicaId};
+use crate::{Config, Host, Peers, Reading, ReplicaId};
 
 /// How often a party hears from a replica when nothing changes.
 const PULSE: Duration = Duration::from_millis(100);
-
-/// Which replica of which judge to be.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// This replica.
-    pub id: ReplicaId,
-    /// The same on all five.
-    pub genesis: Genesis,
-    /// The key that signs receipts, also the same on all five.
-    pub judge: Identity,
-    /// How much log to keep. A peer that falls further behind is sent a snapshot.
-    pub log_retention_bytes: u64,
-}
-
-impl Config {
-    /// Enough for ten seconds of a storm, or five minutes of a busy market.
-    pub const LOG_RETENTION_BYTES: u64 = 512 << 20;
-}
 
 /// What a replica is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -82,9 +66,7 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Replica(Arc<Parts>);
 
-/// What the handles share. The modules that join several parts (`intake`, `reads`, `uplink`,
-/// `handover` and `peer`) each add their own methods to [`Replica`]. It is public only because
-/// `Deref` names it.
+/// What the handles share. It is public only because `Deref` names it.
 #[doc(hidden)]
 pub struct Parts {
     pub(crate) id: ReplicaId,
@@ -92,11 +74,10 @@ pub struct Parts {
     pub(crate) host: Host,
     pub(crate) halt: Halt,
     pub(crate) raft: Raft,
-    pub(crate) peers: Peers,
     pub(crate) machine: Arc<Machine>,
-    pub(crate) rejoin: Rejoin,
-    pub(crate) intake: Intake,
-    pub(crate) sequencer: Sequencer,
+    pub(crate) rejoin: Arc<Rejoin>,
+    pub(crate) intake: Arc<Intake>,
+    pub(crate) handover: Handover,
     pub(crate) reads: Reads,
     pub(crate) uplink: Uplink,
     pub(crate) leadership: watch::Receiver<Leadership>,
@@ -123,31 +104,52 @@ impl Replica {
         let raft = raft::start(id, &host, machine.clone(), transfers.clone(), &halt).await?;
 
         let (leading, leadership) = watch::channel(Leadership::default());
-        let forwarder = Forwarder::default();
-        let (reads, reading) = Reads::new(id, raft.clone(), peers.clone(), leadership.clone());
-        let intake = Intake::new(forwarder.clone());
-        let sequencer = Sequencer::new(machine.clone(), &intake);
-        halt.spawn(forwarder.run(peers.clone(), leadership.clone()));
+        let rejoin =
+            Arc::new(Rejoin::new(id, host.boot, raft.clone(), peers.clone(), machine.clone()));
+        let intake = Intake::start(
+            &config,
+            &host,
+            raft.clone(),
+            machine.clone(),
+            rejoin.clone(),
+            leadership.clone(),
+            halt.clone(),
+        );
+        let (reads, reading) = Reads::new(
+            id,
+            raft.clone(),
+            peers.clone(),
+            rejoin.clone(),
+            machine.clone(),
+            leadership.clone(),
+        );
         halt.spawn(reading);
-        halt.spawn(sequencer.clone().run(id, raft.clone(), leadership.clone()));
+        let handover = Handover {
+            id,
+            raft: raft.clone(),
+            peers: peers.clone(),
+            rejoin: rejoin.clone(),
+            machine: machine.clone(),
+            leadership: leadership.clone(),
+        };
+        halt.spawn(handover.clone().give_way_if_slow());
+        let uplink = Uplink::new(machine.clone());
+        halt.spawn(uplink.clone().run(id, peers, leadership.clone()));
 
         let replica = Self(Arc::new(Parts {
             id,
             judge: config.judge,
-            rejoin: Rejoin::new(id, host.boot, raft.clone(), peers.clone(), machine.clone()),
-            intake,
-            sequencer,
-            reads,
-            uplink: Uplink::default(),
-            peers,
-            leadership,
             host,
             halt,
             raft,
             machine,
+            rejoin,
+            intake,
+            reads,
+            handover,
+            uplink,
+            leadership,
         }));
-        replica.halt.spawn(replica.clone().give_way_if_slow());
-        replica.halt.spawn(replica.clone().try_uplink());
         replica.tend_raft(leading, transfers, config.log_retention_bytes);
         Ok(replica)
     }
@@ -187,6 +189,12 @@ impl Replica {
         self.halt.stopped().await
     }
 
+    /// Passes the lead to `heir`, or else to the first peer that is fit for it, and says who leads
+    /// then. If none is fit, this replica goes on leading undisturbed.
+    pub async fn hand_over(&self, heir: Option<ReplicaId>) -> io::Result<ReplicaId> {
+        self.handover.hand_over(heir).await
+    }
+
     /// How it sees itself.
     pub fn status(&self) -> Status {
         let (progress, waiting_because) =
@@ -204,23 +212,22 @@ impl Replica {
             waiting_because,
             term,
             leader,
-            is_unheard: self.is_unheard(now),
+            is_unheard: self.uplink.is_unheard(now),
             applied,
             now,
-            readings: [self.machine.meters.read(), self.queue_readings().into()].concat(),
+            readings: [self.machine.meters.read(), self.intake.readings().into()].concat(),
         }
     }
 
     /// The leader, if this replica serves parties and knows of one.
     pub(crate) fn leader(&self) -> Option<ReplicaId> {
-        let leader = self.leadership.borrow().leader;
-        leader.filter(|_| self.rejoin.is_serving() && self.halt.check().is_ok())
+        self.intake.leader()
     }
 
     fn pulse(&self) -> Pulse {
         let term = self.leadership.borrow().term;
         let now = self.machine.now();
-        Pulse { term, leader: self.leader().filter(|_| !self.is_unheard(now)), now }
+        Pulse { term, leader: self.leader().filter(|_| !self.uplink.is_unheard(now)), now }
     }
 
     pub(crate) fn until_stopped<T>(
@@ -244,12 +251,14 @@ impl Judge for Replica {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        self.until_stopped(Session::new(self.clone(), self.intake.origin(), submissions).acks())
+        self.until_stopped(
+            Session::new(self.intake.clone(), self.intake.origin(), submissions).acks(),
+        )
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
         let replica = self.clone();
-        async move { replica.read(query, Asker::Party).await }.boxed()
+        async move { replica.reads.read(query, Asker::Party).await }.boxed()
     }
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {

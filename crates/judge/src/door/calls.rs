@@ -21,7 +21,7 @@ use tonic::Status;
 use tonic::body::Body;
 use tower::ServiceExt;
 
-use super::connection::Caller;
+use super::caller::Caller;
 use crate::Replica;
 use crate::intake::Session;
 use crate::reads::Asker;
@@ -109,7 +109,8 @@ impl Judge for Reception {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        let session = Session::new(self.replica.clone(), self.caller.origin.clone(), submissions);
+        let session =
+            Session::new(self.replica.intake.clone(), self.caller.origin.clone(), submissions);
         let (held_bytes, mut acks) = (session.held_bytes(), session.acks().boxed());
         let held = self.caller.tab.charge(0);
         // A session takes in batches, and lets go of them, only while it is polled.
@@ -130,13 +131,13 @@ impl Judge for Reception {
 }
 
 async fn ask(caller: Arc<Caller>, query: Query) -> Result<Reply, Unavailable> {
-    caller.replica().become_current().await?;
+    caller.replica().reads.become_current().await?;
     let share = caller.share();
     let _in_line = share.queries.acquire().await;
     let asker = if share.owner.is_stranger() { Asker::Stranger } else { Asker::Party };
     // In a task of its own, since the line for the rules must not wait for this owner's turn.
     let (asking, reply) = async move {
-        let reply = caller.replica().ask_rules(query, asker).await;
+        let reply = caller.replica().reads.ask_rules(query, asker).await;
         (reply, caller.tab.charge(REPLY_BYTES))
     }
     .remote_handle();

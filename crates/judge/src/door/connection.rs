@@ -6,17 +6,14 @@ use std::time::Duration;
 
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_rustls::rustls::{HandshakeKind, ProtocolVersion, ServerConnection};
-use tollgate_listener::{Connection, Owner, Tab, charge_tables, in_one_task};
-use tollgate_protocol::PartyKey;
+use tollgate_listener::{Connection, Owner, charge_tables, in_one_task};
 use tollgate_wire::{Opening, Ticket};
 
-use super::shares::{Place, Share};
+use super::caller::Caller;
+use super::shares::Place;
 use super::{Door, calls};
-use crate::Replica;
-use crate::intake::Origin;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -26,35 +23,6 @@ pub(super) struct Arrival {
     pub address: Owner,
     pub opening: Opening,
     pub place: Place,
-}
-
-/// Whoever is at the other end of a connection.
-pub(super) struct Caller {
-    pub door: Arc<Door>,
-    pub tab: Tab,
-    pub origin: Arc<Origin>,
-    address: Owner,
-    /// Whose ticket it has shown.
-    key: Mutex<Option<PartyKey>>,
-    share: Mutex<Arc<Share>>,
-}
-
-impl Caller {
-    pub fn replica(&self) -> &Replica {
-        &self.door.replica
-    }
-
-    /// Its present owner's share. The owner changes when the key stakes, and when it stops being bonded.
-    pub fn share(&self) -> Arc<Share> {
-        let party = self.key.lock().filter(|&key| self.door.tickets.has_priority(key));
-        party.inspect(|&party| self.origin.assign(party));
-        let (owner, mut share) = (party.map_or(self.address, Owner::Party), self.share.lock());
-        if share.owner != owner {
-            *share = self.door.shares.of(owner);
-            self.tab.identify(owner);
-        }
-        share.clone()
-    }
 }
 
 impl Door {

@@ -12,6 +12,7 @@
 //! | `connection`, `calls` | serve one connection, and charge it for the memory that it holds |
 //! | `probe` | holds the leader's clock while a bonded party could not get in |
 
+mod caller;
 mod calls;
 mod connection;
 mod lobby;

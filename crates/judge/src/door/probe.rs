@@ -77,7 +77,7 @@ impl Door {
     }
 
     async fn hold_clock_during(&self, wait: impl Future<Output = ()>) {
-        let (_hold, mut wait) = (self.replica.sequencer.stop_clock(), pin!(wait));
+        let (_hold, mut wait) = (self.replica.intake.sequencer.stop_clock(), pin!(wait));
         while timeout(POLL, &mut wait).await.is_err() {
             if self.replica.leader() == Some(self.replica.id) {
                 self.replica.machine.meters.door_held_clock_ms.add(POLL.as_millis() as u64);

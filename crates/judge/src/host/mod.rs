@@ -17,7 +17,7 @@ pub use self::disk::{
     Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Staged, StateDisk, TableNo,
     Vote,
 };
-use crate::peer::{Request, Response};
+use crate::proto::{Request, Response};
 use crate::{Boot, ReplicaId};
 
 /// One replica's machine.

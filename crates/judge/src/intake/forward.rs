@@ -8,12 +8,12 @@ use futures::channel::mpsc;
 use tokio::sync::{Notify, oneshot, watch};
 use tollgate_protocol::encode;
 
+use super::checked::{Checked, Fate};
 use super::queue::FairQueue;
-use super::{Checked, Fate};
 use crate::ReplicaId;
 use crate::host::Link;
 use crate::peer::Peers;
-use crate::peer::proto::{Forward, request, response};
+use crate::proto::{Forward, request, response};
 use crate::raft::Leadership;
 
 /// The most [weight](Checked::weight) that the leader has from one follower. It cannot be withdrawn

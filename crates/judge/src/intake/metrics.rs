@@ -7,8 +7,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tollgate_node::Probes;
 use tollgate_protocol::Lane;
 
-use super::Intake;
-use crate::{Reading, Replica};
+use crate::meters::Reading;
 
 type ByLane = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
 
@@ -39,39 +38,26 @@ impl Latencies {
         self.waits.get_or_create(&[("lane", name)]).observe(waited.as_secs_f64());
         self.totals.get_or_create(&[("lane", name)]).observe(took.as_secs_f64());
     }
-}
 
-impl Intake {
-    pub fn publish_latencies(&self, probes: &Probes) {
-        let Latencies { waits, totals } = &self.latencies;
+    pub fn publish(&self, probes: &Probes) {
         let help = "How long batches took from being read until they were answered";
-        probes.register("judge_batch_seconds", help, totals.clone());
+        probes.register("judge_batch_seconds", help, self.totals.clone());
         let help = "How long batches waited for a processor, which is all but their replication";
-        probes.register("judge_batch_wait_seconds", help, waits.clone());
+        probes.register("judge_batch_wait_seconds", help, self.waits.clone());
     }
 }
 
-impl Replica {
-    pub(crate) fn queue_readings(&self) -> [Reading; 2] {
-        let queues = [
-            self.intake.signatures.depth_and_age(),
-            self.intake.forwarder.queue().depth_and_age(),
-            self.sequencer.queue().depth_and_age(),
-        ];
-        let depth = queues.iter().map(|(depth, _)| *depth as u64).sum();
-        let age = queues.iter().map(|(_, age)| *age).max().unwrap_or_default();
-        let level = |name, help, value| Reading { name, help, is_total: false, value };
-        [
-            level(
-                "queue_depth",
-                "Batches waiting for a signature check, the leader or the log",
-                depth,
-            ),
-            level(
-                "queue_age_ms",
-                "How long the oldest has waited in its queue",
-                age.as_millis() as u64,
-            ),
-        ]
-    }
+/// The gauges of some queues, given each one's depth and the age of its oldest batch.
+pub fn queue_readings(queues: &[(usize, Duration)]) -> [Reading; 2] {
+    let depth = queues.iter().map(|(depth, _)| *depth as u64).sum();
+    let age = queues.iter().map(|(_, age)| *age).max().unwrap_or_default();
+    let level = |name, help, value| Reading { name, help, is_total: false, value };
+    [
+        level("queue_depth", "Batches waiting for a signature check, the leader or the log", depth),
+        level(
+            "queue_age_ms",
+            "How long the oldest has waited in its queue",
+            age.as_millis() as u64,
+        ),
+    ]
 }

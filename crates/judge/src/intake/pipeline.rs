@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::raft::Delays;
 
-/// An entry is closed once it has this much [weight](super::Checked::weight): 2 ms of the rules' time
+/// An entry is closed once it has this much [weight](super::checked::Checked::weight): 2 ms of the rules' time
 /// at their best.
 pub const ENTRY_WEIGHT: u64 = 384 << 10;
 /// The part of a batch's weight that is not the rules': answering it, and reading the one that its

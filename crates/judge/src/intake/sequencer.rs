@@ -13,10 +13,10 @@ use tokio::time::{Instant, sleep_until};
 use tollgate_protocol::{LogTime, encode};
 use tollgate_rules::Entry;
 
+use super::checked::{Applied, Checked, Fate};
 use super::guarantee::{Guarantees, Hold};
 use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
 use super::queue::{FairQueue, Flow};
-use super::{Applied, Checked, Fate, Intake};
 use crate::ReplicaId;
 use crate::host::Job;
 use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
@@ -58,10 +58,10 @@ pub struct Waiting {
 }
 
 impl Sequencer {
-    pub fn new(machine: Arc<Machine>, intake: &Intake) -> Self {
+    pub(super) fn new(machine: Arc<Machine>, signatures: FairQueue<Job>) -> Self {
         Self(Arc::new(Shared {
             queue: FairQueue::default(),
-            signatures: intake.signatures.clone(),
+            signatures,
             guarantees: Guarantees::new(machine.genesis.settings),
             admitted: Notify::new(),
             again_at: Instant::now().into(),

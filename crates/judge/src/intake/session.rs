@@ -11,12 +11,12 @@ use tokio::time::Instant;
 use tollgate_protocol::{Batch, Lane, Signed};
 use tollgate_wire::{Ack, Response, Submission};
 
-use super::Origin;
 use super::credit::Credit;
-use crate::Replica;
+use super::origin::Origin;
+use super::stages::Intake;
 
 pub(crate) struct Session {
-    replica: Replica,
+    intake: Arc<Intake>,
     origin: Arc<Origin>,
     submissions: Fuse<BoxStream<'static, Submission>>,
     credits: [Credit; Lane::ALL.len()],
@@ -46,12 +46,12 @@ struct Charge {
 
 impl Session {
     pub fn new(
-        replica: Replica,
+        intake: Arc<Intake>,
         origin: Arc<Origin>,
         submissions: BoxStream<'static, Submission>,
     ) -> Self {
         Self {
-            replica,
+            intake,
             origin,
             submissions: submissions.fuse(),
             credits: Default::default(),
@@ -99,10 +99,10 @@ impl Session {
     }
 
     fn read(&self, Submission { id, term, batch }: Submission) -> Result<Job, Response> {
-        self.replica.machine.meters.batches.add(1);
-        let term = term.unwrap_or_else(|| self.replica.term());
-        if self.replica.is_stale(term) {
-            return Err(self.replica.elsewhere());
+        self.intake.machine.meters.batches.add(1);
+        let term = term.unwrap_or_else(|| self.intake.term());
+        if self.intake.is_stale(term) {
+            return Err(self.intake.elsewhere());
         }
         let (length, batch) = (batch.len(), Batch::decode(&batch).map_err(Response::Refused)?);
         // Its task, its acts as they came and as they go to the log, and a place and an outcome each.
@@ -114,13 +114,12 @@ impl Session {
     fn start(&mut self, Job { batch, term, charge }: Job) {
         self.credits[charge.lane as usize].handle_batch(charge.cost);
         self.held_bytes.fetch_add(charge.bytes, Ordering::Relaxed);
-        let (replica, origin, read_at) =
-            (self.replica.clone(), self.origin.clone(), Instant::now());
+        let (intake, origin, read_at) = (self.intake.clone(), self.origin.clone(), Instant::now());
         self.jobs.spawn(async move {
-            let (response, trip) = replica.answer(batch, charge.cost, term, &origin).await;
+            let (response, trip) = intake.answer(batch, charge.cost, term, &origin).await;
             let took = read_at.elapsed();
             let waited = took.saturating_sub(trip);
-            replica.intake.latencies.observe(charge.lane, waited, took);
+            intake.latencies.observe(charge.lane, waited, took);
             (charge, response, waited)
         });
     }

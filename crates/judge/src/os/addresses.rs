@@ -13,10 +13,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tollgate_wire::{Addresses, Cluster, Directory, ReplicaSecrets};
-use tonic::transport::{Channel, Error};
+use tonic::transport::Error;
 
 use super::gossip;
-use super::network::connect;
+use super::route::{Route, connect};
+use crate::host::Link;
 use crate::peer::others;
 use crate::{ReplicaId, Stopped};
 
@@ -28,13 +29,6 @@ const SHUT_OUT_FOR: Duration = Duration::from_secs(2);
 pub struct AddressBook {
     routes: watch::Sender<Vec<Route>>,
     turned_away: Mutex<Option<Instant>>,
-}
-
-#[derive(Clone)]
-pub struct Route {
-    pub at: Addresses,
-    /// One for each [`Link`](crate::host::Link), connected when first used and after each failure.
-    pub channels: [Channel; 3],
 }
 
 impl AddressBook {
@@ -82,7 +76,10 @@ impl AddressBook {
     /// so from a peer stays, shut out, and tells parties that still call it where to go.
     pub async fn follow(self: Arc<Self>, directory: Directory, secrets: ReplicaSecrets) -> Stopped {
         let own = self.routes.borrow()[secrets.replica as usize].at.clone();
-        let gossips = others(secrets.replica).map(|peer| gossip::with(peer, &self, &directory));
+        let control =
+            |peer| self.routes.borrow()[peer as usize].channels[Link::Control as usize].clone();
+        let gossips =
+            others(secrets.replica).map(|peer| gossip::with(move || control(peer), &directory));
         let take_up = async {
             loop {
                 let cluster = directory.cluster();

@@ -7,21 +7,18 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_wire::Directory;
+use tonic::transport::Channel;
 
-use super::AddressBook;
-use crate::ReplicaId;
-use crate::host::Link;
-use crate::peer::proto::Relocations;
-use crate::peer::proto::peer_client::PeerClient;
+use crate::proto::Relocations;
+use crate::proto::peer_client::PeerClient;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Swaps news with `peer`, for ever.
-pub async fn with(peer: ReplicaId, book: &AddressBook, directory: &Directory) {
+/// Swaps news for ever with the peer that `channel` leads to at the time.
+pub async fn with(channel: impl Fn() -> Channel, directory: &Directory) {
     loop {
-        let route = book.route(peer).expect("the book has every replica");
-        let mut client = PeerClient::new(route.channels[Link::Control as usize].clone());
+        let mut client = PeerClient::new(channel());
         if let Ok(Ok(reply)) = timeout(CALL_TIMEOUT, client.gossip(tell(directory))).await {
             hear(directory, reply.into_inner()).await;
         }

@@ -9,6 +9,7 @@ mod log;
 mod network;
 mod peer_port;
 mod reserve;
+mod route;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -5,35 +5,28 @@ use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Once};
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tollgate_listener::{Listener, Owner, Tab};
-use tollgate_wire::{Cluster, Directory, ReplicaSecrets, channel_with_tickets};
+use tollgate_wire::{Cluster, Directory, ReplicaSecrets};
 use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::{Channel, Endpoint, Server, ServerTlsConfig};
+use tonic::transport::{Channel, Server, ServerTlsConfig};
 use tonic::{Code, Status, Streaming};
 
-use super::addresses::{AddressBook, Route};
+use super::addresses::AddressBook;
 use super::gossip;
 use super::peer_port;
+use super::route::{MAX_FRAME_BYTES, PING, PING_TIMEOUT, Route, WINDOW_BYTES};
 use crate::host::{Link, Network};
-use crate::peer::proto::Relocations;
-use crate::peer::proto::peer_client::PeerClient;
-use crate::peer::proto::peer_server::{Peer, PeerServer};
-use crate::peer::{Request, Response};
+use crate::peer::Peers;
+use crate::proto::peer_client::PeerClient;
+use crate::proto::peer_server::{Peer, PeerServer};
+use crate::proto::{Relocations, Request, Response};
 use crate::{Replica, ReplicaId};
 
-/// A peer that has not answered a ping in this long is hung up on, which fails all its calls.
-const PING: Duration = Duration::from_secs(1);
-const PING_TIMEOUT: Duration = Duration::from_secs(3);
-/// What may be in transit on a stream: 50 MB a second at a round trip of 80 ms.
-const WINDOW_BYTES: u32 = 4 << 20;
 /// All the unfinished claims are one row.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
-/// An entry in one frame, instead of six.
-const MAX_FRAME_BYTES: u32 = 256 << 10;
 /// The header in which a replica gives its own address. The operator gives none.
 const CALLER: &str = "tollgate-caller";
 /// The header in which every caller says how it reads the log. A replica of another release could
@@ -57,25 +50,12 @@ impl GrpcNetwork {
     }
 }
 
-pub(super) fn connect(
-    cluster: &Cluster,
-    secrets: &ReplicaSecrets,
-    peer: ReplicaId,
-) -> Result<Route, tonic::transport::Error> {
-    let at = cluster.replicas[peer as usize].clone();
-    let endpoint = Endpoint::from_shared(format!("https://{}", at.peers))?
-        .tls_config(cluster.peer_tls(secrets, peer))?
-        .connect_timeout(PING)
-        .http2_keep_alive_interval(PING)
-        .keep_alive_timeout(PING_TIMEOUT)
-        // Or one that fell idle in a partition would be used after it, with TCP still backing off.
-        .keep_alive_while_idle(true)
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES)
-        .max_frame_size(MAX_FRAME_BYTES);
-    let key = peer_port::ticket_key(secrets);
-    let channels = [(); 3].map(|()| channel_with_tickets(&endpoint, &at.peers, peer, key.clone()));
-    Ok(Route { at, channels })
+impl Peers {
+    /// The replicas of `cluster`, over mutual TLS as the holder of `secrets`. Needs a runtime.
+    pub fn dial(cluster: &Cluster, secrets: &ReplicaSecrets) -> io::Result<Self> {
+        let book = AddressBook::new(cluster, secrets).map_err(io::Error::other)?;
+        Ok(Self::new(Arc::new(GrpcNetwork::new(Arc::new(book), None))))
+    }
 }
 
 impl Network for GrpcNetwork {
@@ -205,7 +185,8 @@ impl Peer for Service {
 async fn a_caller_of_another_format_is_turned_away() {
     let directory = tempfile::tempdir().unwrap();
     let judge = crate::LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
-    let [channel, ..] = connect(judge.cluster(), judge.secrets(0), 1).unwrap().channels;
+    let [channel, ..] =
+        super::route::connect(judge.cluster(), judge.secrets(0), 1).unwrap().channels;
     for (format, refusal) in [(OUR_FORMAT, None), (OUR_FORMAT + 1, Some(Code::FailedPrecondition))]
     {
         let mut request = tonic::Request::new(Outgoing(stream::empty().boxed()));

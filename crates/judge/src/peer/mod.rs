@@ -1,6 +1,6 @@
 //! What replicas ask of one another, over any [`Network`].
 
-mod serve;
+mod report;
 pub(crate) mod snapshot;
 
 use std::io;
@@ -9,19 +9,13 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use tollgate_protocol::{ClusterId, Root, Signed, encode};
-use tollgate_wire::{Cluster, REPLICAS, ReplicaSecrets};
+use tollgate_protocol::{Root, Signed, encode};
+use tollgate_wire::REPLICAS;
 
-use self::proto::{HandOver, Nothing, request, response};
-pub use self::proto::{Request, Response};
+pub use self::report::{Report, Standing, Vouch};
 use crate::host::{Link, Network};
-use crate::os::{AddressBook, GrpcNetwork};
-use crate::{Position, ReplicaId, Report, Vouch, backup};
-
-#[expect(missing_docs, clippy::too_many_lines, reason = "generated from peer.proto")]
-pub(crate) mod proto {
-    tonic::include_proto!("tollgate.peer");
-}
+use crate::proto::{self, HandOver, Nothing, Request, request, response};
+use crate::{Position, ReplicaId};
 
 /// A peer that takes longer over a small question is as good as down.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -34,12 +28,6 @@ impl Peers {
     /// The replicas that `network` reaches.
     pub fn new(network: Arc<dyn Network>) -> Self {
         Self(network)
-    }
-
-    /// The replicas of `cluster`, over mutual TLS as the holder of `secrets`. Needs a runtime.
-    pub fn dial(cluster: &Cluster, secrets: &ReplicaSecrets) -> io::Result<Self> {
-        let book = AddressBook::new(cluster, secrets).map_err(io::Error::other)?;
-        Ok(Self(Arc::new(GrpcNetwork::new(Arc::new(book), None))))
     }
 
     /// Where `replica` stands.
@@ -76,22 +64,6 @@ impl Peers {
             response::Kind::Leader(leader) => Ok(leader),
             _ => Err(unexpected()),
         }
-    }
-
-    /// Copies the last checkpoint of `replica` to `file`, from which it can be
-    /// [restored](crate::restore), and says which entry that is.
-    pub async fn back_up(
-        &self,
-        replica: ReplicaId,
-        cluster: ClusterId,
-        file: impl io::Write,
-    ) -> io::Result<Position> {
-        let request = stream::iter([request::Kind::Export(Nothing {})]);
-        let parts = self.exchange(replica, Link::Bulk, request).map(|response| match response? {
-            response::Kind::Exported(part) => Ok(part),
-            _ => Err(unexpected()),
-        });
-        backup::write(cluster, parts, file).await
     }
 
     pub(crate) async fn barrier(&self, leader: ReplicaId) -> io::Result<Position> {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
 
-use super::proto::SnapshotPart;
-use super::proto::snapshot_part::{self, End};
 use crate::Host;
 use crate::halt::Halt;
 use crate::host::{Cpu, Export, Pool, Row, Staged};
+use crate::proto::SnapshotPart;
+use crate::proto::snapshot_part::{self, End};
 use crate::state::TABLES;
 
 const PART_BYTES: usize = 256 << 10;

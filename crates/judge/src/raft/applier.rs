@@ -10,8 +10,8 @@ use openraft::storage::{
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use tokio::task::JoinHandle;
 
-use super::convert::{log_id, position, stored_entry};
-use super::{Types, members};
+use super::convert::{log_id, members, position, stored_entry};
+use super::types::Types;
 use crate::Position;
 use crate::host::{Export, Staged};
 use crate::state::Machine;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::Raft;
 use super::convert::log_id;
+use super::handle::Raft;
 use crate::Position;
 use crate::halt::Halt;
 use crate::host::LogDisk;

@@ -1,18 +1,30 @@
 //! Between `openraft`'s types, the disks' and the peers'.
 
+use std::collections::BTreeSet;
 use std::io;
 
+use openraft::Membership;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
     VoteRequest, VoteResponse,
 };
+use openraft::type_config::alias::StoredMembershipOf;
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use openraft::{Entry, EntryPayload};
 
-use super::{Commands, Types};
+use super::types::{Commands, Types};
 use crate::Position;
 use crate::host::{LogEntry, Vote};
-use crate::peer::proto::{self, appended};
+use crate::proto::{self, appended};
+
+/// What the founding entry says.
+pub(crate) fn members() -> StoredMembershipOf<Types> {
+    let voters = BTreeSet::from_iter(0..tollgate_wire::REPLICAS as u64);
+    StoredMembershipOf::<Types>::new(
+        Some(log_id(Position::default())),
+        Membership::new_with_defaults(vec![voters], []),
+    )
+}
 
 pub fn log_id(position: Position) -> LogIdOf<Types> {
     LogIdOf::<Types>::new_term_index(position.term, position.index)

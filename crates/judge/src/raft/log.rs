@@ -11,7 +11,8 @@ use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use tokio::time::Instant;
 
 use super::convert::{entry, log_id, position, stored_entry, stored_vote, vote};
-use super::{Patience, Types};
+use super::patience::Patience;
+use super::types::Types;
 use crate::halt::Halt;
 use crate::host::{Cpu, LogDisk, Pool};
 use crate::{Host, ReplicaId};

@@ -6,65 +6,38 @@
 mod applier;
 mod compaction;
 mod convert;
+mod handle;
+mod leadership;
 mod log;
 mod network;
 mod patience;
 mod responder;
 mod runtime;
 mod stall;
+mod types;
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use openraft::async_runtime::WatchReceiver;
-use openraft::impls::{EmptyNode, leader_id_std};
-use openraft::type_config::alias::StoredMembershipOf;
-use openraft::{Instant, Membership, SnapshotPolicy};
+use openraft::SnapshotPolicy;
 use tokio::sync::watch;
 
-pub(crate) use self::applier::{Applier, SnapshotData};
+use self::applier::Applier;
+pub(crate) use self::applier::SnapshotData;
 pub(crate) use self::compaction::{Transfers, compact};
-pub(crate) use self::convert::{Wire, log_id, position, vote};
-pub(crate) use self::log::LogStore;
+pub(crate) use self::convert::{Wire, log_id, members, position, vote};
+pub(crate) use self::handle::{Raft, committed};
+use self::leadership::LEASE;
+pub(crate) use self::leadership::{Leadership, watch_leadership};
+use self::log::LogStore;
 use self::patience::Patience;
 pub(crate) use self::responder::{Delays, Landing, Responder};
 use self::runtime::Seeded;
+pub(crate) use self::types::{Commands, Types};
 use crate::halt::{Halt, Stopped};
 use crate::peer::Peers;
-use crate::state::{Effects, Machine};
-use crate::{Host, Position, ReplicaId};
-
-openraft::declare_raft_types!(
-    pub(crate) Types:
-        D = Commands,
-        R = Vec<Effects>,
-        NodeId = ReplicaId,
-        Node = EmptyNode,
-        LeaderId = leader_id_std::LeaderId<u64, ReplicaId>,
-        Responder<T> = Responder<T>,
-        AsyncRuntime = Seeded,
-);
-
-pub(crate) type Raft = openraft::Raft<Types, Applier>;
-
-/// What an entry holds: [`Command`](crate::state::Command)s in Borsh, end to end. They stay bytes
-/// until they are applied, so replicating an entry copies it and never parses it.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Commands(pub Bytes);
-
-impl fmt::Display for Commands {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} bytes of commands", self.0.len())
-    }
-}
-
-/// How long a follower stays loyal after it last heard from its leader. It then waits from half as
-/// long to as long again, so an election starts 0.6 to 0.8 s after a leader falls silent, and there
-/// is time for a split vote within 1.5 s.
-const LEASE: Duration = Duration::from_millis(400);
+use crate::state::Machine;
+use crate::{Host, ReplicaId};
 
 /// Starts Raft, with elections off until the rejoin rule allows them.
 pub(crate) async fn start(
@@ -92,20 +65,6 @@ pub(crate) async fn start(
     Ok(raft)
 }
 
-/// The index of the last entry that this replica knows to be committed.
-pub(crate) fn committed(raft: &Raft) -> u64 {
-    raft.metrics().borrow_watched().local_committed.map_or(0, |id| id.index)
-}
-
-/// What the founding entry says.
-pub(crate) fn members() -> StoredMembershipOf<Types> {
-    let voters = BTreeSet::from_iter(0..tollgate_wire::REPLICAS as ReplicaId);
-    StoredMembershipOf::<Types>::new(
-        Some(log_id(Position::default())),
-        Membership::new_with_defaults(vec![voters], []),
-    )
-}
-
 fn settings() -> openraft::Config {
     let lease_ms = LEASE.as_millis() as u64;
     openraft::Config {
@@ -128,44 +87,5 @@ fn settings() -> openraft::Config {
         max_payload_entries: 4096,
         broadcast_submitted_on_append: Some(true),
         ..Default::default()
-    }
-}
-
-/// Who leads, as far as this replica knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Leadership {
-    pub term: u64,
-    pub leader: Option<ReplicaId>,
-}
-
-/// Keeps `leadership` current, and stops the replica if Raft does.
-///
-/// Raft lets a leader that has lost its quorum go on leading, and a follower that is cut off go on
-/// following. Here neither names a leader, so that parties are sent elsewhere, not kept waiting.
-pub(crate) async fn watch_leadership(
-    raft: Raft,
-    leadership: watch::Sender<Leadership>,
-    halt: Halt,
-) {
-    let mut metrics = raft.metrics();
-    loop {
-        let stopped =
-            tokio::time::timeout(LEASE / 4, metrics.changed()).await.is_ok_and(|c| c.is_err());
-        let metrics = metrics.borrow_watched();
-        if stopped || metrics.running_state.is_err() {
-            return halt
-                .stop(Stopped::Broken(format!("Raft stopped: {:?}", metrics.running_state)));
-        }
-        let leads = metrics.current_leader == Some(metrics.id);
-        let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
-        let leader =
-            metrics.current_leader.filter(|_| heard.is_some_and(|at| at.elapsed() <= 2 * LEASE));
-        let now = Leadership { term: metrics.current_term, leader };
-        if leadership.send_if_modified(|known| std::mem::replace(known, now) != now) {
-            match leader {
-                Some(leader) => tracing::info!("replica {leader} leads in term {}", now.term),
-                None => tracing::info!("no leader in term {}", now.term),
-            }
-        }
     }
 }

@@ -18,11 +18,15 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 
-use super::{Patience, SnapshotData, Transfers, Types, Wire};
+use super::applier::SnapshotData;
+use super::compaction::Transfers;
+use super::convert::Wire;
+use super::patience::Patience;
+use super::types::Types;
 use crate::halt::Halt;
 use crate::host::{Cpu, Link};
-use crate::peer::proto::{self, request, response, snapshot_part};
 use crate::peer::{Peers, snapshot, unexpected};
+use crate::proto::{self, request, response, snapshot_part};
 use crate::{Host, ReplicaId};
 
 #[derive(Clone)]

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
+use openraft::RaftTypeConfig;
 use openraft::type_config::alias::LogIdOf;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-
-use super::Types;
 
 pub(crate) struct Landing<T> {
     pub result: T,
@@ -35,8 +34,10 @@ impl<T> Responder<T> {
     }
 }
 
-impl<T: Send + 'static> openraft::raft::responder::Responder<Types, T> for Responder<T> {
-    fn on_commit(&mut self, _: LogIdOf<Types>) {
+impl<C: RaftTypeConfig, T: Send + 'static> openraft::raft::responder::Responder<C, T>
+    for Responder<T>
+{
+    fn on_commit(&mut self, _: LogIdOf<C>) {
         self.committed_at = Some(Instant::now());
     }
 

@@ -13,10 +13,10 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tokio::sync::watch;
 
-use super::{Raft, committed};
+use super::handle::{Raft, committed};
 use crate::ReplicaId;
 use crate::host::{Link, Network};
-use crate::peer::{Request, Response};
+use crate::proto::{Request, Response};
 use crate::state::Progress;
 
 /// Beats are counted in place of time, so that a process that was paused does not blame its disk.

@@ -1,66 +1,7 @@
 //! The rejoin rule: what a replica may do before it knows that its disk is whole.
 
-use std::fmt;
-
-use borsh::{BorshDeserialize, BorshSerialize};
-
-/// Where a log ends. The order is Raft's: of two logs, the greater is the more up to date.
-///
-/// The default is the founding entry, with which every log begins.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-)]
-pub struct Position {
-    /// The term in which the last entry was proposed.
-    pub term: u64,
-    /// The last entry's index.
-    pub index: u64,
-}
-
-/// Tells one run of a replica's process from every other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Boot(pub u64);
-
-/// How far a replica has come since it booted.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub enum Standing {
-    /// It takes no part in Raft.
-    Closed,
-    /// It follows a leader, and may still lack entries that it once acknowledged.
-    Behind,
-    /// It holds all that it ever acknowledged.
-    Open,
-    /// It is open, and believes that it leads.
-    Leading,
-}
-
-/// A replica's answer to a roll call.
-///
-/// It tells only what the replica holds, never its floor. A floor may be an uncommitted entry that
-/// has since been lost; passed on, it would outlive its entry and bar every candidate for good.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Report {
-    /// The run that answered.
-    pub boot: Boot,
-    /// The highest term that it has seen.
-    pub term: u64,
-    /// The end of its log.
-    pub last: Position,
-    /// How far it has rejoined.
-    pub standing: Standing,
-}
+use crate::peer::{Report, Standing};
+use crate::position::{Boot, Position};
 
 /// A bound on everything that a replica may have forgotten and that can still matter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -240,11 +181,5 @@ impl Floor {
             term: floor.term.max(report.term),
             last: floor.last.max(report.last),
         })
-    }
-}
-
-impl fmt::Display for Position {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "entry {} of term {}", self.index, self.term)
     }
 }

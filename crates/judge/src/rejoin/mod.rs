@@ -3,7 +3,6 @@
 mod gate;
 #[cfg(test)]
 mod model;
-mod vouch;
 
 use std::io;
 use std::sync::Arc;
@@ -15,14 +14,12 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::Signed;
 
-pub use self::gate::{Boot, Position, Report, Standing};
 use self::gate::{Gate, barrier_leader};
-pub use self::vouch::Vouch;
-use crate::ReplicaId;
 use crate::host::Vote;
-use crate::peer::{Peers, others};
+use crate::peer::{Peers, Report, Vouch, others};
 use crate::raft::{self, Raft};
 use crate::state::Machine;
+use crate::{Boot, ReplicaId};
 
 /// How long a roll call waits for a peer.
 const ROLL_CALL: Duration = Duration::from_millis(500);

@@ -9,7 +9,6 @@
 //! A replica only reports. No reading is left out or taken again.
 
 pub mod control;
-mod histogram;
 mod laps;
 #[cfg(test)]
 mod tests;
@@ -23,7 +22,6 @@ use tollgate_meter::Meter;
 use tollgate_protocol::Act;
 use tollgate_rules::Observer;
 
-pub use self::histogram::Histogram;
 use self::laps::Laps;
 use crate::host::Cpu;
 use crate::meters::Meters;

@@ -5,7 +5,8 @@
 
 use super::Rule;
 use super::log::Log;
-use crate::rejoin::gate::{Boot, Gate, Report, Standing};
+use crate::rejoin::gate::Gate;
+use crate::{Boot, Report, Standing};
 
 pub type Id = usize;
 

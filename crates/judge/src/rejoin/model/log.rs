@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::rejoin::Position;
+use crate::Position;
 
 const CAPACITY: usize = 11;
 

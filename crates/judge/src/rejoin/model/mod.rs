@@ -12,7 +12,8 @@ use stateright::{Model, Property};
 
 use self::cluster::{Cluster, Id, Replica, Role};
 use self::log::Log;
-use super::gate::{Report, Standing, barrier_leader};
+use super::gate::barrier_leader;
+use crate::{Report, Standing};
 
 const NO_LOSS: &str = "no committed entry can be lost";
 const ONE_LEADER: &str = "a term has one leader";

@@ -2,7 +2,8 @@
 
 use super::Rule;
 use super::cluster::{Cluster, Id};
-use crate::rejoin::gate::{Report, barrier_leader};
+use crate::Report;
+use crate::rejoin::gate::barrier_leader;
 
 impl Cluster {
     /// Whether the cluster recovers whichever replicas are now gone for good, so long as they and

@@ -9,12 +9,12 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::storage::{Snapshot, SnapshotMeta};
 use tollgate_protocol::encode;
 
-use super::proto::request::Kind as Asked;
-use super::proto::response::Kind as Answer;
-use super::proto::snapshot_part::End;
-use super::proto::{Campaign, Forward, Forwarded, Nothing, SnapshotPart};
-use super::{Request, Response, snapshot, unexpected};
 use crate::Replica;
+use crate::peer::{snapshot, unexpected};
+use crate::proto::request::Kind as Asked;
+use crate::proto::response::Kind as Answer;
+use crate::proto::snapshot_part::End;
+use crate::proto::{Campaign, Forward, Forwarded, Nothing, Request, Response, SnapshotPart};
 use crate::raft::{self, Commands, SnapshotData, Types, Wire};
 use crate::state::Command;
 
@@ -59,7 +59,9 @@ impl Replica {
             Asked::Snapshot(_) => self.install(only!(Asked::Snapshot, all(first))).await?,
             Asked::Export(_) => return self.export().await,
             Asked::HandOver(wish) => Answer::Leader(self.hand_over(wish.heir).await?),
-            Asked::Succession(it) => self.succeed(it).await.map(|()| Answer::Done(Nothing {}))?,
+            Asked::Succession(it) => {
+                self.handover.succeed(it).await.map(|()| Answer::Done(Nothing {}))?
+            }
             Asked::Campaign(campaign) => self.vote(campaign).await?,
             Asked::ReadIndex(_) => Answer::ReadIndex(crate::reads::lead_read(&self.raft).await?),
             Asked::RollCall(_) => Answer::Report(encode(&self.rejoin.report().await?).into()),
@@ -143,7 +145,7 @@ impl Replica {
     }
 
     fn take_forwards(&self, forwards: impl Stream<Item = Forward> + Send + 'static) -> Answers {
-        let sequencer = self.sequencer.clone();
+        let sequencer = self.intake.sequencer.clone();
         let fates = forwards.map(move |Forward { id, batch }| {
             let fate = borsh::from_slice(&batch).map(|batch| sequencer.admit(batch, None));
             async move {

@@ -1,8 +1,10 @@
 //! What a replica counts about itself, since it started.
 
+mod histogram;
+
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::timing::Histogram;
+pub(crate) use self::histogram::Histogram;
 
 #[derive(Default)]
 pub(crate) struct Meter(AtomicU64);

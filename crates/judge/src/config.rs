@@ -1,0 +1,22 @@
+//! What a replica is started with.
+
+use tollgate_protocol::{Genesis, Identity};
+use tollgate_wire::ReplicaId;
+
+/// Which replica of which judge to be.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// This replica.
+    pub id: ReplicaId,
+    /// The same on all five.
+    pub genesis: Genesis,
+    /// The key that signs receipts, also the same on all five.
+    pub judge: Identity,
+    /// How much log to keep. A peer that falls further behind is sent a snapshot.
+    pub log_retention_bytes: u64,
+}
+
+impl Config {
+    /// Enough for ten seconds of a storm, or five minutes of a busy market.
+    pub const LOG_RETENTION_BYTES: u64 = 512 << 20;
+}

@@ -1,0 +1,41 @@
+//! Whose a connection is, as far as the door is concerned.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tollgate_listener::{Owner, Tab};
+use tollgate_protocol::PartyKey;
+
+use super::Door;
+use super::shares::Share;
+use crate::Replica;
+use crate::intake::Origin;
+
+/// Whoever is at the other end of a connection.
+pub(super) struct Caller {
+    pub door: Arc<Door>,
+    pub tab: Tab,
+    pub origin: Arc<Origin>,
+    pub address: Owner,
+    /// Whose ticket it has shown.
+    pub key: Mutex<Option<PartyKey>>,
+    pub share: Mutex<Arc<Share>>,
+}
+
+impl Caller {
+    pub fn replica(&self) -> &Replica {
+        &self.door.replica
+    }
+
+    /// Its present owner's share. The owner changes when the key stakes, and when it stops being bonded.
+    pub fn share(&self) -> Arc<Share> {
+        let party = self.key.lock().filter(|&key| self.door.tickets.has_priority(key));
+        party.inspect(|&party| self.origin.assign(party));
+        let (owner, mut share) = (party.map_or(self.address, Owner::Party), self.share.lock());
+        if share.owner != owner {
+            *share = self.door.shares.of(owner);
+            self.tab.identify(owner);
+        }
+        share.clone()
+    }
+}

@@ -1,0 +1,240 @@
+//! Takes one batch through the stages, in their order.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::{oneshot, watch};
+use tollgate_protocol::{Batch, Done, Identity, Outcome, Refusal, Signed};
+use tollgate_wire::Response;
+
+use super::checked::{Applied, Checked, Fate};
+use super::forward::Forwarder;
+use super::guarantee::Hold;
+use super::metrics::{Latencies, queue_readings};
+use super::origin::Origin;
+use super::queue::{FairQueue, Flow};
+use super::screen::{self, Screened};
+use super::sequencer::Sequencer;
+use crate::halt::Halt;
+use crate::host::{Cpu, Host, Job, Pool};
+use crate::meters::Reading;
+use crate::peer::Peers;
+use crate::raft::{Leadership, Raft};
+use crate::rejoin::Rejoin;
+use crate::state::{Effects, Machine};
+use crate::{Config, ReplicaId};
+
+/// So few are signed sooner than another thread is woken to do it.
+const RECEIPTS_IN_PLACE: u64 = 2;
+
+pub(crate) struct Intake {
+    pub sequencer: Sequencer,
+    pub latencies: Latencies,
+    pub(super) machine: Arc<Machine>,
+    id: ReplicaId,
+    judge: Identity,
+    cpu: Arc<dyn Cpu>,
+    halt: Halt,
+    rejoin: Arc<Rejoin>,
+    leadership: watch::Receiver<Leadership>,
+    forwarder: Forwarder,
+    signatures: FairQueue<Job>,
+    origins: AtomicU64,
+}
+
+impl Intake {
+    /// Starts to forward and to propose, on the calling runtime.
+    pub fn start(
+        config: &Config,
+        host: &Host,
+        raft: Raft,
+        machine: Arc<Machine>,
+        rejoin: Arc<Rejoin>,
+        leadership: watch::Receiver<Leadership>,
+        halt: Halt,
+    ) -> Arc<Self> {
+        let forwarder = Forwarder::default();
+        let signatures = FairQueue::default();
+        let sequencer = Sequencer::new(machine.clone(), signatures.clone());
+        halt.spawn(forwarder.clone().run(Peers::new(host.network.clone()), leadership.clone()));
+        halt.spawn(sequencer.clone().run(config.id, raft, leadership.clone()));
+        Arc::new(Self {
+            sequencer,
+            latencies: Latencies::default(),
+            machine,
+            id: config.id,
+            judge: config.judge.clone(),
+            cpu: host.cpu.clone(),
+            halt,
+            rejoin,
+            leadership,
+            forwarder,
+            signatures,
+            origins: AtomicU64::new(0),
+        })
+    }
+
+    /// For a new connection.
+    pub fn origin(&self) -> Arc<Origin> {
+        Arc::new(Origin::new(self.origins.fetch_add(1, Ordering::Relaxed)))
+    }
+
+    /// The leader, if this replica serves parties and knows of one.
+    pub fn leader(&self) -> Option<ReplicaId> {
+        let leader = self.leadership.borrow().leader;
+        leader.filter(|_| self.rejoin.is_serving() && self.halt.check().is_ok())
+    }
+
+    pub fn readings(&self) -> [Reading; 2] {
+        queue_readings(&[
+            self.signatures.depth_and_age(),
+            self.forwarder.queue().depth_and_age(),
+            self.sequencer.queue().depth_and_age(),
+        ])
+    }
+
+    /// The response to a batch that was sent in `term`, and how long its replication took.
+    pub(super) async fn answer(
+        self: &Arc<Self>,
+        batch: Signed<Batch>,
+        cost: u64,
+        term: u64,
+        origin: &Origin,
+    ) -> (Response, Duration) {
+        match self.outcomes(batch, cost, term, origin).await.filter(|_| self.halt.check().is_ok()) {
+            Some(Ok((outcomes, trip))) => (Response::Outcomes(outcomes), trip),
+            Some(Err(refusal)) => (Response::Refused(refusal), Duration::ZERO),
+            None => (self.elsewhere(), Duration::ZERO),
+        }
+    }
+
+    /// Nothing, if this replica cannot tell.
+    async fn outcomes(
+        self: &Arc<Self>,
+        batch: Signed<Batch>,
+        cost: u64,
+        term: u64,
+        origin: &Origin,
+    ) -> Option<Result<(Vec<Outcome>, Duration), Refusal>> {
+        let leading = self.leader()? == self.id;
+        let (signer, lane) = (batch.signer, batch.body.lane());
+        let hold =
+            |flow, cost| (leading && lane.is_timed()).then(|| self.sequencer.hold(flow, cost))?;
+        let introduction = match origin.introduction() {
+            Some(flow) => {
+                let hold = hold(flow, Batch::SIGNATURE_COST);
+                self.introduce(origin, flow, batch.clone()).await?;
+                hold
+            }
+            None => None,
+        };
+        // Held from now, so that the wait for a signature check is not log time.
+        let flow = origin.flow(lane, &self.machine);
+        let hold = hold(flow, cost);
+        drop(introduction);
+
+        let Screened { refusals, rest } = match self.screen(batch, flow, cost, term).await? {
+            Ok(screened) => screened,
+            Err(refusal) => return Some(Err(refusal)),
+        };
+        let Applied { effects, trip_us } = match rest {
+            Some(mut rest) => {
+                if origin.owner().is_none() && self.machine.is_bonded(signer).await.ok()? {
+                    origin.identify(signer);
+                }
+                // Another batch may have shown whose the connection is while this one waited.
+                rest.flow = origin.flow(lane, &self.machine);
+                self.commit_batch(rest, term, hold).await?
+            }
+            None => Applied::default(),
+        };
+        let outcomes = refusals.among(self.seal(flow, effects).await?);
+        Some(Ok((outcomes, Duration::from_micros(trip_us))))
+    }
+
+    /// Checks the first batch's signature alone, which is cheap whatever the batch holds.
+    async fn introduce(&self, origin: &Origin, flow: Flow, batch: Signed<Batch>) -> Option<()> {
+        let (signer, cluster) = (batch.signer, self.machine.genesis.cluster);
+        let verified =
+            self.sign_or_verify(flow, Batch::SIGNATURE_COST, move || batch.verify(cluster));
+        if verified.await?.is_ok() && self.machine.is_bonded(signer).await.ok()? {
+            origin.identify(signer);
+        }
+        Some(())
+    }
+
+    /// None if a later term than `term` has begun meanwhile, or the replica is stopping.
+    async fn screen(
+        self: &Arc<Self>,
+        batch: Signed<Batch>,
+        flow: Flow,
+        cost: u64,
+        term: u64,
+    ) -> Option<Result<Screened, Refusal>> {
+        if let Some(screened) = screen::moot(&self.machine, &batch.body) {
+            return Some(Ok(screened));
+        }
+        let intake = self.clone();
+        let check = move || {
+            (!intake.is_stale(term)).then(|| screen::check(&intake.machine, batch, flow, cost))
+        };
+        self.sign_or_verify(flow, cost, check).await?
+    }
+
+    async fn commit_batch(&self, batch: Checked, term: u64, hold: Option<Hold>) -> Fate {
+        match self.leader().filter(|_| !self.is_stale(term))? == self.id {
+            true => self.sequencer.admit(batch, hold).await,
+            false => self.forwarder.forward(batch).await,
+        }
+    }
+
+    /// Signs the receipts.
+    async fn seal(self: &Arc<Self>, flow: Flow, effects: Effects) -> Option<Vec<Outcome>> {
+        let receipts =
+            effects.iter().filter(|it| matches!(it, Ok(Done::Claimed(_)))).count() as u64;
+        let intake = self.clone();
+        let seal = move || {
+            let seal = |done: Done| done.seal(intake.machine.genesis.cluster, &intake.judge);
+            effects.into_iter().map(|effect| effect.map(seal)).collect()
+        };
+        if receipts > RECEIPTS_IN_PLACE {
+            // Making a signature takes about half as long as checking one.
+            self.sign_or_verify(flow, receipts * Batch::SIGNATURE_COST / 2, seal).await
+        } else {
+            Some(seal())
+        }
+    }
+
+    /// Runs `work` on a signature thread, in its turn. None if the replica is stopping.
+    async fn sign_or_verify<T: Send + 'static>(
+        &self,
+        flow: Flow,
+        cost: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (done, result) = oneshot::channel();
+        let queue = self.signatures.clone();
+        let _place = queue.push(flow, cost, Box::new(move || drop(done.send(work()))));
+        // The pool serves in order of arrival. So it is given one turn for each job, and a thread
+        // that takes a turn runs whichever job is next by then.
+        self.cpu.spawn(
+            Pool::Signatures,
+            Box::new(move || queue.pop().into_iter().for_each(|job| job())),
+        );
+        result.await.ok()
+    }
+
+    pub(super) fn term(&self) -> u64 {
+        self.leadership.borrow().term
+    }
+
+    /// Whether a batch that was sent in `term` has been given up on by its sender, or soon will be.
+    pub(super) fn is_stale(&self, term: u64) -> bool {
+        term < self.term()
+    }
+
+    pub(super) fn elsewhere(&self) -> Response {
+        Response::Elsewhere { leader: self.leader() }
+    }
+}

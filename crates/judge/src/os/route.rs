@@ -1,0 +1,45 @@
+//! The connections to one peer.
+
+use std::time::Duration;
+
+use tollgate_wire::{Addresses, Cluster, ReplicaSecrets, channel_with_tickets};
+use tonic::transport::{Channel, Endpoint};
+
+use super::peer_port;
+use crate::ReplicaId;
+
+/// A peer that has not answered a ping in this long is hung up on, which fails all its calls.
+pub const PING: Duration = Duration::from_secs(1);
+pub const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// What may be in transit on a stream: 50 MB a second at a round trip of 80 ms.
+pub const WINDOW_BYTES: u32 = 4 << 20;
+/// An entry in one frame, instead of six.
+pub const MAX_FRAME_BYTES: u32 = 256 << 10;
+
+#[derive(Clone)]
+pub struct Route {
+    pub at: Addresses,
+    /// One for each [`Link`](crate::host::Link), connected when first used and after each failure.
+    pub channels: [Channel; 3],
+}
+
+pub fn connect(
+    cluster: &Cluster,
+    secrets: &ReplicaSecrets,
+    peer: ReplicaId,
+) -> Result<Route, tonic::transport::Error> {
+    let at = cluster.replicas[peer as usize].clone();
+    let endpoint = Endpoint::from_shared(format!("https://{}", at.peers))?
+        .tls_config(cluster.peer_tls(secrets, peer))?
+        .connect_timeout(PING)
+        .http2_keep_alive_interval(PING)
+        .keep_alive_timeout(PING_TIMEOUT)
+        // Or one that fell idle in a partition would be used after it, with TCP still backing off.
+        .keep_alive_while_idle(true)
+        .initial_stream_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(2 * WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES);
+    let key = peer_port::ticket_key(secrets);
+    let channels = [(); 3].map(|()| channel_with_tickets(&endpoint, &at.peers, peer, key.clone()));
+    Ok(Route { at, channels })
+}

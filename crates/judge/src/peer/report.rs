@@ -1,0 +1,48 @@
+//! What a rejoining replica is told: its peers' reports, and the operator's word for a disk.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::Signable;
+
+use crate::position::{Boot, Position};
+
+/// How far a replica has come since it booted.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum Standing {
+    /// It takes no part in Raft.
+    Closed,
+    /// It follows a leader, and may still lack entries that it once acknowledged.
+    Behind,
+    /// It holds all that it ever acknowledged.
+    Open,
+    /// It is open, and believes that it leads.
+    Leading,
+}
+
+/// A replica's answer to a roll call.
+///
+/// It tells only what the replica holds, never its floor. A floor may be an uncommitted entry that
+/// has since been lost; passed on, it would outlive its entry and bar every candidate for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// The run that answered.
+    pub boot: Boot,
+    /// The highest term that it has seen.
+    pub term: u64,
+    /// The end of its log.
+    pub last: Position,
+    /// How far it has rejoined.
+    pub standing: Standing,
+}
+
+/// Says that the replicas which are silent hold nothing that the rest lack.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Vouch {
+    /// The one run that it is for. The next may be on another disk, so it must not be replayed there.
+    pub boot: Boot,
+}
+
+impl Signable for Vouch {
+    const PURPOSE: &'static str = "tollgate 1 vouch";
+}
