@@ -3,8 +3,10 @@
 use tollgate_protocol::{
     AccountView, AnswerView, By, Credits, Funds, GameView, Overview, PartyKey, Side, Status,
 };
+use tollgate_rules::Quote;
 
 use super::{Story, require};
+use crate::scenario::Scenario;
 use crate::world::{Node, World};
 
 /// Holds every account against every answer.
@@ -32,7 +34,7 @@ pub fn check_books(
         require!(
             history.story,
             Vigilance,
-            !is_unbeaten || loss <= outspent_fees(world, account.key, answers).0,
+            !is_unbeaten || loss <= unrepaid_fees(world, account.key, answers, accounts),
             "{node} has only won, and is {loss} poorer"
         );
     }
@@ -55,16 +57,27 @@ pub fn check_books(
     }
 }
 
-/// The fees that `challenger` paid on answers whose reward was too small to repay everyone's.
-fn outspent_fees(world: &World, challenger: PartyKey, answers: &[AnswerView]) -> Credits {
-    let burn_percent = world.scenario.genesis.terms.burn_percent;
+/// What `challenger` does not get back of its fees. Fees may take four reserves and half of the rest
+/// of a reward. If they come to more, every winner gets the same fraction, rounded down.
+fn unrepaid_fees(
+    world: &World,
+    challenger: PartyKey,
+    answers: &[AnswerView],
+    accounts: &[AccountView],
+) -> u64 {
+    let Scenario { genesis, manifest, .. } = &world.scenario;
     let is_won = |game: &&GameView| game.verdict.is_some_and(|it| it.winner == Side::Challenger);
-    let outspent = answers.iter().filter(|answer| {
-        let fees: Credits = answer.games.items.iter().filter(is_won).map(|game| game.fees).sum();
-        fees > answer.collateral - answer.collateral.percent(burn_percent)
-    });
-    let games = outspent.flat_map(|answer| &answer.games.items);
-    games.filter(|game| game.challenger == challenger).map(|game| game.fees).sum()
+    let unrepaid = |answer: &AnswerView| {
+        let won = || answer.games.items.iter().filter(is_won);
+        let own = won().find(|game| game.challenger == challenger)?.fees.0;
+        let all: u64 = won().map(|game| game.fees.0).sum();
+        let speed = accounts.iter().find(|account| account.key == answer.server)?.speed;
+        let quote = Quote::new(&genesis.settings, genesis.terms, manifest, answer.lengths, speed);
+        let reward = answer.collateral.0 - answer.collateral.percent(genesis.terms.burn_percent).0;
+        let for_fees = reward - reward.saturating_sub(4 * quote.reserve.0) / 2;
+        Some(own - own * for_fees.min(all) / all)
+    };
+    answers.iter().filter_map(unrepaid).sum()
 }
 
 /// A user pays for the final answers that no challenger bought, and for no others. Only a
