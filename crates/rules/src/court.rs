@@ -17,7 +17,7 @@ use crate::news::News;
 use crate::store::{FIRST_TOKENS, Metered, Rows, Store, Table};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 19;
+pub const FORMAT: u32 = 20;
 
 pub(crate) struct Court<S> {
     pub store: Metered<S>,

@@ -8,9 +8,7 @@ use std::num::NonZeroU64;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{
-    By, Credits, Interval, LogTime, Refusal, SequenceNo, Speed, Status, encode,
-};
+use tollgate_protocol::{By, Credits, Interval, LogTime, Refusal, SequenceNo, Status, encode};
 
 use crate::answer::Answer;
 use crate::clock::{Allowance, Debt};
@@ -65,7 +63,8 @@ pub(crate) struct Game {
     /// The game before it in its queue, if there is one.
     behind: AccountNo,
     wager: u16,
-    overload: Option<Overload>,
+    /// Whether it took its challenger past its cap.
+    pub is_over_cap: bool,
     pub fees_paid: u8,
     /// How many games on its answer started before it.
     pub earlier_games: u32,
@@ -84,28 +83,8 @@ pub(crate) enum Standing {
 pub(crate) struct Wager {
     pub terms_version: u64,
     pub bond: Credits,
-    pub overload_bond: Credits,
     pub fee: Credits,
     pub reserve: Credits,
-}
-
-/// A game that took its challenger past its cap. It holds the challenger's speed, rounded down to a
-/// power of two so that it takes one byte.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Overload {
-    log_speed: u8,
-}
-
-impl Overload {
-    pub fn at(speed: Speed) -> Self {
-        Self { log_speed: speed.floors().ilog2() as u8 }
-    }
-}
-
-impl Wager {
-    pub fn bond_with(self, overload: Option<Overload>) -> Credits {
-        self.bond + Credits(overload.map_or(0, |it| self.overload_bond.0 >> it.log_speed))
-    }
 }
 
 impl Game {
@@ -242,12 +221,7 @@ impl Dispute {
     }
 
     /// Starts a game at the top, with its first fee paid.
-    pub fn enter(
-        &mut self,
-        challenger: AccountNo,
-        wager: Wager,
-        overload: Option<Overload>,
-    ) -> Game {
+    pub fn enter(&mut self, challenger: AccountNo, wager: Wager, is_over_cap: bool) -> Game {
         if self.current_wager(wager.terms_version).is_none() {
             self.wagers.push(wager);
         }
@@ -261,7 +235,7 @@ impl Dispute {
             standing: Standing::Playing,
             behind: AccountNo::default(),
             wager: (self.wagers.len() - 1) as u16,
-            overload,
+            is_over_cap,
             fees_paid: 1,
             earlier_games: self.games.len(),
         }
@@ -271,7 +245,7 @@ impl Dispute {
     pub fn wager(&self, game: Game) -> Wager {
         let wager = self.wagers[usize::from(game.wager)];
         let reserve = wager.reserve - wager.fee.times(game.fees_paid.into());
-        Wager { bond: wager.bond_with(game.overload), reserve, ..wager }
+        Wager { reserve, ..wager }
     }
 
     /// What a game has paid in fees.

@@ -15,7 +15,7 @@ use tollgate_vm::{entry_root, halted_root};
 use crate::answer::Answer;
 use crate::clock::Debt;
 use crate::court::Court;
-use crate::dispute::{Dispute, Game, Overload, Standing, Wager};
+use crate::dispute::{Dispute, Game, Standing, Wager};
 use crate::effort::Effort;
 use crate::few::Few;
 use crate::ledger::AccountNo;
@@ -75,12 +75,12 @@ impl<S: Store> Court<S> {
         let wager = dispute.current_wager(terms_version).unwrap_or_else(|| {
             let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
             let speed = self.ledger[answer.server].clock.speed;
-            let Quote { fee, reserve, bond, overload_bond, .. } =
+            let Quote { fee, reserve, bond, .. } =
                 Quote::new(settings, self.head.terms, manifest, answer.lengths, speed);
-            Wager { terms_version, bond, overload_bond, fee, reserve }
+            Wager { terms_version, bond, fee, reserve }
         });
-        let overload = self.overload(challenger, answer);
-        let at_risk = wager.bond_with(overload) + wager.reserve;
+        let is_over_cap = self.is_over_cap(challenger, answer);
+        let at_risk = wager.bond + wager.reserve;
         self.ledger.covering(signer, Fund::Stake, at_risk)?;
         dispute.spots.page_with(&self.store, SpotNo::TOP.0)?;
 
@@ -97,7 +97,7 @@ impl<S: Store> Court<S> {
         if refunds {
             self.refund(&mut dispute.answer, challenger);
         }
-        let game = dispute.enter(challenger, wager, overload);
+        let game = dispute.enter(challenger, wager, is_over_cap);
         self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
         self.head.counts.games += 1;
         self.head.counts.open_games += 1;
@@ -105,13 +105,14 @@ impl<S: Store> Court<S> {
     }
 
     /// The cap refuses no challenge, or a flood could shut every watcher out. One that goes past it
-    /// pushes the challenger's deadlines beyond the horizon, and so has more to lose.
-    fn overload(&self, challenger: AccountNo, answer: &Answer) -> Option<Overload> {
+    /// pushes the challenger's deadlines beyond the horizon, and so has more to lose. But it locks no
+    /// more, or decoys could price a poor watcher out of a lie.
+    fn is_over_cap(&self, challenger: AccountNo, answer: &Answer) -> bool {
         let account = &self.ledger[challenger];
         let speed = account.clock.speed;
         let load =
             account.obligations.load().0.saturating_add(answer.worst_move(Side::Challenger).0);
-        (load > self.genesis.settings.cap(speed).0).then(|| Overload::at(speed))
+        load > self.genesis.settings.cap(speed).0
     }
 
     pub fn dissect(

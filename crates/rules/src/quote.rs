@@ -23,11 +23,8 @@ pub struct Quote {
     /// The most that one game can burn. A challenge sets it aside, so that nobody forfeits for lack
     /// of funds in mid-game.
     pub reserve: Credits,
-    /// What a challenger loses if it is wrong.
+    /// What a challenger loses if it is wrong. One that was past its cap loses its reserve too.
     pub bond: Credits,
-    /// The price of the time that a challenger at floor speed is given for all its moves. One that
-    /// goes past its own cap adds this to its bond, divided by its speed.
-    pub overload_bond: Credits,
     terms: Terms,
 }
 
@@ -48,8 +45,7 @@ impl Quote {
         let time_ms = speed.time_for(computing).ms().saturating_add(delivery.ms());
         let fee = replay_price(terms, replay) + terms.fee_per_work_ms.times(time_ms);
         let reserve = fee.times(rounds);
-        let overload_bond = terms.fee_per_work_ms.times(replay.ms()).times(rounds);
-        Self { fee, reserve, bond: terms.bond + reserve, overload_bond, terms }
+        Self { fee, reserve, bond: terms.bond + reserve, terms }
     }
 
     /// What a server loses if an answer at `price` is overturned. Even for a free answer, what is

@@ -58,10 +58,12 @@ impl<S: Store> Court<S> {
         game.standing = Standing::Lost(by);
         dispute.games.put(game);
         let Wager { bond, reserve, .. } = dispute.wager(game);
-        let burned = bond.percent(self.head.terms.burn_percent);
+        // A game past its challenger's cap pays for the time that it added with all that it locked.
+        let lost = if game.is_over_cap { bond + reserve } else { bond };
+        let burned = lost.percent(self.head.terms.burn_percent);
         self.ledger.burn(challenger, burned);
-        self.ledger.award(challenger, server, bond - burned);
-        self.ledger.unlock(challenger, reserve);
+        self.ledger.award(challenger, server, lost - burned);
+        self.ledger.unlock(challenger, bond + reserve - lost);
         let fees = dispute.fees_of(game);
         self.ledger[challenger].write_off_fees(fees);
         dispute.fees_advanced -= fees;

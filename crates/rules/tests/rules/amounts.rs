@@ -137,28 +137,30 @@ fn a_lost_bond_is_burned_in_part_and_the_rest_of_the_reserve_comes_back() {
 }
 
 #[test]
-fn a_challenge_past_the_challengers_cap_is_taken_and_has_the_price_of_its_time_at_risk() {
+fn a_challenge_past_the_challengers_cap_locks_no_more_but_loses_all_that_it_locked() {
     let lie = Run::lying(6, 9);
     // The toy's moves take a server 5 ms and a challenger 7, so a speed of 2 has room for 114 games.
     let mut room = Courtroom::with(Settings { horizon_ms: 400, ..SETTINGS }, 5);
     room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(100) });
     room.must(RIVAL, Act::Declare { version: 1, speed: Speed::new(2) });
     let quote = room.quote();
-    assert_eq!(quote.overload_bond, Credits(7 * ROUNDS));
-    let mut challenge = || {
+    let answers = [(); 115].map(|()| {
         let (answer, before) = (room.sell(&lie), room.account(RIVAL).funds.stake);
         room.challenge(RIVAL, answer);
-        (answer, before - room.account(RIVAL).funds.stake - quote.bond - quote.reserve)
-    };
-    assert!((0..114).all(|_| challenge().1 == Credits::ZERO));
-    let (last, extra) = challenge();
-    assert_eq!(extra, Credits(7 * ROUNDS / 2));
+        assert_eq!(before - room.account(RIVAL).funds.stake, quote.bond + quote.reserve);
+        answer
+    });
 
     room.restart();
-    let before = room.gain(RIVAL);
-    room.play_out(last, &[(SERVER, &lie), (RIVAL, &lie)]);
-    let lost = quote.bond + extra + room.answer(last).games.items[0].fees - quote.fee;
-    assert_eq!(before - room.gain(RIVAL), lost.0 as i64);
+    // Another challenger leads and pays for the way, so the rival has its reserve left to lose.
+    let mut loss = |answer| {
+        room.challenge(WATCHER, answer);
+        let before = room.gain(RIVAL);
+        room.play_out(answer, &[(SERVER, &lie), (WATCHER, &lie), (RIVAL, &lie)]);
+        Credits((before - room.gain(RIVAL)) as u64)
+    };
+    assert_eq!(loss(answers[113]), quote.bond);
+    assert_eq!(loss(answers[114]), quote.bond + quote.reserve - quote.fee);
     room.wait(SETTINGS.challenge_window_ms);
     room.assert_at_rest();
 }

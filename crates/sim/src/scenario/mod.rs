@@ -198,7 +198,7 @@ impl Scenario {
         }
     }
 
-    /// The most stake that a challenge of such an answer locks, within the challenger's cap.
+    /// The most stake that a challenge of such an answer locks.
     pub fn wager(&self, lengths: Lengths) -> Credits {
         let Genesis { settings, terms, .. } = &self.genesis;
         let quote = Quote::new(settings, *terms, &self.manifest, lengths, Speed::FLOOR);

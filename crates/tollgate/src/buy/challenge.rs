@@ -11,8 +11,8 @@ use tollgate_client::Party;
 use tollgate_model::Model;
 use tollgate_player::Honest;
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Credits, Duty, Funds, Manifest, Refusal, Scope, Side, Speed, Status,
-    Transcript, Turn,
+    Act, AnswerNo, AnswerRef, Credits, Duty, Funds, Manifest, Refusal, Scope, Status, Transcript,
+    Turn,
 };
 use tollgate_rules::Quote;
 
@@ -41,11 +41,7 @@ pub async fn challenge(
         let speed = server.map(|server| server.speed).unwrap_or_default();
         let settings = &client.genesis().settings;
         let quote = Quote::new(settings, terms, &manifest, transcript.lengths(), speed);
-        // In case this one game takes it past its cap.
-        let is_overloaded = manifest.worst_move(Side::Challenger, transcript.lengths())
-            > settings.cap(Speed::FLOOR);
-        let overload = if is_overloaded { quote.overload_bond } else { Credits::ZERO };
-        let at_risk = quote.bond + overload + quote.reserve;
+        let at_risk = quote.bond + quote.reserve;
         // Fees come out of the stake, and must not leave it under the least that is bonded.
         let short = (terms.min_stake + at_risk).max(before.stake) - before.stake;
         let staked = patiently(party.stake(before.total_staked + short)).await;
