@@ -83,6 +83,26 @@ pub fn prepaid<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// A try at some work that may have to start again, because a row was not in memory.
+pub struct Attempt {
+    from: u64,
+}
+
+impl Attempt {
+    /// The work begins.
+    #[inline]
+    pub fn start() -> Self {
+        Self { from: TOTAL.get() }
+    }
+
+    /// Takes back all that it was charged, also for what is [stamped](Stamp). So the check must have
+    /// used nothing stamped before this attempt.
+    pub fn refund(self) {
+        TOTAL.set(self.from);
+        CHECK_NO.set(CHECK_NO.get() + 1);
+    }
+}
+
 /// All that the calling thread has been charged.
 #[inline]
 pub fn total_ns() -> u64 {
@@ -134,6 +154,9 @@ mod tests {
         charge(Unit::Signature, 1);
         let mut meter = Meter::start();
         for _ in 0..2 {
+            let attempt = Attempt::start();
+            read_page();
+            attempt.refund();
             read_page();
             read_page();
             prepaid(|| charge(Unit::Row, 9));

@@ -5,10 +5,9 @@ use tollgate_protocol::{Credits, Fund, Funds, Manifest, Offer, PartyKey, Refusal
 
 use crate::court::Court;
 use crate::ledger::AccountNo;
-use crate::store::Store;
 use crate::tariff::least_tariff;
 
-impl<S: Store> Court<S> {
+impl Court {
     pub fn stake(&mut self, signer: Option<AccountNo>, total: Credits) -> Result<(), Refusal> {
         let amount = increase(self.funds(signer).total_staked, total)?;
         let party = self.ledger.covering(signer, Fund::Balance, amount)?;

@@ -2,14 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Refusal, Root, Side, Status, Task,
-    Token, Transcript, Work,
+    AnswerId, AnswerNo, Credits, Lengths, LogTime, Receipt, Root, Side, Status, Task, Token,
+    Transcript, Work,
 };
 
 use crate::court::{Court, ModelNo};
 use crate::ledger::AccountNo;
-use crate::packed;
-use crate::store::{Rows, Store, Table};
 
 /// All that a verdict or a payment needs to know of an answer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -49,10 +47,6 @@ pub(crate) struct Tokens {
 }
 
 impl Answer {
-    pub fn key(&self) -> [u8; 8] {
-        self.no.0.to_be_bytes()
-    }
-
     /// What it adds to the load of its server, or of each challenger.
     pub fn worst_move(&self, side: Side) -> Work {
         self.worst_moves[usize::from(side == Side::Challenger)]
@@ -85,19 +79,9 @@ impl Answer {
     }
 }
 
-impl<S: Store> Court<S> {
-    pub fn answer(&self, no: AnswerNo) -> Result<Answer, Refusal> {
-        let row = self.store.read(Table::Answers, &no.0.to_be_bytes());
-        row.map(|row| self.up_to_date(row)).ok_or(Refusal::UnknownAnswer)
-    }
-
-    /// The answer to the purchase that `id` is an order for. It may be to another of its orders.
-    pub fn purchased(&self, id: AnswerId) -> Option<Answer> {
-        let no: AnswerNo = self.store.read(Table::Purchases, id.purchase())?;
-        Some(self.up_to_date(self.store.read_kept(Table::Answers, &no.0.to_be_bytes())?))
-    }
-
-    fn up_to_date(&self, row: Answer) -> Answer {
+impl Court {
+    /// An answer as it is now, given its row.
+    pub fn up_to_date(&self, row: Answer) -> Answer {
         let is_passed = row.no < self.head.payment_cursor;
         match row.settled {
             Status::Pending if is_passed && !row.is_overdue => {
@@ -105,19 +89,6 @@ impl<S: Store> Court<S> {
             }
             Status::Pending | Status::Final | Status::Overturned(_) => row,
         }
-    }
-
-    /// Writes the row of an answer that a dispute has settled.
-    pub fn record(&mut self, answer: &Answer) {
-        self.store.write(Table::Answers, &answer.key(), answer);
-        if answer.no < self.head.pruning_cursor {
-            self.store.delete(Table::KeptTokens, &answer.key());
-        }
-    }
-
-    pub fn tokens(&self, no: AnswerNo) -> Option<Tokens> {
-        let table = if no < self.head.pruning_cursor { Table::KeptTokens } else { Table::Tokens };
-        self.store.get(table, &no.0.to_be_bytes()).map(|row| packed::read(&row))
     }
 
     pub fn transcript(&self, answer: &Answer, tokens: Tokens) -> Transcript {

@@ -6,25 +6,17 @@ use tollgate_protocol::{
     AnswerNo, Done, Fund, Manifest, Piece, Refusal, Side, Status, Stream, Task, Token, Work,
 };
 
+use crate::Quote;
 use crate::answer::Answer;
 use crate::court::Court;
 use crate::ledger::AccountNo;
-use crate::store::{Rows, Store, Table};
-use crate::{Observer, Quote};
 
-impl<S: Store> Court<S> {
-    pub fn claim(
-        &mut self,
-        signer: Option<AccountNo>,
-        piece: &Piece,
-        observer: &mut impl Observer,
-    ) -> Result<Done, Refusal> {
+impl Court {
+    pub fn claim(&mut self, signer: Option<AccountNo>, piece: &Piece) -> Result<Done, Refusal> {
         let claim = &piece.claim;
         let (order, id) = (&claim.order.body, claim.order.id(self.genesis.cluster));
-        let earlier = self.purchased(id);
-        observer.loaded();
         // A retry must get its receipt even if the order has expired or the funds have gone since.
-        if let Some(earlier) = earlier {
+        if let Some(earlier) = self.purchased(id)? {
             return if (earlier.id, Some(earlier.server), earlier.root) == (id, signer, claim.root) {
                 Ok(Done::Claimed(Box::new(earlier.receipt())))
             } else {
@@ -95,9 +87,7 @@ impl<S: Store> Court<S> {
         self.ledger[answer.server].obligations.open(Side::Server, answer);
         self.ledger[answer.server].recent.sell(answer.no, answer.claimed_at);
         self.head.counts.claimed += 1;
-        self.store.write(Table::Answers, &answer.key(), answer);
-        self.store.put(Table::Tokens, &answer.key(), tokens.clone());
-        self.store.write(Table::Purchases, answer.id.purchase(), &answer.no);
+        self.keep_claim(answer, tokens.clone());
         self.events.push_claim(answer.clone(), tokens);
     }
 }

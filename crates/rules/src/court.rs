@@ -5,22 +5,18 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AnswerNo, Counts, Course, Genesis, LogTime, Manifest, Refusal, Root, SequenceNo, Side, Terms,
-    Work, encode,
+    Work,
 };
 
-use crate::ForeignStore;
 use crate::dispute::Dispute;
 use crate::drafts::Drafts;
 use crate::effort::Effort;
 use crate::ledger::{AccountNo, Ledger};
 use crate::news::News;
-use crate::store::{FIRST_TOKENS, Metered, Rows, Store, Table};
+use crate::paging::Resident;
 
-/// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 20;
-
-pub(crate) struct Court<S> {
-    pub store: Metered<S>,
+pub(crate) struct Court {
+    pub rows: Resident,
     pub genesis: Genesis,
     pub head: Head,
     pub ledger: Ledger,
@@ -56,33 +52,10 @@ pub(crate) struct Head {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ModelNo(u32);
 
-impl<S: Store> Court<S> {
-    pub fn open(store: S, genesis: &Genesis) -> Result<Self, ForeignStore> {
-        let mut store = Metered(store);
-        let identity = encode(&(FORMAT, genesis));
-        match store.get(Table::Singles, b"genesis") {
-            Some(found) if found != identity => return Err(ForeignStore),
-            Some(_) => {}
-            None => store.put(Table::Singles, b"genesis", identity.into()),
-        }
-        let first = || Head { terms: genesis.terms, ..Head::default() };
-        Ok(Self {
-            genesis: genesis.clone(),
-            head: store.read(Table::Singles, b"head").unwrap_or_else(first),
-            ledger: Ledger::open(&store),
-            drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
-            agenda: BTreeSet::new(),
-            unclocked_work: Work(0),
-            events: News::default(),
-            store,
-        })
-    }
-
-    pub fn save(&mut self) {
-        self.store.write(Table::Singles, b"head", &self.head);
-        self.store.write(Table::Singles, FIRST_TOKENS, &self.head.pruning_cursor.0.to_be_bytes());
-        self.store.write(Table::Singles, b"drafts", &self.drafts);
-        self.ledger.save(&mut self.store);
+impl Court {
+    /// Grows with nearly every change, so that the pager can see that a miss has made none.
+    pub fn changes(&self) -> u64 {
+        self.ledger.changes() + self.rows.changes() + self.events.len() + self.head.sequence.0
     }
 
     pub fn find_model(&self, root: Root) -> Result<ModelNo, Refusal> {

@@ -3,22 +3,19 @@
 //! A game is no more than a challenger's place in the tree of spots, with its own bond and its own
 //! deadline: nothing that one challenger does can move or lose another's game.
 
-use std::iter;
 use std::num::NonZeroU64;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{By, Credits, Interval, LogTime, Refusal, SequenceNo, Status, encode};
+use tollgate_protocol::{By, Credits, LogTime, Refusal, SequenceNo, Status};
 
 use crate::answer::Answer;
 use crate::clock::{Allowance, Debt};
-use crate::dissections::Dissections;
 use crate::few::Few;
 use crate::ledger::AccountNo;
-use crate::roll::{Item, Roll, Weight};
+use crate::paging::{Dissections, Item, Roll};
 use crate::spot::{Queue, Spot, SpotNo};
 use crate::standby::Cover;
-use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table};
 use crate::unwinding::Unwinding;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -43,10 +40,6 @@ pub(crate) struct Dispute {
     pub unwinding: Option<Unwinding>,
     /// No later than the next time that there is something to do.
     pub alarm: Option<LogTime>,
-    #[borsh(skip)]
-    pub unsaved: bool,
-    #[borsh(skip)]
-    pub saved_in: Option<Table>,
 }
 
 /// A storm has millions of these, so it holds nothing that its spot or its wager can tell. It is
@@ -132,8 +125,6 @@ impl Dispute {
             stirred: Few::default(),
             unwinding: None,
             alarm: None,
-            unsaved: false,
-            saved_in: None,
         }
     }
 
@@ -151,18 +142,6 @@ impl Dispute {
         self.games.len() == 0
     }
 
-    /// Whether one check may read all its pages. It then reads at most eight rows: beside those, the
-    /// dispute's own, the answer's, and a signpost or a dissection.
-    pub fn is_small(&self) -> bool {
-        self.games.pages() + self.spots.pages() <= 5
-    }
-
-    /// About the size of its own row.
-    pub fn row_bytes(&self) -> usize {
-        let lists = size_of_val(&self.wagers[..]) + size_of_val(&self.stirred[..]);
-        size_of::<Self>() + lists + self.games.listed_bytes() + self.spots.listed_bytes()
-    }
-
     pub fn is_live(&self) -> bool {
         self.alarm.is_some()
     }
@@ -172,45 +151,10 @@ impl Dispute {
         !self.stirred.is_empty() && self.unwinding.is_none()
     }
 
-    pub fn weight(&self) -> Weight {
-        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES + self.dissections.unsaved_bytes();
-        let own = Weight { held_bytes, unsaved_bytes: if self.unsaved { held_bytes } else { 0 } };
-        own + self.spots.weight() + self.games.weight()
-    }
-
     /// A challenger's game, having fetched its spot too.
-    pub fn game(&self, store: &impl Store, challenger: AccountNo) -> Result<Game, Refusal> {
-        let game = *self.games.fetch(store, challenger.0)?;
-        self.spots.fetch(store, game.spot.0).map(|_| game)
-    }
-
-    /// Adds a spot. Most disputes have only a page of them, which is searched. Each later one gets a
-    /// row under its interval, since a walk down from the top would read a page for every round.
-    pub fn add(&mut self, store: &mut impl Store, spot: Spot) {
-        if spot.no.0 as usize >= Spot::PER_PAGE {
-            store.write(Table::Pages, &self.signpost(spot.interval), &spot.no);
-        }
-        self.spots.put(spot);
-    }
-
-    /// The spot at `interval`, if any game has reached it.
-    pub fn locate(&self, store: &impl Store, interval: Interval) -> Result<SpotNo, Refusal> {
-        let first_page = self.spots.page_with(store, SpotNo::TOP.0)?;
-        if let Some(spot) = first_page.iter().rfind(|spot| spot.interval == interval) {
-            return Ok(spot.no);
-        }
-        let spot: Option<SpotNo> = store.read(Table::Pages, &self.signpost(interval));
-        Ok(self.spots.fetch(store, spot.ok_or(Refusal::OutOfTurn)?.0)?.no)
-    }
-
-    fn signpost(&self, interval: Interval) -> Vec<u8> {
-        encode(&(self.answer.key(), b'i', interval))
-    }
-
-    /// `spot` and the spots above it, up to the whole run.
-    pub fn path(&self, store: &impl Store, spot: SpotNo) -> impl Iterator<Item = &Spot> {
-        let fetch = |spot: SpotNo| self.spots.fetch(store, spot.0).ok();
-        iter::successors(fetch(spot), move |spot| fetch(spot.parent?))
+    pub fn game(&self, challenger: AccountNo) -> Result<Game, Refusal> {
+        let game = *self.games.fetch(challenger.0)?;
+        self.spots.fetch(game.spot.0).map(|_| game)
     }
 
     /// The wager for a new game, if that has been worked out. A dispute that has seen the terms
@@ -287,9 +231,9 @@ impl Dispute {
     }
 
     /// Takes a game out of the queue at `spot`, which was the last to be stirred.
-    pub fn dequeue(&mut self, store: &impl Store, spot: SpotNo) -> Result<Game, Refusal> {
-        let Queue { last, len } = self.spots.fetch(store, spot.0)?.queue;
-        let game = self.game(store, last)?;
+    pub fn dequeue(&mut self, spot: SpotNo) -> Result<Game, Refusal> {
+        let Queue { last, len } = self.spots.fetch(spot.0)?.queue;
+        let game = self.game(last)?;
         self[spot].queue = Queue { last: game.behind, len: len - 1 };
         if len == 1 {
             self.stirred.pop();

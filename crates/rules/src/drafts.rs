@@ -8,7 +8,7 @@ use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{AnswerId, CHUNK_TOKENS, Chunk, LogTime, Piece, Refusal, Root, Stream};
 
 use crate::ledger::AccountNo;
-use crate::{Observer, packed};
+use crate::packed;
 
 /// How long pieces wait for the rest of their claim.
 const LIFE_MS: u64 = 60_000;
@@ -65,10 +65,9 @@ impl Drafts {
     }
 
     /// Drops the oldest draft if its time is up, and says whether it did.
-    pub fn lapse_one(&mut self, now: LogTime, observer: &mut impl Observer) -> bool {
+    pub fn lapse_one(&mut self, now: LogTime) -> bool {
         let lapsed = self.lapsing.first().copied().filter(|&(lapses_at, _)| lapses_at <= now);
         let Some((_, key)) = lapsed else { return false };
-        observer.loaded();
         self.remove(key).is_some()
     }
 

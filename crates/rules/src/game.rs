@@ -19,34 +19,28 @@ use crate::dispute::{Dispute, Game, Standing, Wager};
 use crate::effort::Effort;
 use crate::few::Few;
 use crate::ledger::AccountNo;
-use crate::roll::Item;
+use crate::paging::Item;
 use crate::spot::{Branch, Queue, Spot, SpotNo, SpotState};
 use crate::standby::Cover;
-use crate::store::{Rows, Store, Table};
 use crate::tick::Budget;
-use crate::{Observer, Quote, Rules};
+use crate::{Observer, Quote, Rules, Store};
 
 impl<S: Store> Rules<S> {
-    /// Makes a move in the dispute over answer `no`, once `load` has fetched what that needs.
+    /// Makes a move in the dispute over answer `no`, and then does the first chores that it leaves.
     pub(crate) fn play<T>(
         &mut self,
         no: AnswerNo,
         observer: &mut impl Observer,
-        load: impl FnOnce(&Court<S>, &Dispute),
-        make: impl FnOnce(&mut Court<S>, &mut Dispute) -> Result<T, Refusal>,
+        mut make: impl FnMut(&mut Court, &mut Dispute) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let made = self.shelf.change(&mut self.court, no, |court, dispute| {
+        self.change(no, observer, |pager, court, dispute| {
             pending(dispute.status(court.head.now))?;
-            load(court, dispute);
-            observer.loaded();
-            let made = make(court, dispute);
-            if made.is_ok() && !dispute.is_empty() {
-                court.attend(dispute, &mut Budget::for_act(dispute), observer);
+            let made = pager.run(court, dispute, &mut make)?;
+            if !dispute.is_empty() {
+                court.attend(dispute, &mut Budget::for_act(dispute), pager);
             }
             Ok(made)
-        });
-        // The answer is unknown or settled, which took only loading to find out.
-        made.inspect_err(|_| observer.loaded())?
+        })
     }
 }
 
@@ -54,7 +48,7 @@ pub(crate) fn pending(status: Status) -> Result<(), Refusal> {
     if status == Status::Pending { Ok(()) } else { Err(Refusal::Settled(status)) }
 }
 
-impl<S: Store> Court<S> {
+impl Court {
     pub fn challenge(
         &mut self,
         dispute: &mut Dispute,
@@ -62,7 +56,7 @@ impl<S: Store> Court<S> {
         refunds: bool,
     ) -> Result<Done, Refusal> {
         if let Some(signer) = signer
-            && let Some(game) = dispute.games.find(&self.store, signer.0)?
+            && let Some(game) = dispute.games.find(signer.0)?
         {
             return Err(if game.lost().is_some() { Refusal::GameOver } else { Refusal::Repeated });
         }
@@ -82,7 +76,7 @@ impl<S: Store> Court<S> {
         let is_over_cap = self.is_over_cap(challenger, answer);
         let at_risk = wager.bond + wager.reserve;
         self.ledger.covering(signer, Fund::Stake, at_risk)?;
-        dispute.spots.page_with(&self.store, SpotNo::TOP.0)?;
+        dispute.spots.page_with(SpotNo::TOP.0)?;
 
         self.ledger.lock(challenger, at_risk);
         self.ledger.charge_fee(challenger, wager.fee);
@@ -127,11 +121,11 @@ impl<S: Store> Court<S> {
         if signer != Some(server) && standby.is_none() {
             return Err(Refusal::OutOfTurn);
         }
-        let spot = dispute.locate(&self.store, interval)?;
+        let spot = self.locate(dispute, interval)?;
         let debt = match dispute[spot].state {
             SpotState::Demanded(debt) if now > debt.deadline => return Err(Refusal::Late),
             SpotState::Demanded(debt) => debt,
-            SpotState::Dissected if self.roots(dispute, spot).as_ref() == Some(roots) => {
+            SpotState::Dissected if self.roots(dispute, spot)? == *roots => {
                 return Err(Refusal::Repeated);
             }
             SpotState::Dissected | SpotState::Unproven | SpotState::Upheld => {
@@ -147,7 +141,7 @@ impl<S: Store> Court<S> {
 
         self.ledger[server].clock.discharge(&self.genesis.settings, now, debt);
         self.drop_lodged(dispute, spot);
-        dispute.dissections.post(&mut self.store, dispute.answer.no, spot, roots.clone());
+        self.post(dispute, spot, roots.clone());
         self.count_dissection(dispute, spot, debt, roots.clone());
         Ok(Done::Accepted)
     }
@@ -184,7 +178,7 @@ impl<S: Store> Court<S> {
         segment: u8,
     ) -> Result<Done, Refusal> {
         let challenger = signer.ok_or(Refusal::OutOfTurn)?;
-        let mut game = dispute.game(&self.store, challenger)?;
+        let mut game = dispute.game(challenger)?;
         let from = game.spot;
         if game.lost().is_some() {
             return Err(Refusal::GameOver);
@@ -197,7 +191,7 @@ impl<S: Store> Court<S> {
             return Err(Refusal::Late);
         }
         let to = match dispute[from].child(segment) {
-            Some(to) => dispute.spots.fetch(&self.store, to.0)?.no,
+            Some(to) => dispute.spots.fetch(to.0)?.no,
             None => self.descend(dispute, &mut game, segment)?,
         };
         if let Some(debt) = dispute.leave(&mut game) {
@@ -215,14 +209,14 @@ impl<S: Store> Court<S> {
         step: StepIndex,
         proof: &Arc<[u8]>,
     ) -> Result<(), Refusal> {
-        let spot = dispute.locate(&self.store, Interval::of_step(node, step))?;
+        let spot = self.locate(dispute, Interval::of_step(node, step))?;
         if matches!(dispute[spot].state, SpotState::Upheld) {
             return Err(Refusal::Repeated);
         }
         let image = &self.manifest(dispute.answer.model).image;
         let after = image.check_step(dispute[spot].agreed, proof).map_err(|_| Refusal::BadProof)?;
 
-        self.store.write(Table::Proofs, &spot.key(dispute.answer.no), proof);
+        self.keep_proof(dispute, spot, proof);
         if after == dispute[spot].disputed {
             dispute[spot].state = SpotState::Upheld;
             dispute.stir(spot);
@@ -242,7 +236,7 @@ impl<S: Store> Court<S> {
         let (from, parent) = (game.spot, &dispute[game.spot]);
         let interval = self.course(dispute.answer.model).segment(parent.interval, segment);
         let interval = interval.ok_or_else(|| Refusal::malformed("there is no such segment"))?;
-        let roots = self.roots(dispute, from).ok_or(Refusal::OutOfTurn)?;
+        let roots = self.roots(dispute, from)?;
         let index = usize::from(segment);
         let agreed = index.checked_sub(1).map_or(parent.agreed, |before| roots[before]);
         let disputed = roots.get(index).copied().unwrap_or(parent.disputed);
@@ -253,7 +247,7 @@ impl<S: Store> Court<S> {
             }
             _ => (agreed, disputed),
         };
-        dispute.spots.page_with(&self.store, dispute.spots.len())?;
+        dispute.spots.page_with(dispute.spots.len())?;
 
         let to = self.reach(dispute, Some((from, segment)), interval, ends);
         dispute[from].branches.push(Branch { segment, to });
@@ -317,7 +311,7 @@ impl<S: Store> Court<S> {
             arrivals: 0,
             queue: Queue::default(),
         };
-        dispute.add(&mut self.store, spot);
+        self.add_spot(dispute, spot);
         no
     }
 
@@ -358,10 +352,5 @@ impl<S: Store> Court<S> {
             SpotState::Upheld => return self.dismiss(dispute, game, By::Step),
         }
         dispute.games.put(game);
-    }
-
-    /// The server's roots at a spot that it has dissected, or else those that are lodged there.
-    pub fn roots(&self, dispute: &Dispute, spot: SpotNo) -> Option<Arc<[Root]>> {
-        dispute.dissections.get(&self.store, dispute.answer.no, spot)
     }
 }

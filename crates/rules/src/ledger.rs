@@ -14,7 +14,6 @@ use crate::blocks::Blocks;
 use crate::clock::Clock;
 use crate::obligations::Obligations;
 use crate::recent::Recent;
-use crate::store::{Rows, Store, Table};
 
 /// An account's place in the order of opening.
 #[derive(
@@ -38,7 +37,7 @@ pub(crate) struct Account {
     pub standby: Option<PartyKey>,
     pub standby_version: u64,
     #[borsh(skip)]
-    unsaved: bool,
+    is_changed: bool,
 }
 
 impl Account {
@@ -56,7 +55,7 @@ impl Account {
             offer_expires_at: LogTime(0),
             standby: None,
             standby_version: 0,
-            unsaved: false,
+            is_changed: false,
         }
     }
 
@@ -99,7 +98,8 @@ pub(crate) struct Ledger {
     /// A batch is hundreds of acts by one signer; this saves looking it up for each.
     last_signer: Option<(PartyKey, AccountNo)>,
     /// A tree, since a vector would now and then have one act move a megabyte.
-    unsaved: BTreeSet<AccountNo>,
+    changed: BTreeSet<AccountNo>,
+    changes: u64,
     /// The accounts that have an offer, listed or not.
     pub sellers: BTreeSet<AccountNo>,
     pub issued: Credits,
@@ -109,30 +109,26 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub fn open(store: &impl Store) -> Self {
-        let (issued, burned) = store.read(Table::Singles, b"supply").unwrap_or_default();
-        let mut ledger = Self { issued, burned, ..Self::default() };
-        store.each(Table::Accounts, |account| _ = ledger.push(account));
-        ledger
+    /// A ledger whose accounts are yet to be [pushed](Self::push).
+    pub fn new(issued: Credits, burned: Credits) -> Self {
+        Self { issued, burned, ..Self::default() }
     }
 
-    pub fn save(&mut self, store: &mut impl Store) {
-        store.write(Table::Singles, b"supply", &(self.issued, self.burned));
-        self.save_accounts(store, 0);
+    /// Grows with every change to an account.
+    pub fn changes(&self) -> u64 {
+        self.changes
     }
 
-    pub fn unsaved_accounts(&self) -> usize {
-        self.unsaved.len()
+    /// How many accounts have changed since they were last [taken](Self::take_changed).
+    pub fn changed_accounts(&self) -> usize {
+        self.changed.len()
     }
 
-    /// Writes accounts that have changed, until no more than `left` have.
-    pub fn save_accounts(&mut self, store: &mut impl Store, left: usize) {
-        let most = self.unsaved.len().saturating_sub(left);
-        for no in std::iter::from_fn(|| self.unsaved.pop_first()).take(most) {
-            let account = &mut self.accounts[no.0];
-            account.unsaved = false;
-            store.write(Table::Accounts, &no.0.to_be_bytes(), account);
-        }
+    pub fn take_changed(&mut self) -> Option<(AccountNo, &Account)> {
+        let no = self.changed.pop_first()?;
+        let account = &mut self.accounts[no.0];
+        account.is_changed = false;
+        Some((no, account))
     }
 
     pub fn keys(&self) -> impl Iterator<Item = PartyKey> {
@@ -257,7 +253,7 @@ impl Ledger {
         assert_eq!(self.held + self.burned, self.issued, "credits are conserved");
     }
 
-    fn push(&mut self, account: Account) -> AccountNo {
+    pub fn push(&mut self, account: Account) -> AccountNo {
         let no = AccountNo(self.accounts.len());
         self.by_key.insert(account.key, no);
         self.held += account.held();
@@ -281,9 +277,10 @@ impl IndexMut<AccountNo> for Ledger {
     /// Every change to an account comes through here, so none can be left out of a save.
     fn index_mut(&mut self, no: AccountNo) -> &mut Account {
         let account = &mut self.accounts[no.0];
-        if !std::mem::replace(&mut account.unsaved, true) {
-            self.unsaved.insert(no);
+        if !std::mem::replace(&mut account.is_changed, true) {
+            self.changed.insert(no);
         }
+        self.changes += 1;
         account
     }
 }

@@ -6,8 +6,8 @@
 //! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `verdict` (it is
 //! settled), `unwinding` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`,
 //! `tariff` and `ledger` the money, and `standby` what saves a server that is lost.
-//! `shelf`, `roll`, `dissections` and `loading` only keep and fetch disputes,
-//! and decide nothing.
+//! `paging` keeps all that in a store, and decides nothing. No rule can reach the store: one that
+//! asks for a row which is not in memory is refused, and is run again once the row has been loaded.
 //!
 //! Two habits hold throughout. An act is checked in full before anything is changed, so a refusal
 //! changes nothing. And no call does work in proportion to the number of games: what fans out is
@@ -26,47 +26,37 @@ mod claim;
 mod clock;
 mod court;
 mod dispute;
-mod dissections;
 mod drafts;
 mod effort;
 mod few;
 mod game;
 mod ledger;
-mod loading;
 mod news;
 mod obligations;
 mod outlook;
 mod packed;
+mod paging;
 mod query;
 mod quote;
 mod recent;
-mod roll;
-mod shelf;
 mod spot;
 mod standby;
-mod store;
 mod tariff;
 mod tick;
 mod unwinding;
 mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Act, Done, Event, Genesis, LogTime, PartyKey, Refusal};
+use tollgate_protocol::{Act, Done, Event, LogTime, PartyKey, Refusal};
 
 use crate::court::Court;
-pub use crate::court::FORMAT;
-use crate::dispute::Dispute;
-pub use crate::loading::Observer;
 pub use crate::outlook::Outlook;
+use crate::paging::Shelf;
+pub use crate::paging::{
+    FIRST_TOKENS, FORMAT, MemoryStore, Observer, ROW_OVERHEAD_BYTES, Store, Table,
+};
 pub use crate::quote::Quote;
-use crate::shelf::Shelf;
-pub use crate::store::{FIRST_TOKENS, LOADED_ROWS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
 pub use crate::tariff::{default_tariff, least_tariff};
-
-/// An account is small, but takes as long to save as this much of a dispute.
-const ACCOUNT_BYTES: usize = 512;
-/// The most of one dispute that is saved at once in order to make room.
-const SHED_PORTION_BYTES: usize = 4 << 20;
 
 /// What the judge's log is made of.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -92,50 +82,12 @@ pub struct ForeignStore;
 
 /// The whole state of the judge.
 pub struct Rules<S> {
-    court: Court<S>,
+    court: Court,
     shelf: Shelf,
+    store: S,
 }
 
 impl<S: Store> Rules<S> {
-    /// The state as of the store's last [`save`](Self::save), or the first state if it is empty.
-    pub fn open(store: S, genesis: &Genesis) -> Result<Self, ForeignStore> {
-        let mut court = Court::open(store, genesis)?;
-        Ok(Self { shelf: Shelf::open(&mut court), court })
-    }
-
-    /// Writes what has changed in memory. The store's rows are then the whole state, and are the
-    /// same on every replica that has applied the same entries, whenever else it saved.
-    pub fn save(&mut self) {
-        self.save_ahead(0);
-        self.court.save();
-    }
-
-    /// Roughly what a save would write. It takes time in proportion.
-    pub fn unsaved_bytes(&self) -> usize {
-        self.shelf.weight().unsaved_bytes + ACCOUNT_BYTES * self.court.ledger.unsaved_accounts()
-    }
-
-    /// Does a part of the next save early, until no more than `left_bytes` are unsaved. Like a save,
-    /// it changes nothing that can be seen.
-    pub fn save_ahead(&mut self, left_bytes: usize) {
-        let Court { store, ledger, .. } = &mut self.court;
-        // Accounts go last: the few that are in a storm change with every entry.
-        self.shelf
-            .save(store, left_bytes.saturating_sub(ACCOUNT_BYTES * ledger.unsaved_accounts()));
-        ledger.save_accounts(store, left_bytes / ACCOUNT_BYTES);
-    }
-
-    /// Roughly the memory that disputes take.
-    pub fn held_bytes(&self) -> usize {
-        self.shelf.weight().held_bytes
-    }
-
-    /// Leaves disputes to the store until they take no more than `most_bytes`, which for a very large
-    /// one takes several calls. That too changes nothing that can be seen.
-    pub fn shed(&mut self, most_bytes: usize) {
-        self.shelf.shed(&mut self.court.store, most_bytes, SHED_PORTION_BYTES);
-    }
-
     /// Checks one act and does it. It must have passed [`Act::check`], and `signer`'s signature.
     pub fn act(&mut self, signer: PartyKey, act: &Act) -> Result<Done, Refusal> {
         self.act_observed(signer, act, &mut ())
@@ -160,28 +112,25 @@ impl<S: Store> Rules<S> {
         observer: &mut impl Observer,
     ) -> Result<Done, Refusal> {
         let party = self.court.ledger.signer(signer);
-        let load = |court: &Court<S>, dispute: &Dispute| _ = court.load_for(dispute, party, act);
         match act {
-            Act::Claim(piece) => return self.court.claim(party, piece, observer),
+            Act::Claim(piece) => return self.run(observer, |court| court.claim(party, piece)),
             Act::Challenge { answer, refunds } => {
                 return self
-                    .play(*answer, observer, load, |court, d| court.challenge(d, party, *refunds));
+                    .play(*answer, observer, |court, d| court.challenge(d, party, *refunds));
             }
             Act::Pick { answer, round, segment } => {
-                return self.play(*answer, observer, load, |court, d| {
-                    court.pick(d, party, *round, *segment)
-                });
+                return self
+                    .play(*answer, observer, |court, d| court.pick(d, party, *round, *segment));
             }
             Act::Dissect { answer, interval, roots } => {
-                return self.play(*answer, observer, load, |court, d| {
-                    court.dissect(d, party, *interval, roots)
-                });
+                return self
+                    .play(*answer, observer, |court, d| court.dissect(d, party, *interval, roots));
             }
             Act::Prove { answer, node, step, proof } => {
-                self.play(*answer, observer, load, |court, d| court.prove(d, *node, *step, proof))
+                self.play(*answer, observer, |court, d| court.prove(d, *node, *step, proof))
             }
             Act::Contradict(evidence) => {
-                self.play(evidence.answer, observer, load, |court, d| court.contradict(d, evidence))
+                self.play(evidence.answer, observer, |court, d| court.contradict(d, evidence))
             }
             Act::Stake { total } => self.court.stake(party, *total),
             Act::Unstake { total } => self.court.unstake(party, *total),
@@ -220,15 +169,5 @@ impl<S: Store> Rules<S> {
     /// Log time.
     pub fn now(&self) -> LogTime {
         self.court.head.now
-    }
-
-    /// The store, as it is between saves: answers are up to date, accounts and games are not.
-    pub fn store(&self) -> &S {
-        &self.court.store.0
-    }
-
-    /// The store, for making what it has buffered durable after a [`save`](Self::save).
-    pub fn store_mut(&mut self) -> &mut S {
-        &mut self.court.store.0
     }
 }

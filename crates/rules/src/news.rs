@@ -17,6 +17,10 @@ enum Item {
 }
 
 impl News {
+    pub fn len(&self) -> u64 {
+        self.0.len().into()
+    }
+
     pub fn push(&mut self, event: Event) {
         self.0.push(Item::Event(event));
     }

@@ -1,16 +1,17 @@
 //! Reading the state, a bounded page at a time.
 
+use std::iter;
+
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, Duty, GameView, Overview, Page, PartyKey, Query,
     Reply, Scope, Side, Status, Story, StoryRound, Transcript, Turn, Verdict,
 };
 
-use crate::Rules;
 use crate::dispute::{Dispute, Game};
 use crate::ledger::AccountNo;
-use crate::roll::Item;
-use crate::spot::{Spot, SpotState};
-use crate::store::{Rows, Store, Table};
+use crate::paging::Item;
+use crate::spot::{Spot, SpotNo, SpotState};
+use crate::{Rules, Store};
 
 /// What one page may cost, in units of about one row read or 100 bytes sent.
 const PAGE_UNITS: usize = 2048;
@@ -80,12 +81,14 @@ impl<S: Store> Rules<S> {
     fn answer(&self, name: AnswerRef, games_from: u64) -> Option<AnswerView> {
         let court = &self.court;
         let answer = match name {
-            AnswerRef::Id(id) => court.purchased(id).filter(|answer| answer.id == id)?,
-            AnswerRef::No(no) => court.answer(no).ok()?,
-            AnswerRef::Purchase(id) => court.purchased(id)?,
+            AnswerRef::Id(id) => {
+                self.read(&(), || court.purchased(id))?.filter(|answer| answer.id == id)?
+            }
+            AnswerRef::No(no) => self.read(&(), || court.answer(no))?,
+            AnswerRef::Purchase(id) => self.read(&(), || court.purchased(id))??,
         };
-        let disputed = self.shelf.read(&court.store, answer.no, |dispute| {
-            let games = dispute.games.iter_from(&court.store, account_from(games_from).0);
+        let disputed = self.shelf.read(&self.store, answer.no, |dispute| {
+            let games = dispute.games.iter_from(&self.store, account_from(games_from).0);
             let games = games.map(|&game| (game.challenger.0.into(), game));
             let games = page(games, |game| (1, self.game(dispute, game)));
             (dispute.status(self.now()), dispute.answer.refunded_by, games)
@@ -113,24 +116,26 @@ impl<S: Store> Rules<S> {
             (None, Status::Overturned(by)) => Some(Verdict { winner: Side::Challenger, by }),
             (None, _) => None,
         };
-        let spot = dispute.spots.fetch(&self.court.store, game.spot.0).ok()?;
+        let spot = self.read(dispute, || dispute.spots.fetch(game.spot.0))?;
         let challenger = self.court.ledger[game.challenger].key;
         let fees = dispute.fees_of(game);
         Some(GameView { challenger, rounds: spot.round, interval: spot.interval, verdict, fees })
     }
 
     fn story(&self, no: AnswerNo, challenger: PartyKey) -> Option<Story> {
-        let (store, challenger) = (&self.court.store, self.court.ledger.find(challenger)?);
-        self.shelf.read(store, no, |dispute| {
-            let game = dispute.game(store, challenger).ok()?;
+        let challenger = self.court.ledger.find(challenger)?;
+        self.shelf.read(&self.store, no, |dispute| {
+            let game = self.read(dispute, || dispute.game(challenger))?;
             let round = |&Spot { interval, agreed, disputed, .. }| StoryRound {
                 interval,
                 agreed,
                 disputed,
             };
-            let mut rounds: Vec<_> = dispute.path(store, game.spot).map(round).collect();
+            let fetch = |spot: SpotNo| self.read(dispute, || dispute.spots.fetch(spot.0));
+            let path = iter::successors(fetch(game.spot), |spot| fetch(spot.parent?));
+            let mut rounds: Vec<_> = path.map(round).collect();
             rounds.reverse();
-            let proof = store.read(Table::Proofs, &game.spot.key(dispute.answer.no));
+            let proof = self.read(dispute, || self.court.proof(dispute, game.spot))?;
             Some(Story { game: self.game(dispute, game)?, rounds, proof })
         })?
     }
@@ -138,8 +143,9 @@ impl<S: Store> Rules<S> {
     fn transcripts(&self, scope: &Scope) -> Page<Transcript> {
         let court = &self.court;
         let read = |no: AnswerNo| {
-            let tokens = court.tokens(no);
-            let found = tokens.and_then(|t| Some(court.transcript(&court.answer(no).ok()?, t)));
+            let tokens = self.read(&(), || court.tokens(no)).flatten();
+            let answer = || self.read(&(), || court.answer(no));
+            let found = tokens.and_then(|tokens| Some(court.transcript(&answer()?, tokens)));
             let tokens = found.as_ref().map_or(0, |found| found.prompt.len() + found.output.len());
             (4 + tokens / 32, found)
         };
@@ -159,8 +165,7 @@ impl<S: Store> Rules<S> {
         let party = self.court.ledger.find(party);
         let read = |no| {
             let party = party.filter(|_| self.shelf.is_live(no));
-            let read =
-                |party| self.shelf.read(&self.court.store, no, |it| self.duties_in(it, party));
+            let read = |party| self.shelf.read(&self.store, no, |it| self.duties_in(it, party));
             let (passed_over, duties) = party.and_then(read).unwrap_or_default();
             let roots = duties.iter().filter(|duty| matches!(duty.turn, Turn::Pick(_))).count();
             (1 + duties.len() + 8 * roots + passed_over / Spot::PER_PAGE, duties)
@@ -184,22 +189,24 @@ impl<S: Store> Rules<S> {
             deadline,
             sequence,
         };
-        let (store, mut passed_over, mut duties) = (&self.court.store, 0, Vec::new());
+        let (mut passed_over, mut duties) = (0, Vec::new());
         if party == dispute.answer.server && dispute.open_games > 0 {
-            let owed = dispute.spots.iter_owing(store).filter(|spot| spot.deadline().is_some());
+            let owed =
+                dispute.spots.iter_owing(&self.store).filter(|spot| spot.deadline().is_some());
             duties.extend(
                 owed.map(|spot| duty(spot, Turn::Dissect, spot.deadline(), Some(spot.sequence))),
             );
             passed_over = dispute.spots.len() as usize;
         }
         if dispute.open_games > 0
-            && let Ok(game) = dispute.game(store, party)
+            && let Some(game) = self.read(dispute, || dispute.game(party))
             && game.lost().is_none()
         {
             let turn = match dispute[game.spot].state {
                 SpotState::Demanded(_) | SpotState::Upheld => Turn::Wait,
                 SpotState::Dissected => {
-                    self.court.roots(dispute, game.spot).map_or(Turn::Wait, Turn::Pick)
+                    let roots = self.read(dispute, || self.court.roots(dispute, game.spot));
+                    roots.map_or(Turn::Wait, Turn::Pick)
                 }
                 SpotState::Unproven => Turn::Prove,
             };

@@ -2,13 +2,13 @@
 //! belongs to a spot, so the server makes it once for all who come there.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{AnswerNo, Interval, LogTime, Root, SequenceNo};
+use tollgate_protocol::{Interval, LogTime, Root, SequenceNo};
 
 use crate::clock::Debt;
 use crate::effort::Effort;
 use crate::few::Few;
 use crate::ledger::AccountNo;
-use crate::roll::Item;
+use crate::paging::Item;
 
 /// A spot's place in the order in which games first reached them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,14 +81,6 @@ impl SpotState {
 impl SpotNo {
     /// The whole run.
     pub const TOP: Self = Self(0);
-
-    /// The key of the row with its dissection or proof.
-    pub fn key(self, answer: AnswerNo) -> [u8; 12] {
-        let mut key = [0; 12];
-        key[..8].copy_from_slice(&answer.0.to_be_bytes());
-        key[8..].copy_from_slice(&self.0.to_be_bytes());
-        key
-    }
 }
 
 impl Spot {

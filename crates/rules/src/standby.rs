@@ -19,7 +19,6 @@ use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
 use crate::spot::{SpotNo, SpotState};
-use crate::store::Store;
 
 /// How far a standby has had a part in one answer's defence.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,7 +43,7 @@ impl Dispute {
     }
 }
 
-impl<S: Store> Court<S> {
+impl Court {
     /// It takes no stake, and holds at once in open games. What an earlier standby has lodged stays
     /// until the new one replaces it, since it can only take the place of a forfeit.
     pub fn name_standby(
@@ -75,7 +74,7 @@ impl<S: Store> Court<S> {
             return Err(Refusal::Repeated);
         }
         self.drop_lodged(dispute, spot);
-        dispute.dissections.post(&mut self.store, dispute.answer.no, spot, roots.clone());
+        self.post(dispute, spot, roots.clone());
         dispute[spot].lodged_by = Some(standby);
         dispute.cover = Cover::Lodged;
         Ok(Done::Lodged)
@@ -85,7 +84,7 @@ impl<S: Store> Court<S> {
     pub fn drop_lodged(&mut self, dispute: &mut Dispute, spot: SpotNo) {
         if dispute[spot].lodged_by.is_some() {
             dispute[spot].lodged_by = None;
-            dispute.dissections.remove(&mut self.store, dispute.answer.no, spot);
+            self.discard(dispute, spot);
         }
     }
 
@@ -94,7 +93,7 @@ impl<S: Store> Court<S> {
         let SpotState::Demanded(debt) = dispute[spot].state else {
             unreachable!("only a demand has a deadline");
         };
-        let roots = self.roots(dispute, spot).ok_or(Refusal::OutOfTurn)?;
+        let roots = self.roots(dispute, spot)?;
         self.ledger[dispute.answer.server].clock.waive(debt);
         dispute[spot].lodged_by = None;
         dispute.cover = Cover::TakenOver;

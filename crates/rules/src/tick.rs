@@ -3,17 +3,15 @@
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{By, Credits, LogTime, Refusal, Side, Status};
 
-use crate::answer::Answer;
 use crate::court::Court;
 use crate::dispute::Dispute;
+use crate::paging::Pager;
 use crate::spot::{Spot, SpotNo};
-use crate::standby::Cover;
-use crate::store::{Rows, Store, Table};
-use crate::{Observer, Rules};
+use crate::{Observer, Rules, Store};
 
 /// One step of the work that a dispute has deferred.
 #[derive(Clone, Copy)]
-pub(crate) enum Chore {
+enum Chore {
     /// Undo the next part of a dispute whose answer is settled.
     Unwind,
     /// Tell a game that this spot has changed under it.
@@ -27,9 +25,6 @@ pub(crate) enum Chore {
 /// The work left to one call, in units of what one game's chore takes: a few hundred nanoseconds.
 pub(crate) struct Budget {
     units: u32,
-    /// Whether all pages are loaded, so that chores are part of the check that is under way.
-    /// Otherwise each is a check of its own.
-    is_loaded: bool,
 }
 
 impl Budget {
@@ -39,13 +34,12 @@ impl Budget {
     /// Enough that an ordinary dispute never leaves a chore for later. In a large one, each chore
     /// may have to read three pages of its own, whatever this replica happens to have in memory.
     pub fn for_act(dispute: &Dispute) -> Self {
-        let is_small = dispute.is_small();
-        Self { units: if is_small { 128 } else { 1 }, is_loaded: is_small }
+        Self { units: if dispute.pages() <= 5 { 128 } else { 1 } }
     }
 
     /// A tick has one of these for each of its kinds of work, so that none can starve another.
     fn for_tick() -> Self {
-        Self { units: 256, is_loaded: false }
+        Self { units: 256 }
     }
 
     fn spend(&mut self, units: u32) {
@@ -85,13 +79,13 @@ impl<S: Store> Rules<S> {
         let finished = [
             budget().finish(4, observer, |budget, observer| self.ring_next(budget, observer)),
             budget().finish(row / 2, observer, |_, observer| self.pay_next(observer)),
-            budget().finish(row / 2, observer, |_, observer| self.court.prune_next(observer)),
-            budget()
-                .finish(row, observer, |_, observer| self.court.drafts.lapse_one(now, observer)),
+            budget().finish(row / 2, observer, |_, observer| {
+                self.run(observer, Court::prune_next) == Ok(true)
+            }),
+            budget().finish(row, observer, |_, _| self.court.drafts.lapse_one(now)),
         ];
         self.court.head.is_behind = finished.contains(&false);
-        // Finding that nothing more is due reads rows too.
-        observer.loaded();
+        // Finding that nothing more is due is a check too.
         observer.checked();
     }
 
@@ -105,10 +99,9 @@ impl<S: Store> Rules<S> {
     fn ring_next(&mut self, budget: &mut Budget, observer: &mut impl Observer) -> bool {
         let due = self.court.agenda.first().filter(|(alarm, _)| *alarm <= self.now());
         let Some(&(_, no)) = due else { return false };
-        let rung = self.shelf.change(&mut self.court, no, |court, dispute| {
-            observer.loaded();
+        let rung = self.change(no, observer, |pager, court, dispute| {
             court.set_alarm(dispute, None);
-            court.attend(dispute, budget, observer);
+            court.attend(dispute, budget, pager);
             Ok(())
         });
         rung.is_ok()
@@ -117,53 +110,45 @@ impl<S: Store> Rules<S> {
     /// Windows close in log order, so payment is a cursor. An answer that it passes with a game
     /// still open is paid when the last one is lost.
     fn pay_next(&mut self, observer: &mut impl Observer) -> bool {
-        let court = &mut self.court;
-        let (now, no) = (court.head.now, court.head.payment_cursor);
-        let answer = court.answer(no).ok().filter(|answer| answer.window_closes_at <= now);
-        let Some(mut answer) = answer else { return false };
-        let is_pending = answer.settled == Status::Pending;
-        let is_disputed = is_pending && self.shelf.read(&court.store, no, |_| ()).is_some();
-        observer.loaded();
-        court.head.payment_cursor = no.next();
-        if is_pending {
-            if is_disputed {
-                answer.is_overdue = true;
-                court.store.write(Table::Answers, &answer.key(), &answer);
-                let ring = |court: &mut Court<S>, dispute: &mut _| {
-                    court.set_alarm(dispute, Some(now));
-                    Ok(())
-                };
-                return self.shelf.change(court, no, ring).is_ok();
-            }
-            court.pay(&mut answer);
+        let (now, no) = (self.now(), self.court.head.payment_cursor);
+        let answer = self.run(observer, |court| court.answer(no)).ok();
+        let Some(mut answer) = answer.filter(|it| it.window_closes_at <= now) else { return false };
+        self.court.head.payment_cursor = no.next();
+        if answer.settled != Status::Pending {
+            return true;
         }
-        true
+        if !self.is_disputed(no, observer) {
+            self.court.pay(&mut answer);
+            return true;
+        }
+        answer.is_overdue = true;
+        let recorded = self.run(observer, |court| {
+            court.record(&answer);
+            Ok(())
+        });
+        let rung = self.change(no, observer, |_, court, dispute| {
+            court.set_alarm(dispute, Some(now));
+            Ok(())
+        });
+        recorded.and(rung).is_ok()
     }
 }
 
-impl<S: Store> Court<S> {
+impl Court {
     /// Does what is due in a dispute, as far as `budget` goes, and sets its alarm for the rest.
+    /// Each chore is a check of its own.
     pub fn attend(
         &mut self,
         dispute: &mut Dispute,
         budget: &mut Budget,
-        observer: &mut impl Observer,
+        pager: &mut Pager<impl Store, impl Observer>,
     ) {
-        dispute.unsaved = true;
         while budget.units > 0
             && let Some(chore) = self.next_chore(dispute)
         {
-            // A lodged dissection is a row that no act has loaded, so it is left to a tick.
-            let may_be_lodged = dispute.cover != Cover::Unused;
-            if budget.is_loaded && may_be_lodged && matches!(chore, Chore::Forfeit(Side::Server)) {
-                break;
-            }
-            if !budget.is_loaded {
-                observer.checked();
-                let _ = self.load_chore(dispute, chore);
-                observer.loaded();
-            }
-            let Ok(units) = self.do_chore(dispute, chore) else { break };
+            pager.next_check();
+            let done = pager.run(self, dispute, |court, dispute| court.do_chore(dispute, chore));
+            let Ok(units) = done else { break };
             budget.spend(units);
         }
         let now = self.head.now;
@@ -205,7 +190,7 @@ impl<S: Store> Court<S> {
         match chore {
             Chore::Unwind => self.unwind_one(dispute)?,
             Chore::Tell(spot) => {
-                let game = dispute.dequeue(&self.store, spot)?;
+                let game = dispute.dequeue(spot)?;
                 if game.lost().is_none() {
                     self.prompt(dispute, game);
                 }
@@ -218,8 +203,7 @@ impl<S: Store> Court<S> {
             }
             Chore::Forfeit(side) => {
                 self.forfeit(dispute, side)?;
-                let pages = dispute.spots.pages() + dispute.games.pages();
-                return Ok(2 + (pages / 256) as u32);
+                return Ok(2 + (dispute.pages() / 256) as u32);
             }
         }
         Ok(1)
@@ -229,7 +213,7 @@ impl<S: Store> Court<S> {
     fn forfeit(&mut self, dispute: &mut Dispute, side: Side) -> Result<(), Refusal> {
         let deadline = dispute.earliest();
         let loser = if side == Side::Server {
-            let Some(&Spot { no, .. }) = dispute.spots.first_due(&self.store)? else {
+            let Some(&Spot { no, .. }) = dispute.spots.first_due()? else {
                 dispute.spots.tighten_earliest();
                 return Ok(());
             };
@@ -240,11 +224,11 @@ impl<S: Store> Court<S> {
             }
             dispute.answer.server
         } else {
-            let Some(&game) = dispute.games.first_due(&self.store)? else {
+            let Some(&game) = dispute.games.first_due()? else {
                 dispute.games.tighten_earliest();
                 return Ok(());
             };
-            dispute.spots.fetch(&self.store, game.spot.0)?;
+            dispute.spots.fetch(game.spot.0)?;
             self.dismiss(dispute, game, By::Timeout);
             game.challenger
         };
@@ -258,23 +242,22 @@ impl<S: Store> Court<S> {
             self.agenda.remove(&(old, no));
         }
         self.agenda.extend(alarm.map(|alarm| (alarm, no)));
-        dispute.unsaved = true;
     }
 
     /// An answer that this passes while it is still disputed is pruned when it is settled.
-    fn prune_next(&mut self, observer: &mut impl Observer) -> bool {
-        let (now, no) = (self.head.now, self.head.pruning_cursor);
-        let retention_ms = self.genesis.settings.retention_ms;
-        let is_due = |answer: &Answer| answer.window_closes_at.after(retention_ms) <= now;
-        let answer = (no < self.head.payment_cursor).then(|| self.answer(no).ok()).flatten();
-        let Some(answer) = answer.filter(is_due) else { return false };
-        let is_pending = answer.settled == Status::Pending;
-        let tokens = is_pending.then(|| self.store.get(Table::Tokens, &answer.key())).flatten();
-        observer.loaded();
-        self.head.pruning_cursor = no.next();
-        if let Some(tokens) = tokens {
-            self.store.put(Table::KeptTokens, &answer.key(), tokens);
+    fn prune_next(&mut self) -> Result<bool, Refusal> {
+        let no = self.head.pruning_cursor;
+        if no >= self.head.payment_cursor {
+            return Ok(false);
         }
-        true
+        let answer = self.answer(no)?;
+        if answer.window_closes_at.after(self.genesis.settings.retention_ms) > self.head.now {
+            return Ok(false);
+        }
+        if answer.settled == Status::Pending {
+            self.spare_tokens(no)?;
+        }
+        self.head.pruning_cursor = no.next();
+        Ok(true)
     }
 }

@@ -15,7 +15,6 @@ use crate::court::Court;
 use crate::dispute::{Dispute, Game, Wager};
 use crate::ledger::AccountNo;
 use crate::spot::{SpotNo, SpotState};
-use crate::store::Store;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Unwinding {
@@ -49,20 +48,12 @@ impl Dispute {
         self.unwinding.as_ref().is_some_and(|left| left.spots_done == self.spots.len())
     }
 
-    /// Fetches the pages for the next [`unwind_one`](Court::unwind_one).
-    pub fn load_unwinding(&self, store: &impl Store) -> Result<(), Refusal> {
-        let Some(left) = &self.unwinding else { return Ok(()) };
-        let game = self.games.iter_from(store, left.games_from.0).next();
-        self.spots.fetch(store, game.map_or(left.spots_done, |game| game.spot.0))?;
-        Ok(())
-    }
-
     fn left(&mut self) -> &mut Unwinding {
         self.unwinding.as_mut().expect("the answer is settled")
     }
 }
 
-impl<S: Store> Court<S> {
+impl Court {
     /// Ends every game on a settled answer at a stroke.
     pub fn close(&mut self, dispute: &mut Dispute, reward: Credits) {
         if dispute.open_games > 0 {
@@ -77,8 +68,7 @@ impl<S: Store> Court<S> {
     /// Does the next chore of a dispute that is closing: first its games, then its spots.
     pub fn unwind_one(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
         let games_from = dispute.left().games_from;
-        let game = dispute.games.iter_from(&self.store, games_from.0).next().copied();
-        match game {
+        match dispute.games.first_from(games_from.0)?.copied() {
             Some(game) => self.release(dispute, game),
             None => self.clear_spot(dispute),
         }
@@ -87,11 +77,11 @@ impl<S: Store> Court<S> {
     /// Gives a challenger that was still in play what it had at risk, and its fees.
     fn release(&mut self, dispute: &mut Dispute, game: Game) -> Result<(), Refusal> {
         let (server, challenger) = (dispute.answer.server, game.challenger);
+        dispute.spots.fetch(game.spot.0)?;
         dispute.left().games_from = AccountNo(challenger.0 + 1);
         if game.lost().is_some() {
             return Ok(());
         }
-        dispute.spots.fetch(&self.store, game.spot.0)?;
         if let Some(debt) = dispute.debt(game) {
             self.ledger[challenger].clock.waive(debt);
         }
@@ -111,13 +101,13 @@ impl<S: Store> Court<S> {
 
     fn clear_spot(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
         let spot = SpotNo(dispute.left().spots_done);
-        match dispute.spots.fetch(&self.store, spot.0)?.state {
+        match dispute.spots.fetch(spot.0)?.state {
             SpotState::Demanded(debt) => {
                 self.ledger[dispute.answer.server].clock.waive(debt);
                 self.drop_lodged(dispute, spot);
             }
             SpotState::Dissected => {
-                dispute.dissections.remove(&mut self.store, dispute.answer.no, spot);
+                self.discard(dispute, spot);
             }
             SpotState::Unproven | SpotState::Upheld => {}
         }

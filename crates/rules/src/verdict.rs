@@ -6,9 +6,8 @@ use crate::answer::Answer;
 use crate::court::Court;
 use crate::dispute::{Dispute, Game, Standing, Wager};
 use crate::ledger::AccountNo;
-use crate::store::Store;
 
-impl<S: Store> Court<S> {
+impl Court {
     /// A challenger buys the purchase, if it is the first that can. It pays from its balance, on which
     /// no game draws, so no price can keep it from challenging.
     pub fn refund(&mut self, answer: &mut Answer, challenger: AccountNo) {

@@ -1,11 +1,10 @@
 //! The store that the rules see: the last checkpoint, under the writes made since.
 
-use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tollgate_rules::{LOADED_ROWS, ROW_OVERHEAD_BYTES, Store, Table};
+use tollgate_rules::{ROW_OVERHEAD_BYTES, Store, Table};
 
 use super::TABLES;
 use crate::halt::Halt;
@@ -18,24 +17,12 @@ pub struct Buffer {
     frozen: VecDeque<Arc<Changes>>,
     fresh: Changes,
     fresh_bytes: usize,
-    /// What the disk last gave, oldest first: the rows that were loaded for the next check.
-    loaded: RefCell<VecDeque<(Table, Key, Option<Bytes>)>>,
-    /// Whether a read has failed.
-    is_broken: Cell<bool>,
     halt: Halt,
 }
 
 impl Buffer {
     pub fn new(disk: Arc<dyn StateDisk>, halt: Halt) -> Self {
-        Self {
-            disk,
-            frozen: VecDeque::new(),
-            fresh: no_changes(),
-            fresh_bytes: 0,
-            loaded: RefCell::default(),
-            is_broken: Cell::new(false),
-            halt,
-        }
+        Self { disk, frozen: VecDeque::new(), fresh: no_changes(), fresh_bytes: 0, halt }
     }
 
     /// Roughly the memory taken by the writes since the last freeze.
@@ -59,34 +46,12 @@ impl Buffer {
     /// The oldest frozen writes have reached the disk.
     pub fn release(&mut self) {
         self.frozen.pop_front();
-        // Those writes no longer hide older copies of their rows.
-        self.loaded.get_mut().clear();
     }
 
     /// Newest first.
     fn layers(&self, table: Table) -> impl Iterator<Item = &BTreeMap<Key, Option<Bytes>>> {
         let frozen = self.frozen.iter().rev().map(|changes| &**changes);
         [&self.fresh].into_iter().chain(frozen).map(move |changes| &changes[table as usize])
-    }
-
-    /// A row of the last checkpoint.
-    fn load(&self, table: Table, key: Key) -> Option<Bytes> {
-        let mut loaded = self.loaded.borrow_mut();
-        let place = loaded.iter().position(|row| row.0 == table && row.1 == key);
-        let value = match place.and_then(|place| loaded.remove(place)) {
-            Some((.., value)) => value,
-            // Loading ends at a failed read, so the check would go on to read what that left out.
-            None if self.is_broken.get() => return None,
-            None => {
-                let read = timing::read_disk(|| self.disk.get(table as TableNo, &key));
-                self.halt.disk(read).inspect_err(|_| self.is_broken.set(true)).ok()?
-            }
-        };
-        if loaded.len() == LOADED_ROWS {
-            loaded.pop_front();
-        }
-        loaded.push_back((table, key, value.clone()));
-        value
     }
 
     fn write(&mut self, table: Table, key: &[u8], value: Option<Bytes>) {
@@ -110,7 +75,9 @@ impl Store for Buffer {
         let key = Key::new(key);
         match self.layers(table).find_map(|rows| rows.get(&key)) {
             Some(written) => written.clone(),
-            None => self.load(table, key),
+            None => {
+                self.halt.disk(timing::read_disk(|| self.disk.get(table as TableNo, &key))).ok()?
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! The three measures of a check, which may take 1 ms.
 //!
 //! 1. Its cost by the [work meter](tollgate_meter), which is the same on every replica.
-//! 2. Whether it read the disk. It must not: its rows are loaded before it begins.
+//! 2. Whether it read the disk. It must not: one that lacks a row starts again once that is loaded.
 //! 3. Its thread's clock. That sees what the meter cannot, such as page faults and the allocator. It
 //!    also bills for interrupts, and for a host that stops the processor. So the same thread times a
 //!    [`control`] loop too, which shows how often the machine does that to code that is not slow.
@@ -74,7 +74,6 @@ pub struct Stopwatch<'a> {
     work: Meter,
     /// This thread's totals when the check began.
     disk_reads: DiskReads,
-    is_loaded: bool,
     dearest_ns: u64,
     total: Duration,
 }
@@ -87,7 +86,6 @@ impl<'a> Stopwatch<'a> {
             laps: Laps::start(cpu),
             work: Meter::start(),
             disk_reads: DISK_READS.get(),
-            is_loaded: false,
             dearest_ns: 0,
             total: Duration::ZERO,
         }
@@ -99,7 +97,6 @@ impl<'a> Stopwatch<'a> {
         self.meters.checks.record(reading);
         self.total += reading;
         self.dearest_ns = self.dearest_ns.max(self.work.lap());
-        self.is_loaded = false;
         if let count @ 1.. = self.take_disk_reads().count {
             self.meters.disk_reads_in_checks.add(count);
         }
@@ -114,11 +111,9 @@ impl<'a> Stopwatch<'a> {
 
 impl Observer for Stopwatch<'_> {
     /// Only the calls to the disk are left out of the reading. The rest of loading, such as decoding
-    /// the rows, counts towards the check, as it does for the work meter.
+    /// the rows and the attempts that missed them, counts towards the check.
     fn loaded(&mut self) {
-        if !std::mem::replace(&mut self.is_loaded, true)
-            && let DiskReads { count: count @ 1.., time } = self.take_disk_reads()
-        {
+        if let DiskReads { count: count @ 1.., time } = self.take_disk_reads() {
             self.meters.rows_loaded.add(count);
             self.meters.longest_load_us.raise(self.laps.leave_out(time).as_micros() as u64);
         }

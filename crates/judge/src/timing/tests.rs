@@ -67,7 +67,6 @@ async fn the_disk_may_be_read_before_a_check_and_not_in_it() {
 
     stopwatch.loaded();
     clock.read_disk(2000, 0);
-    stopwatch.loaded();
     stopwatch.checked();
     assert_eq!((meters.checks.summary().slow, meters.disk_reads_in_checks.get()), (1, 1));
 }

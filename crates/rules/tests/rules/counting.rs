@@ -1,34 +1,28 @@
 //! A store that counts what is read from it, and an observer that holds each check to its limits.
 
-use std::cell::{Cell, RefCell};
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::cell::Cell;
 
 use bytes::Bytes;
 use tollgate_meter::{LIMIT_NS, Meter};
-use tollgate_rules::{LOADED_ROWS, MemoryStore, Observer, Store, Table};
+use tollgate_rules::{MemoryStore, Observer, Store, Table};
 
 /// What one act may read. Each may go to a file, for some 20 us.
 pub const MOST_ROWS: usize = 8;
-const _: () = assert!(MOST_ROWS <= LOADED_ROWS);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Reads {
-    /// Those that were asked for, whether or not they were there. A row that is loaded for a check
-    /// and then used by it counts once.
+    /// Those that were asked for, whether or not they were there.
     pub rows: usize,
     pub bytes: usize,
 }
 
 thread_local! {
     static READS: Cell<Reads> = Cell::default();
-    /// Digests of the keys that were last asked for, since the last check ended.
-    static LOADED: RefCell<Vec<u64>> = RefCell::default();
 }
 
 /// What `work` gives, and what it read.
 pub fn reads<T>(work: impl FnOnce() -> T) -> (T, Reads) {
     READS.take();
-    LOADED.with_borrow_mut(Vec::clear);
     (work(), READS.take())
 }
 
@@ -44,14 +38,13 @@ pub struct Inspector {
     /// Is called as each check ends.
     pub on_checked: fn(),
     meter: Meter,
-    /// The count of rows when the last check ended, and when this one's loading did.
+    /// The count of rows when the last check ended, and when this one last started.
     rows_before: usize,
     rows_loaded: Option<usize>,
 }
 
 impl Inspector {
     pub fn start() -> Self {
-        LOADED.with_borrow_mut(Vec::clear);
         Self {
             costs_ns: Vec::new(),
             on_checked: || (),
@@ -64,7 +57,7 @@ impl Inspector {
 
 impl Observer for Inspector {
     fn loaded(&mut self) {
-        assert_eq!(self.rows_loaded.replace(READS.get().rows), None, "a check is loaded once");
+        self.rows_loaded = Some(READS.get().rows);
     }
 
     fn checked(&mut self) {
@@ -75,7 +68,6 @@ impl Observer for Inspector {
         assert!(cost_ns <= LIMIT_NS, "a check cost {cost_ns} ns");
         self.rows_before = rows;
         self.costs_ns.push(cost_ns);
-        LOADED.with_borrow_mut(Vec::clear);
         (self.on_checked)();
     }
 }
@@ -86,16 +78,7 @@ pub struct Counting(pub MemoryStore);
 impl Store for Counting {
     fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
         let row = self.0.get(table, key);
-        let digest = BuildHasherDefault::<DefaultHasher>::new().hash_one((table, key));
-        LOADED.with_borrow_mut(|loaded| {
-            if !loaded.contains(&digest) {
-                count(row.as_ref().map_or(0, Bytes::len));
-                if loaded.len() == LOADED_ROWS {
-                    loaded.remove(0);
-                }
-                loaded.push(digest);
-            }
-        });
+        count(row.as_ref().map_or(0, Bytes::len));
         row
     }
 

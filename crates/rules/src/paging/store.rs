@@ -10,10 +10,6 @@ use tollgate_protocol::encode;
 /// What a row costs in memory beyond its key and value: two allocations and a place in a tree.
 pub const ROW_OVERHEAD_BYTES: usize = 128;
 
-/// The most rows that are loaded for one check. A store must be able to give the last so many again
-/// without its disk.
-pub const LOADED_ROWS: usize = 8;
-
 /// The row of [`Table::Singles`] that holds the lowest key of [`Table::Tokens`] that will ever be read
 /// again. A store may forget the rows below it a file at a time, where deleting them one by one
 /// would only add to its files.
@@ -82,87 +78,82 @@ pub trait Store {
 
     /// Visits a table's rows in order. Only [`Rules::open`](crate::Rules::open) does, before it has
     /// written to that table.
-    fn scan(&self, table: Table, visit: impl FnMut(&[u8]));
+    fn scan(&self, table: Table, visit: impl FnMut(&[u8]))
+    where
+        Self: Sized;
 
     /// Whether a read has found nothing because the disk failed. The replica is then stopping, and
     /// discards whatever the rules go on to say; they need only return.
     fn has_failed(&self) -> bool {
         false
     }
-}
 
-/// A store that charges the work meter for every row.
-pub(crate) struct Metered<S>(pub S);
-
-impl<S: Store> Store for Metered<S> {
-    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
-        let row = self.0.get(table, key);
-        charge(Unit::Row, 1);
-        charge(Unit::CopiedByte, row.as_ref().map_or(0, Bytes::len));
+    /// A row that the rules wrote and have not deleted, unless the disk has failed.
+    fn get_kept(&self, table: Table, key: &[u8]) -> Option<Bytes> {
+        let row = self.get(table, key);
+        assert!(row.is_some() || self.has_failed(), "a row of {table:?} has gone missing");
         row
     }
+}
 
-    fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
-        charge(Unit::Row, 1);
-        charge(Unit::CopiedByte, value.len());
-        self.0.put(table, key, value);
-    }
-
-    fn delete(&mut self, table: Table, key: &[u8]) {
-        charge(Unit::Row, 1);
-        self.0.delete(table, key);
-    }
-
-    fn scan(&self, table: Table, mut visit: impl FnMut(&[u8])) {
-        self.0.scan(table, |row| {
-            charge(Unit::Row, 1);
-            visit(row);
-        });
-    }
-
-    fn has_failed(&self) -> bool {
-        self.0.has_failed()
-    }
+/// Charges for a row of `bytes` that is looked up, written or deleted.
+pub(super) fn charge_row(bytes: usize) {
+    charge(Unit::Row, 1);
+    charge(Unit::CopiedByte, bytes);
 }
 
 /// Charges for a row of about `bytes` that only some replicas have to read or write, since the others
 /// have it in memory. All of them pay, so that a check costs the same on each.
-pub(crate) fn charge_cached_row(bytes: usize) {
-    charge(Unit::Row, 1);
-    charge(Unit::CopiedByte, bytes);
+pub(super) fn charge_cached_row(bytes: usize) {
+    charge_row(bytes);
     charge(Unit::CodedByte, bytes);
 }
 
-/// Rows as the values that they encode.
-pub(crate) trait Rows: Store {
+/// Rows as the values that they encode, at their price on the work meter.
+pub(super) trait Rows: Store {
     fn read<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> Option<T> {
-        self.get(table, key).map(|row| decode(&row))
+        decode_found(self.get(table, key))
     }
 
-    /// A row that the rules wrote and have not deleted, unless the disk has failed.
+    /// See [`Store::get_kept`].
     fn read_kept<T: BorshDeserialize>(&self, table: Table, key: &[u8]) -> Option<T> {
-        let row = self.read(table, key);
-        assert!(row.is_some() || self.has_failed(), "a row of {table:?} has gone missing");
-        row
+        decode_found(self.get_kept(table, key))
     }
 
     fn write(&mut self, table: Table, key: &[u8], value: &impl BorshSerialize) {
-        // The encoder starts with a kilobyte, which a buffered row must not hold on to.
-        let row = Bytes::copy_from_slice(&encode(value));
-        charge(Unit::CodedByte, row.len());
+        let row = encode_row(value);
+        charge_row(row.len());
         self.put(table, key, row);
     }
 
-    fn each<T: BorshDeserialize>(&self, table: Table, mut visit: impl FnMut(T)) {
-        self.scan(table, |row| visit(decode(row)));
+    fn each<T: BorshDeserialize>(&self, table: Table, mut visit: impl FnMut(T))
+    where
+        Self: Sized,
+    {
+        self.scan(table, |row| {
+            charge_row(0);
+            visit(decode(row));
+        });
     }
 }
 
-impl<S: Store> Rows for S {}
+impl<S: Store + ?Sized> Rows for S {}
 
-fn decode<T: BorshDeserialize>(row: &[u8]) -> T {
+pub(super) fn encode_row(value: &impl BorshSerialize) -> Bytes {
+    // The encoder starts with a kilobyte, which a buffered row must not hold on to.
+    let row = Bytes::copy_from_slice(&encode(value));
+    charge(Unit::CodedByte, row.len());
+    row
+}
+
+pub(super) fn decode<T: BorshDeserialize>(row: &[u8]) -> T {
     charge(Unit::CodedByte, row.len());
     borsh::from_slice(row).expect("a row holds what the rules wrote to it")
+}
+
+fn decode_found<T: BorshDeserialize>(row: Option<Bytes>) -> Option<T> {
+    charge_row(row.as_ref().map_or(0, Bytes::len));
+    row.map(|row| decode(&row))
 }
 
 /// A store for a judge that lives no longer than its process, such as that of a duel.

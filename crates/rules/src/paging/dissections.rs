@@ -6,10 +6,12 @@
 use std::sync::Arc;
 
 use tollgate_meter::prepaid;
-use tollgate_protocol::{AnswerNo, MAX_ACT_BYTES, Root};
+use tollgate_protocol::{AnswerNo, MAX_ACT_BYTES, Refusal, Root};
 
+use super::Resident;
+use super::records::spot_key;
+use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
 use crate::spot::SpotNo;
-use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
 
 /// As many as the longest game has at the usual arity.
 const MOST_UNSAVED: usize = 12;
@@ -22,46 +24,54 @@ pub(crate) struct Dissections {
 }
 
 impl Dissections {
-    pub fn unsaved_bytes(&self) -> usize {
+    pub(super) fn unsaved_bytes(&self) -> usize {
         self.unsaved_bytes
     }
 
-    pub fn post(&mut self, store: &mut impl Store, no: AnswerNo, spot: SpotNo, roots: Arc<[Root]>) {
+    pub(super) fn post(
+        &mut self,
+        rows: &mut Resident,
+        no: AnswerNo,
+        spot: SpotNo,
+        roots: Arc<[Root]>,
+    ) {
         charge_cached_row(MAX_ACT_BYTES);
         if self.unsaved.len() == MOST_UNSAVED {
-            prepaid(|| self.save_oldest(store, no));
+            let (oldest, roots) = self.take(0);
+            prepaid(|| rows.write(Table::Dissections, &spot_key(no, oldest), &roots));
         }
         self.unsaved_bytes += row_bytes(&roots);
         self.unsaved.push((spot, roots));
     }
 
     /// The roots at a spot that has been dissected.
-    pub fn get(&self, store: &impl Store, no: AnswerNo, spot: SpotNo) -> Option<Arc<[Root]>> {
+    pub(super) fn get(
+        &self,
+        rows: &Resident,
+        no: AnswerNo,
+        spot: SpotNo,
+    ) -> Result<Arc<[Root]>, Refusal> {
         let roots = match self.place(spot) {
             Some(place) => self.unsaved[place].1.clone(),
-            None => prepaid(|| store.read_kept(Table::Dissections, &spot.key(no)))?,
+            None => prepaid(|| rows.read_kept(Table::Dissections, &spot_key(no, spot)))?,
         };
         charge_cached_row(row_bytes(&roots));
-        Some(roots)
+        Ok(roots)
     }
 
-    pub fn remove(&mut self, store: &mut impl Store, no: AnswerNo, spot: SpotNo) {
+    pub(super) fn remove(&mut self, rows: &mut Resident, no: AnswerNo, spot: SpotNo) {
         charge_cached_row(0);
         match self.place(spot) {
             Some(place) => _ = self.take(place),
-            None => prepaid(|| store.delete(Table::Dissections, &spot.key(no))),
+            None => prepaid(|| rows.delete(Table::Dissections, &spot_key(no, spot))),
         }
     }
 
-    pub fn save(&mut self, store: &mut impl Store, no: AnswerNo) {
-        while !self.unsaved.is_empty() {
-            self.save_oldest(store, no);
+    pub(super) fn save(&mut self, store: &mut impl Store, no: AnswerNo) {
+        self.unsaved_bytes = 0;
+        for (spot, roots) in self.unsaved.drain(..) {
+            store.write(Table::Dissections, &spot_key(no, spot), &roots);
         }
-    }
-
-    fn save_oldest(&mut self, store: &mut impl Store, no: AnswerNo) {
-        let (spot, roots) = self.take(0);
-        store.write(Table::Dissections, &spot.key(no), &roots);
     }
 
     fn place(&self, spot: SpotNo) -> Option<usize> {

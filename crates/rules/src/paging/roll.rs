@@ -10,8 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Stamp, Unit, charge, prepaid};
 use tollgate_protocol::{AnswerNo, LogTime, Refusal};
 
+use super::MISS;
+use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
 use crate::few::Few;
-use crate::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
 
 /// The deadline of whatever has none.
 const NEVER: LogTime = LogTime(u64::MAX);
@@ -28,8 +29,8 @@ pub(crate) trait Item: BorshSerialize + BorshDeserialize {
     fn deadline(&self) -> Option<LogTime>;
 }
 
-/// Only an item that has been [fetched](Self::fetch) can be indexed. A page that a failed disk hides
-/// gets a refusal, which is never sent: see [`Store::has_failed`].
+/// Whatever returns a `Result` may miss a page. Only an item that has been [fetched](Self::fetch) can
+/// be indexed.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Roll<T> {
     answer: AnswerNo,
@@ -42,6 +43,32 @@ pub(crate) struct Roll<T> {
     held_bytes: Cell<usize>,
     #[borsh(skip)]
     unsaved_bytes: usize,
+    #[borsh(skip)]
+    changes: u64,
+    /// The place of the page that a rule has asked for in vain.
+    #[borsh(skip)]
+    missed: Cell<Option<u32>>,
+}
+
+/// What the shelf and the pager need of a roll, whatever its items.
+pub(super) trait Pages {
+    fn pages(&self) -> usize;
+
+    /// What the list of its pages takes in the dispute's row.
+    fn listed_bytes(&self) -> usize {
+        self.pages() * (size_of::<u32>() + size_of::<LogTime>())
+    }
+
+    fn weight(&self) -> Weight;
+
+    /// Grows with every change to an item.
+    fn changes(&self) -> u64;
+
+    /// Loads the page that was last missed, if one was. Says whether the disk gave it.
+    fn load_missed(&self, store: &dyn Store) -> Option<bool>;
+
+    /// Writes pages that have changed, until `bytes` have been written. Gives what is left of that.
+    fn save(&mut self, store: &mut dyn Store, bytes: usize) -> usize;
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,28 +91,27 @@ struct Page<T> {
 
 /// Roughly what something takes in memory, and what a save would add to the store.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Weight {
+pub(super) struct Weight {
     pub held_bytes: usize,
     pub unsaved_bytes: usize,
 }
 
 impl<T: Item> Roll<T> {
     pub fn new(answer: AnswerNo) -> Self {
-        let (pages, held_bytes) = (Page::new(0, Vec::new()).into(), Cell::new(0));
-        Self { answer, pages, len: 0, earliest: NEVER, held_bytes, unsaved_bytes: 0 }
+        Self {
+            answer,
+            pages: Page::new(0, Vec::new()).into(),
+            len: 0,
+            earliest: NEVER,
+            held_bytes: Cell::new(0),
+            unsaved_bytes: 0,
+            changes: 0,
+            missed: Cell::new(None),
+        }
     }
 
     pub fn len(&self) -> u32 {
         self.len
-    }
-
-    pub fn pages(&self) -> usize {
-        self.pages.len()
-    }
-
-    /// What the list of its pages takes in the dispute's row.
-    pub fn listed_bytes(&self) -> usize {
-        self.pages() * (size_of::<u32>() + size_of::<LogTime>())
     }
 
     /// No later than any of its deadlines.
@@ -93,40 +119,41 @@ impl<T: Item> Roll<T> {
         self.earliest
     }
 
-    pub fn weight(&self) -> Weight {
-        let held_bytes = self.held_bytes.get() + size_of_val(&self.pages[..]);
-        Weight { held_bytes, unsaved_bytes: self.unsaved_bytes }
-    }
-
-    pub fn find(&self, store: &impl Store, key: u32) -> Result<Option<&T>, Refusal> {
+    pub fn find(&self, key: u32) -> Result<Option<&T>, Refusal> {
         let page = self.page_of(key);
-        let items = self.load(store, page)?;
+        let items = self.resident(page)?;
         Ok(self.pages[page].search(key).ok().map(|place| &items[place]))
     }
 
-    pub fn fetch(&self, store: &impl Store, key: u32) -> Result<&T, Refusal> {
-        self.find(store, key)?.ok_or(Refusal::OutOfTurn)
+    pub fn fetch(&self, key: u32) -> Result<&T, Refusal> {
+        self.find(key)?.ok_or(Refusal::OutOfTurn)
     }
 
     /// The page that has `key`, or would have. An act fetches all its pages before it changes any.
-    pub fn page_with(&self, store: &impl Store, key: u32) -> Result<&[T], Refusal> {
-        self.load(store, self.page_of(key))
+    pub fn page_with(&self, key: u32) -> Result<&[T], Refusal> {
+        self.resident(self.page_of(key))
     }
 
-    pub fn fetch_all(&self, store: &impl Store) -> Result<(), Refusal> {
-        (0..self.pages()).try_for_each(|page| self.load(store, page).map(drop))
+    /// The first item whose key is at least `key`.
+    pub fn first_from(&self, key: u32) -> Result<Option<&T>, Refusal> {
+        for page in self.page_of(key)..self.pages() {
+            if let Some(item) = from(self.resident(page)?, key).first() {
+                return Ok(Some(item));
+            }
+        }
+        Ok(None)
     }
 
-    /// The items from `key` on, in order.
+    /// The items from `key` on, in order. It is for queries, which may wait for the store.
     pub fn iter_from(&self, store: &impl Store, key: u32) -> impl Iterator<Item = &T> {
-        let pages = (self.page_of(key)..self.pages()).map_while(|page| self.load(store, page).ok());
-        pages.flat_map(move |items| &items[items.partition_point(|item| item.key() < key)..])
+        let pages = (self.page_of(key)..self.pages()).map_while(|page| self.load(store, page));
+        pages.flat_map(move |items| from(items, key))
     }
 
-    /// The items of every page on which a move may be owed.
+    /// The items of every page on which a move may be owed. It is for queries too.
     pub fn iter_owing(&self, store: &impl Store) -> impl Iterator<Item = &T> {
         let pages = (0..self.pages()).filter(|&page| self.pages[page].earliest < NEVER);
-        pages.map_while(|page| self.load(store, page).ok()).flatten()
+        pages.map_while(|page| self.load(store, page)).flatten()
     }
 
     /// Adds or replaces an item whose key has been looked for. Only this may bring a deadline.
@@ -160,8 +187,8 @@ impl<T: Item> Roll<T> {
     }
 
     /// The item that is due at [`earliest`](Self::earliest), if that bound is exact.
-    pub fn first_due(&self, store: &impl Store) -> Result<Option<&T>, Refusal> {
-        let items = self.load(store, self.earliest_page())?;
+    pub fn first_due(&self) -> Result<Option<&T>, Refusal> {
+        let items = self.resident(self.earliest_page())?;
         Ok(items.iter().find(|item| item.deadline() == Some(self.earliest)))
     }
 
@@ -180,19 +207,6 @@ impl<T: Item> Roll<T> {
         }
     }
 
-    /// Writes pages that have changed, until `bytes` have been written. Gives what is left of that.
-    pub fn save(&mut self, store: &mut impl Store, mut bytes: usize) -> usize {
-        for page in self.pages.iter_mut().filter(|page| page.unsaved_bytes > 0) {
-            if bytes == 0 {
-                break;
-            }
-            store.write(Table::Pages, &page.key(self.answer), &page.items());
-            bytes = bytes.saturating_sub(page.unsaved_bytes);
-            self.unsaved_bytes -= std::mem::take(&mut page.unsaved_bytes);
-        }
-        bytes
-    }
-
     fn earliest_page(&self) -> usize {
         charge(Unit::CopiedByte, self.listed_bytes());
         let page = self.pages.iter().position(|page| page.earliest == self.earliest);
@@ -203,24 +217,25 @@ impl<T: Item> Roll<T> {
         self.pages.partition_point(|page| page.from <= key) - 1
     }
 
-    fn load(&self, store: &impl Store, page: usize) -> Result<&[T], Refusal> {
-        let page = &self.pages[page];
-        let items = match page.items.get() {
-            Some(items) => items,
-            None => self.read(store, page)?,
+    fn resident(&self, page: usize) -> Result<&[T], Refusal> {
+        let Some(items) = self.pages[page].items.get() else {
+            self.missed.set(Some(page as u32));
+            return Err(MISS);
         };
-        if page.charged.is_first_use() {
+        if self.pages[page].charged.is_first_use() {
             charge_cached_row(size_of_val(&items[..]));
         }
         Ok(items)
     }
 
-    #[cold]
-    fn read<'a>(&self, store: &impl Store, page: &'a Page<T>) -> Result<&'a Vec<T>, Refusal> {
-        let items = prepaid(|| store.read_kept(Table::Pages, &page.key(self.answer)));
-        let items: Vec<T> = items.ok_or(Refusal::OutOfTurn)?;
-        self.held_bytes.update(|bytes| bytes + size_of_val(&items[..]));
-        Ok(page.items.get_or_init(|| items))
+    fn load(&self, store: &dyn Store, place: usize) -> Option<&[T]> {
+        let page = &self.pages[place];
+        if page.items.get().is_none() {
+            let items: Vec<T> = prepaid(|| store.read_kept(Table::Pages, &page.key(self.answer)))?;
+            self.held_bytes.update(|bytes| bytes + size_of_val(&items[..]));
+            page.items.get_or_init(|| items);
+        }
+        self.resident(place).ok()
     }
 
     /// Makes room for `key` at `place` in a full page. Keys that only grow leave full pages behind.
@@ -237,8 +252,40 @@ impl<T: Item> Roll<T> {
     fn touch(&mut self, page: usize) {
         let page = &mut self.pages[page];
         let bytes = ROW_OVERHEAD_BYTES + size_of_val(page.items());
+        self.changes += 1;
         self.unsaved_bytes += bytes;
         self.unsaved_bytes -= std::mem::replace(&mut page.unsaved_bytes, bytes);
+    }
+}
+
+impl<T: Item> Pages for Roll<T> {
+    fn pages(&self) -> usize {
+        self.pages.len()
+    }
+
+    fn weight(&self) -> Weight {
+        let held_bytes = self.held_bytes.get() + size_of_val(&self.pages[..]);
+        Weight { held_bytes, unsaved_bytes: self.unsaved_bytes }
+    }
+
+    fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    fn load_missed(&self, store: &dyn Store) -> Option<bool> {
+        self.missed.take().map(|page| self.load(store, page as usize).is_some())
+    }
+
+    fn save(&mut self, store: &mut dyn Store, mut bytes: usize) -> usize {
+        for page in self.pages.iter_mut().filter(|page| page.unsaved_bytes > 0) {
+            if bytes == 0 {
+                break;
+            }
+            store.write(Table::Pages, &page.key(self.answer), &page.items());
+            bytes = bytes.saturating_sub(page.unsaved_bytes);
+            self.unsaved_bytes -= std::mem::take(&mut page.unsaved_bytes);
+        }
+        bytes
     }
 }
 
@@ -280,6 +327,10 @@ impl<T: Item> Page<T> {
         self.searched.set(place as u32);
         if has_key(&place) { Ok(place) } else { Err(place) }
     }
+}
+
+fn from<T: Item>(items: &[T], key: u32) -> &[T] {
+    &items[items.partition_point(|item| item.key() < key)..]
 }
 
 fn earliest(items: &[impl Item]) -> LogTime {

@@ -1,0 +1,118 @@
+//! What the rules keep beside their accounts, games and spots, and the row in which each thing lies.
+//!
+//! Whatever here returns a `Result` may miss.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tollgate_protocol::{AnswerId, AnswerNo, Interval, Refusal, Root, encode};
+
+use super::{Item, Table};
+use crate::answer::{Answer, Tokens};
+use crate::court::Court;
+use crate::dispute::Dispute;
+use crate::packed;
+use crate::spot::{Spot, SpotNo};
+
+pub(super) fn answer_key(no: AnswerNo) -> [u8; 8] {
+    no.0.to_be_bytes()
+}
+
+/// The key of a spot's dissection or proof.
+pub(super) fn spot_key(answer: AnswerNo, spot: SpotNo) -> [u8; 12] {
+    let mut key = [0; 12];
+    key[..8].copy_from_slice(&answer_key(answer));
+    key[8..].copy_from_slice(&spot.0.to_be_bytes());
+    key
+}
+
+/// The key of the row that gives the number of the spot at `interval`.
+fn signpost_key(answer: AnswerNo, interval: Interval) -> Vec<u8> {
+    encode(&(answer_key(answer), b'i', interval))
+}
+
+impl Court {
+    pub fn answer(&self, no: AnswerNo) -> Result<Answer, Refusal> {
+        let row = self.rows.read(Table::Answers, &answer_key(no))?;
+        row.map(|row| self.up_to_date(row)).ok_or(Refusal::UnknownAnswer)
+    }
+
+    /// The answer to the purchase that `id` is an order for. It may be to another of its orders.
+    pub fn purchased(&self, id: AnswerId) -> Result<Option<Answer>, Refusal> {
+        let Some(no) = self.rows.read(Table::Purchases, id.purchase())? else { return Ok(None) };
+        Ok(Some(self.up_to_date(self.rows.read_kept(Table::Answers, &answer_key(no))?)))
+    }
+
+    /// Keeps an answer that has just been claimed.
+    pub fn keep_claim(&mut self, answer: &Answer, tokens: Bytes) {
+        self.rows.write(Table::Answers, &answer_key(answer.no), answer);
+        self.rows.put(Table::Tokens, &answer_key(answer.no), tokens);
+        self.rows.write(Table::Purchases, answer.id.purchase(), &answer.no);
+    }
+
+    /// Keeps an answer that a dispute has settled, or has held up past its window.
+    pub fn record(&mut self, answer: &Answer) {
+        self.rows.write(Table::Answers, &answer_key(answer.no), answer);
+        if answer.no < self.head.pruning_cursor {
+            self.rows.delete(Table::KeptTokens, &answer_key(answer.no));
+        }
+    }
+
+    pub fn tokens(&self, no: AnswerNo) -> Result<Option<Tokens>, Refusal> {
+        let table = if no < self.head.pruning_cursor { Table::KeptTokens } else { Table::Tokens };
+        Ok(self.rows.get(table, &answer_key(no))?.map(|row| packed::read(&row)))
+    }
+
+    /// Spares the tokens of the answer at the pruning cursor, until it is [recorded](Self::record).
+    pub fn spare_tokens(&mut self, no: AnswerNo) -> Result<(), Refusal> {
+        if let Some(tokens) = self.rows.get(Table::Tokens, &answer_key(no))? {
+            self.rows.put(Table::KeptTokens, &answer_key(no), tokens);
+        }
+        Ok(())
+    }
+
+    /// Adds a spot. Most disputes have only a page of them, which is searched. Each later one gets a
+    /// row under its interval, since a walk down from the top would read a page for every round.
+    pub fn add_spot(&mut self, dispute: &mut Dispute, spot: Spot) {
+        if spot.no.0 as usize >= Spot::PER_PAGE {
+            let key = signpost_key(dispute.answer.no, spot.interval);
+            self.rows.write(Table::Pages, &key, &spot.no);
+        }
+        dispute.spots.put(spot);
+    }
+
+    /// The spot at `interval`, if any game has reached it.
+    pub fn locate(&self, dispute: &Dispute, interval: Interval) -> Result<SpotNo, Refusal> {
+        let first_page = dispute.spots.page_with(SpotNo::TOP.0)?;
+        if let Some(spot) = first_page.iter().rfind(|spot| spot.interval == interval) {
+            return Ok(spot.no);
+        }
+        let key = signpost_key(dispute.answer.no, interval);
+        let spot: Option<SpotNo> = self.rows.read(Table::Pages, &key)?;
+        Ok(dispute.spots.fetch(spot.ok_or(Refusal::OutOfTurn)?.0)?.no)
+    }
+
+    /// The server's roots at a spot that it has dissected, or else those that are lodged there.
+    pub fn roots(&self, dispute: &Dispute, spot: SpotNo) -> Result<Arc<[Root]>, Refusal> {
+        dispute.dissections.get(&self.rows, dispute.answer.no, spot)
+    }
+
+    /// Keeps the roots for a spot that has none.
+    pub fn post(&mut self, dispute: &mut Dispute, spot: SpotNo, roots: Arc<[Root]>) {
+        dispute.dissections.post(&mut self.rows, dispute.answer.no, spot, roots);
+    }
+
+    /// Forgets the roots at a spot.
+    pub fn discard(&mut self, dispute: &mut Dispute, spot: SpotNo) {
+        dispute.dissections.remove(&mut self.rows, dispute.answer.no, spot);
+    }
+
+    /// The proof that decided the games at a spot, if one has.
+    pub fn proof(&self, dispute: &Dispute, spot: SpotNo) -> Result<Option<Arc<[u8]>>, Refusal> {
+        self.rows.read(Table::Proofs, &spot_key(dispute.answer.no, spot))
+    }
+
+    pub fn keep_proof(&mut self, dispute: &Dispute, spot: SpotNo, proof: &Arc<[u8]>) {
+        self.rows.write(Table::Proofs, &spot_key(dispute.answer.no, spot), proof);
+    }
+}

@@ -1,0 +1,98 @@
+//! Between the state in memory and the store's rows: opening, saving and making room.
+
+use std::collections::BTreeSet;
+
+use tollgate_protocol::{Genesis, Work, encode};
+
+use super::store::{FIRST_TOKENS, Rows, Store, Table};
+use super::{Resident, Shelf};
+use crate::court::{Court, Head};
+use crate::ledger::Ledger;
+use crate::news::News;
+use crate::{ForeignStore, Rules};
+
+/// Changes whenever rows, or what an entry does, change.
+pub const FORMAT: u32 = 21;
+
+/// An account is small, but takes as long to save as this much of a dispute.
+const ACCOUNT_BYTES: usize = 512;
+/// The most of one dispute that is saved at once in order to make room.
+const SHED_PORTION_BYTES: usize = 4 << 20;
+
+impl<S: Store> Rules<S> {
+    /// The state as of the store's last [`save`](Self::save), or the first state if it is empty.
+    pub fn open(mut store: S, genesis: &Genesis) -> Result<Self, ForeignStore> {
+        let identity = encode(&(FORMAT, genesis));
+        match store.get(Table::Singles, b"genesis") {
+            Some(found) if found != identity => return Err(ForeignStore),
+            Some(_) => {}
+            None => store.put(Table::Singles, b"genesis", identity.into()),
+        }
+        let (issued, burned) = store.read(Table::Singles, b"supply").unwrap_or_default();
+        let mut ledger = Ledger::new(issued, burned);
+        store.each(Table::Accounts, |account| _ = ledger.push(account));
+        let first = || Head { terms: genesis.terms, ..Head::default() };
+        let mut court = Court {
+            rows: Resident::default(),
+            genesis: genesis.clone(),
+            head: store.read(Table::Singles, b"head").unwrap_or_else(first),
+            ledger,
+            drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
+            agenda: BTreeSet::new(),
+            unclocked_work: Work(0),
+            events: News::default(),
+        };
+        Ok(Self { shelf: Shelf::open(&store, &mut court), court, store })
+    }
+
+    /// Writes what has changed in memory. The store's rows are then the whole state, and are the
+    /// same on every replica that has applied the same entries, whenever else it saved.
+    pub fn save(&mut self) {
+        self.save_ahead(0);
+        let Court { head, drafts, ledger, .. } = &self.court;
+        self.store.write(Table::Singles, b"head", head);
+        self.store.write(Table::Singles, FIRST_TOKENS, &head.pruning_cursor.0.to_be_bytes());
+        self.store.write(Table::Singles, b"drafts", drafts);
+        self.store.write(Table::Singles, b"supply", &(ledger.issued, ledger.burned));
+    }
+
+    /// Roughly what a save would write. It takes time in proportion.
+    pub fn unsaved_bytes(&self) -> usize {
+        self.shelf.weight().unsaved_bytes + ACCOUNT_BYTES * self.court.ledger.changed_accounts()
+    }
+
+    /// Does a part of the next save early, until no more than `left_bytes` are unsaved. Like a save,
+    /// it changes nothing that can be seen.
+    pub fn save_ahead(&mut self, left_bytes: usize) {
+        let (store, ledger) = (&mut self.store, &mut self.court.ledger);
+        // Accounts go last: the few that are in a storm change with every entry.
+        let account_bytes = ACCOUNT_BYTES * ledger.changed_accounts();
+        self.shelf.save(store, left_bytes.saturating_sub(account_bytes));
+        while ledger.changed_accounts() > left_bytes / ACCOUNT_BYTES
+            && let Some((no, account)) = ledger.take_changed()
+        {
+            store.write(Table::Accounts, &no.0.to_be_bytes(), account);
+        }
+    }
+
+    /// Roughly the memory that disputes take.
+    pub fn held_bytes(&self) -> usize {
+        self.shelf.weight().held_bytes
+    }
+
+    /// Leaves disputes to the store until they take no more than `most_bytes`, which for a very large
+    /// one takes several calls. That too changes nothing that can be seen.
+    pub fn shed(&mut self, most_bytes: usize) {
+        self.shelf.shed(&mut self.store, most_bytes, SHED_PORTION_BYTES);
+    }
+
+    /// The store, as it is between saves: answers are up to date, accounts and games are not.
+    pub fn store(&self) -> &S {
+        &self.store
+    }
+
+    /// The store, for making what it has buffered durable after a [`save`](Self::save).
+    pub fn store_mut(&mut self) -> &mut S {
+        &mut self.store
+    }
+}

@@ -1,0 +1,245 @@
+//! Where disputes are kept: in the store, with those in use also in memory.
+//!
+//! Nothing that the rules decide may depend on what is in memory, for that differs between replicas.
+//! So there is no such thing as a full judge, and nobody can fill one to keep a watcher out.
+
+use std::cell::Cell;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
+
+use tollgate_meter::prepaid;
+use tollgate_protocol::{AnswerNo, Refusal, Status};
+
+use super::records::answer_key;
+use super::roll::{Pages, Weight};
+use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
+use super::{MISS, Observer, Paged, Pager};
+use crate::answer::Answer;
+use crate::court::Court;
+use crate::dispute::Dispute;
+use crate::game::pending;
+
+#[derive(Default)]
+pub(crate) struct Shelf {
+    /// The disputes that have an alarm: a game is open, or chores are left. Others cost no memory.
+    live: BTreeSet<AnswerNo>,
+    held: BTreeMap<AnswerNo, Box<Held>>,
+    unsaved: BTreeSet<AnswerNo>,
+    /// Of all that are held. A query can add to it, by reading their pages.
+    weight: Cell<Weight>,
+    /// Saving and shedding go round from here, so that the busiest are not dealt with again and again.
+    hand: AnswerNo,
+}
+
+/// A dispute that is in memory.
+struct Held {
+    dispute: Dispute,
+    is_unsaved: bool,
+    saved_in: Option<Table>,
+}
+
+impl Dispute {
+    fn rolls(&self) -> [&dyn Pages; 2] {
+        [&self.spots, &self.games]
+    }
+
+    fn rolls_mut(&mut self) -> [&mut dyn Pages; 2] {
+        [&mut self.spots, &mut self.games]
+    }
+
+    /// How many rows its lists take. It is the same on every replica, so the rules may go by it.
+    pub fn pages(&self) -> usize {
+        self.rolls().iter().map(|roll| roll.pages()).sum()
+    }
+
+    /// About the size of its own row.
+    fn row_bytes(&self) -> usize {
+        let lists = size_of_val(&self.wagers[..]) + size_of_val(&self.stirred[..]);
+        let rolls: usize = self.rolls().iter().map(|roll| roll.listed_bytes()).sum();
+        size_of::<Self>() + lists + rolls
+    }
+}
+
+impl Paged for Dispute {
+    fn load_missed(&self, store: &dyn Store) -> Option<bool> {
+        self.rolls().iter().find_map(|roll| roll.load_missed(store))
+    }
+
+    fn changes(&self) -> u64 {
+        self.rolls().iter().map(|roll| roll.changes()).sum()
+    }
+}
+
+impl Held {
+    fn weight(&self) -> Weight {
+        let held_bytes =
+            size_of::<Self>() + ROW_OVERHEAD_BYTES + self.dispute.dissections.unsaved_bytes();
+        let own =
+            Weight { held_bytes, unsaved_bytes: if self.is_unsaved { held_bytes } else { 0 } };
+        self.dispute.rolls().iter().fold(own, |weight, roll| weight + roll.weight())
+    }
+}
+
+impl Shelf {
+    pub(super) fn open(store: &impl Store, court: &mut Court) -> Self {
+        let mut live = BTreeSet::new();
+        store.each(Table::Disputes, |dispute: Dispute| {
+            court.agenda.extend(dispute.alarm.map(|alarm| (alarm, dispute.answer.no)));
+            court.unclocked_work.0 += court.unclocked(&dispute).0;
+            live.insert(dispute.answer.no);
+        });
+        Self { live, ..Self::default() }
+    }
+
+    pub(super) fn weight(&self) -> Weight {
+        self.weight.get()
+    }
+
+    pub fn live(&self, range: impl RangeBounds<AnswerNo>) -> impl Iterator<Item = AnswerNo> {
+        self.live.range(range).copied()
+    }
+
+    pub fn is_live(&self, no: AnswerNo) -> bool {
+        self.live.contains(&no)
+    }
+
+    /// Reads the dispute over answer `no`, if that has ever been challenged.
+    pub fn read<T>(
+        &self,
+        store: &impl Store,
+        no: AnswerNo,
+        read: impl FnOnce(&Dispute) -> T,
+    ) -> Option<T> {
+        charge_cached_row(0);
+        let read = |held: &Held| {
+            charge_cached_row(held.dispute.row_bytes());
+            read(&held.dispute)
+        };
+        let Some(held) = self.held.get(&no) else {
+            return prepaid(|| load(store, no, self.is_live(no))).as_ref().map(read);
+        };
+        let (before, found) = (held.weight(), read(held));
+        self.weight.update(|weight| weight + held.weight() - before);
+        Some(found)
+    }
+
+    /// See [`Rules::change`](crate::Rules::change).
+    pub(super) fn change<S: Store, O: Observer, T>(
+        &mut self,
+        pager: &mut Pager<S, O>,
+        court: &mut Court,
+        no: AnswerNo,
+        change: impl FnOnce(&mut Pager<S, O>, &mut Court, &mut Dispute) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        charge_cached_row(size_of::<Answer>());
+        let held = match self.held.entry(no) {
+            Entry::Occupied(held) => held.into_mut(),
+            Entry::Vacant(place) => {
+                let held = prepaid(|| take_down(pager.store, court, no, self.live.contains(&no)));
+                pager.observer.loaded();
+                let held = place.insert(Box::new(held?));
+                self.weight.update(|weight| weight + held.weight());
+                held
+            }
+        };
+        let (before, dispute) = (held.weight(), &mut held.dispute);
+        let was_live = dispute.is_live();
+        if was_live || dispute.answer.settled == Status::Pending {
+            charge_cached_row(dispute.row_bytes());
+        }
+        court.unclocked_work.0 -= court.unclocked(dispute).0;
+        let changed = change(pager, court, dispute);
+        court.unclocked_work.0 += court.unclocked(dispute).0;
+        let is_live = dispute.is_live();
+        if changed.is_ok() && !dispute.is_empty() && !std::mem::replace(&mut held.is_unsaved, true)
+        {
+            self.unsaved.insert(no);
+        }
+        self.weight.update(|weight| weight + held.weight() - before);
+        match (was_live, is_live) {
+            (false, true) => _ = self.live.insert(no),
+            (true, false) => _ = self.live.remove(&no),
+            (false, false) if !held.is_unsaved => self.forget(no),
+            _ => {}
+        }
+        changed
+    }
+
+    /// Saves disputes until no more than `left_bytes` are unsaved.
+    pub(super) fn save(&mut self, store: &mut impl Store, left_bytes: usize) {
+        while let bytes @ 1.. = self.weight().unsaved_bytes.saturating_sub(left_bytes) {
+            let next = self.unsaved.range(self.hand..).chain(&self.unsaved).next();
+            self.hand = *next.expect("only unsaved disputes have unsaved bytes");
+            self.save_at_hand(store, bytes);
+        }
+    }
+
+    /// Moves disputes out of memory until no more than `most_bytes` are held, or until one has been
+    /// saved for `portion_bytes` and is still not done.
+    pub(super) fn shed(&mut self, store: &mut impl Store, most_bytes: usize, portion_bytes: usize) {
+        while self.weight().held_bytes > most_bytes {
+            let next = self.held.range(self.hand..).chain(&self.held).next();
+            self.hand = *next.expect("only held disputes have held bytes").0;
+            self.save_at_hand(store, portion_bytes);
+            if self.unsaved.contains(&self.hand) {
+                return;
+            }
+            self.forget(self.hand);
+        }
+    }
+
+    /// Writes about `bytes` of its pages, and its own row if that was all.
+    fn save_at_hand(&mut self, store: &mut impl Store, bytes: usize) {
+        let no = self.hand;
+        let Some(held) = self.held.get_mut(&no).filter(|held| held.is_unsaved) else { return };
+        let (before, dispute) = (held.weight(), &mut held.dispute);
+        if dispute.rolls_mut().into_iter().fold(bytes, |bytes, roll| roll.save(store, bytes)) > 0 {
+            let (table, key) = (table(dispute.is_live()), answer_key(no));
+            if let Some(old) = held.saved_in.replace(table).filter(|&old| old != table) {
+                store.delete(old, &key);
+            }
+            dispute.dissections.save(store, no);
+            store.write(table, &key, dispute);
+            held.is_unsaved = false;
+            self.unsaved.remove(&no);
+        }
+        self.weight.update(|weight| weight + held.weight() - before);
+        if !held.is_unsaved && !held.dispute.is_live() {
+            self.forget(no);
+        }
+    }
+
+    fn forget(&mut self, no: AnswerNo) {
+        if let Some(held) = self.held.remove(&no) {
+            self.weight.update(|weight| weight - held.weight());
+        }
+    }
+}
+
+fn table(is_live: bool) -> Table {
+    if is_live { Table::Disputes } else { Table::Stories }
+}
+
+fn load(store: &impl Store, no: AnswerNo, is_live: bool) -> Option<Held> {
+    let (table, key) = (table(is_live), answer_key(no));
+    let dispute = if is_live { store.read_kept(table, &key) } else { store.read(table, &key) }?;
+    Some(Held { dispute, is_unsaved: false, saved_in: Some(table) })
+}
+
+/// One that is over and done with is not read.
+fn take_down(
+    store: &impl Store,
+    court: &Court,
+    no: AnswerNo,
+    is_live: bool,
+) -> Result<Held, Refusal> {
+    if is_live {
+        return load(store, no, true).ok_or(MISS);
+    }
+    let answer = store.read(Table::Answers, &answer_key(no)).ok_or(Refusal::UnknownAnswer)?;
+    let answer = court.up_to_date(answer);
+    pending(answer.settled)?;
+    let empty = || Held { dispute: Dispute::new(answer), is_unsaved: false, saved_in: None };
+    Ok(load(store, no, false).unwrap_or_else(empty))
+}
