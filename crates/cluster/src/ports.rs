@@ -16,7 +16,7 @@ const BLOCK: u16 = 256;
 pub struct Ports {
     left: Range<u16>,
     /// Holding a block's first port keeps other local clusters out of all of it.
-    claim: Option<TcpListener>,
+    claims: Vec<TcpListener>,
 }
 
 impl Ports {
@@ -24,7 +24,7 @@ impl Ports {
     /// as the value lives.
     pub fn starting_at(first: u16) -> anyhow::Result<Self> {
         if first != 0 {
-            return Ok(Self { left: first..u16::MAX, claim: None });
+            return Ok(Self { left: first..u16::MAX, claims: vec![] });
         }
         blocks(first_outgoing().unwrap_or(QUIET.end))
             .into_iter()
@@ -38,16 +38,21 @@ impl Ports {
     }
 
     fn claim(start: u16) -> Option<Self> {
-        Some(Self { left: start + 1..start + BLOCK, claim: Some(listen(start).ok()?) })
+        Some(Self { left: start + 1..start + BLOCK, claims: vec![listen(start).ok()?] })
     }
 
     /// The next address. Ports that were asked for by number are never skipped.
     pub fn take(&mut self) -> anyhow::Result<SocketAddr> {
         loop {
+            if self.left.is_empty() && !self.claims.is_empty() {
+                let mut more = Self::starting_at(0)?;
+                self.claims.append(&mut more.claims);
+                self.left = more.left;
+            }
             let port = self.left.next().context("too many nodes; name a first port with --port")?;
             match listen(port) {
                 Ok(listener) => return Ok(listener.local_addr()?),
-                Err(_) if self.claim.is_some() => {}
+                Err(_) if !self.claims.is_empty() => {}
                 Err(error) => anyhow::bail!("port {port}: {error}; try --port 0 for free ones"),
             }
         }
@@ -58,7 +63,7 @@ impl Ports {
         loop {
             let first = self.take()?;
             let last = (1..count).try_fold(first, |_, _| self.take())?;
-            if last.port() - first.port() == count - 1 {
+            if last.port().checked_sub(first.port()) == Some(count - 1) {
                 return Ok(first);
             }
         }

@@ -57,6 +57,22 @@ pub enum Role {
 }
 
 impl Node {
+    /// A node that has not been started, and whose `http` is not known.
+    pub fn new(
+        name: &str,
+        role: Role,
+        argv: impl IntoIterator<Item = impl Into<String>>,
+        data: PathBuf,
+    ) -> Self {
+        let argv = argv.into_iter().map(Into::into).collect();
+        Self { name: name.to_owned(), role, pid: 0, argv, data, http: String::new() }
+    }
+
+    /// The same as [`flag`](Self::flag), if there is a value.
+    pub fn optional_flag(self, name: &str, value: Option<impl fmt::Display>) -> Self {
+        value.into_iter().fold(self, |node, value| node.flag(name, value))
+    }
+
     /// This node, with `--name value` added to its command.
     pub fn flag(mut self, name: &str, value: impl fmt::Display) -> Self {
         self.argv.extend([format!("--{name}"), value.to_string()]);

@@ -57,6 +57,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
     for Reading { name, value, .. } in status.readings {
         body[name] = value.into();
     }
+    crate::os::describe_footprint(&mut body);
     Json(body)
 }
 

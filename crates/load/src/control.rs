@@ -48,6 +48,8 @@ pub struct Briefing {
 pub struct Conduct {
     /// The memory that each share keeps traces in, if it is not to suit its machine.
     pub cache_mib: Option<u32>,
+    /// The share of answers that a watcher checks, besides those that it is to challenge.
+    pub checked_share: f64,
     /// Whether a storm's servers make no move until all its games are open.
     pub hold_back: bool,
     /// How many connections to each replica a storm's false challengers are spread over.
@@ -74,6 +76,10 @@ pub enum Note {
         clock_error_us: u64,
     },
     Ready,
+    /// It has found that it reaches no replica that serves.
+    CutOff(Moment),
+    /// It reaches one again.
+    Back(Moment),
     Purchased(Purchased),
     /// A share of users has finished all its purchases, and will make no more.
     DoneBuying,

@@ -40,6 +40,11 @@ impl Probes {
         self.0.write().expect("no holder panics").readiness = Box::new(readiness);
     }
 
+    /// Whether the node is ready, or else what it waits for.
+    pub fn readiness(&self) -> Result<(), String> {
+        (self.0.read().expect("no holder panics").readiness)()
+    }
+
     /// Publishes `metric` as `tollgate_NAME`.
     pub fn register(&self, name: &str, help: &str, metric: impl Metric) {
         self.0.write().expect("no holder panics").registry.register(name, help, metric);
@@ -60,6 +65,19 @@ impl Probes {
         self.register(name, help, Reading::Seconds(Box::new(read)));
     }
 
+    /// The value of the counter that was published as `name`.
+    pub fn total(&self, name: &str) -> Option<u64> {
+        let start = format!("tollgate_{name}_total ");
+        self.encode().lines().find_map(|line| line.strip_prefix(&start)?.parse().ok())
+    }
+
+    fn encode(&self) -> String {
+        let mut text = String::new();
+        let registry = &self.0.read().expect("no holder panics").registry;
+        prometheus_text::encode(&mut text, registry).expect("writing to memory cannot fail");
+        text
+    }
+
     /// `/livez`, `/readyz` and `/metrics`.
     pub fn router(&self) -> Router {
         Router::new()
@@ -71,17 +89,14 @@ impl Probes {
 }
 
 async fn readyz(State(probes): State<Probes>) -> impl IntoResponse {
-    match (probes.0.read().expect("no holder panics").readiness)() {
+    match probes.readiness() {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
         Err(why) => (StatusCode::SERVICE_UNAVAILABLE, why + "\n"),
     }
 }
 
 async fn metrics(State(probes): State<Probes>) -> impl IntoResponse {
-    let mut body = String::new();
-    let registry = &probes.0.read().expect("no holder panics").registry;
-    prometheus_text::encode(&mut body, registry).expect("writing to memory cannot fail");
-    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body)
+    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], probes.encode())
 }
 
 enum Reading {

@@ -4,8 +4,11 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use tollgate_adversary::{Cheat, Forger, Lie, Play, Plot};
+use tollgate_client::Client;
+use tollgate_model::Model;
 
-use crate::server::{self, Conduct};
+use crate::hooks::{Conduct, Hooks};
+use crate::server;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,12 +25,20 @@ pub struct Args {
 pub fn execute(Args { mut server, lie, play }: Args) -> anyhow::Result<()> {
     // A request that names no server should hardly ever come here.
     server.prices.markup = 2;
-    server::run(server, |model, Conduct { runner, setup }| {
+    server::run(server, Arc::new(Cheater(Plot { lie, play })))
+}
+
+struct Cheater(Plot);
+
+impl Hooks for Cheater {
+    fn adapt_server(&self, _: &Client, model: &Arc<Model>, honest: Conduct) -> Conduct {
+        let Conduct { runner, setup, speeds } = honest;
+        let plot = self.0;
         // Each answer's id is random already, and a fixed seed keeps its lie the same after a restart.
-        let cheat = Cheat::new(model.clone(), 0, move |_, _| Some(Plot { lie, play }));
+        let cheat = Cheat::new(model.clone(), 0, move |_, _| Some(plot));
         let runner = Arc::new(Forger::new(cheat.clone(), runner, setup.workers.clone()));
-        Conduct { runner, setup: cheat.setup(setup) }
-    })
+        Conduct { runner, setup: cheat.setup(setup), speeds }
+    }
 }
 
 fn named<T: Copy + Debug>(all: &[T], name: &str) -> Result<T, &'static str> {

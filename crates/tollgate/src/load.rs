@@ -1,4 +1,4 @@
-//! `tollgate load` and `tollgate load-share`: run a workload.
+//! `tollgate load`: runs a workload.
 
 use std::fs::File;
 use std::net::SocketAddr;
@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use tempfile::TempDir;
-use tollgate_load::{Conduct, Cores, Options, Share, ShareOptions, Split, Venue, Workload};
+use tollgate_load::{Conduct, Cores, Options, Split, Venue, Workload};
 use tollgate_protocol::Settings;
 use tollgate_wire::{Cluster, read_key};
 
@@ -44,7 +44,13 @@ pub struct Args {
     /// Run an explorer too, with a viewer who keeps all its pages open
     #[arg(long, conflicts_with = "cluster")]
     explorer: bool,
-    /// Processes that make the purchases
+    /// Run each server, standby and watcher as a process of the shipped role, and buy through gateways
+    #[arg(long, conflicts_with_all = ["server_shares", "watcher_shares"])]
+    shipped: bool,
+    /// The share of answers that a watcher checks, besides those that it is to challenge
+    #[arg(long, value_name = "SHARE", default_value = "1", value_parser = crate::watcher::share)]
+    checked_share: f64,
+    /// Processes that make the purchases; with --shipped, each has a gateway
     #[arg(long, value_name = "N", default_value = "1")]
     user_shares: NonZeroU32,
     /// Processes for the servers that are in no storm
@@ -74,21 +80,6 @@ pub struct Args {
     /// Where shares call in; anyone who can reach it is given the parties' keys
     #[arg(long, value_name = "ADDRESS", requires = "cluster")]
     listen: Option<SocketAddr>,
-}
-
-#[derive(clap::Args)]
-pub struct ShareArgs {
-    /// Which share, such as users-0; the driver lists them
-    share: Share,
-    /// Where `tollgate load` listens
-    #[arg(long, value_name = "HOST:PORT")]
-    driver: String,
-    /// Where its servers take orders; needed if they are to come back after a restart
-    #[arg(long, value_name = "ADDRESS")]
-    listen: Option<SocketAddr>,
-    /// Where its servers keep unacknowledged claims [default: a temporary directory]
-    #[arg(long, value_name = "DIR")]
-    data: Option<PathBuf>,
 }
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
@@ -134,9 +125,11 @@ impl Args {
                 users: self.user_shares,
                 servers: self.server_shares,
                 watchers: self.watcher_shares,
+                shipped: self.shipped,
             },
             conduct: Conduct {
                 cache_mib: self.cache_mib,
+                checked_share: self.checked_share,
                 hold_back: self.hold_back,
                 mob_connections: self.mob_connections,
             },
@@ -163,13 +156,7 @@ impl Args {
     }
 }
 
-pub fn execute_share(args: ShareArgs) -> anyhow::Result<()> {
-    let ShareArgs { share, driver, listen, data } = args;
-    let (data, _temporary) = or_temporary(data)?;
-    tollgate_node::run(tollgate_load::play(ShareOptions { share, driver, listen, data }))
-}
-
-fn or_temporary(dir: Option<PathBuf>) -> anyhow::Result<(PathBuf, Option<TempDir>)> {
+pub fn or_temporary(dir: Option<PathBuf>) -> anyhow::Result<(PathBuf, Option<TempDir>)> {
     if let Some(dir) = dir {
         return Ok((dir, None));
     }

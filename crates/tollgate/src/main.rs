@@ -9,10 +9,12 @@ mod duel;
 mod engine;
 mod explorer;
 mod gateway;
+mod hooks;
 mod judge;
 mod key;
 mod link;
 mod load;
+mod load_share;
 mod obligations;
 mod operator;
 mod output;
@@ -30,9 +32,11 @@ mod watcher;
 
 use std::io::Write;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
+use crate::hooks::NoHooks;
 use crate::output::Output;
 
 // Every role frees on one thread what another allocated, which the system allocator does under a
@@ -103,7 +107,7 @@ enum Command {
     /// Run a workload against five replicas, and report times and broken promises
     Load(load::Args),
     /// Play some of a workload's parties, for a `tollgate load` on any machine
-    LoadShare(load::ShareArgs),
+    LoadShare(load_share::Args),
     /// Hold a history of what clients sent and got back against each promise
     Check(check::Args),
     /// Print a script with which a shell completes these commands
@@ -146,9 +150,9 @@ impl Command {
             Self::Unstake(args) => buy::stake::unstake(&args, output),
             Self::Key(command) => key::execute(command, output),
             Self::Gateway(args) => gateway::execute(args),
-            Self::Server(args) => server::execute(args),
-            Self::Standby(args) => standby::execute(args),
-            Self::Watcher(args) => watcher::execute(args),
+            Self::Server(args) => server::run(args, Arc::new(NoHooks)),
+            Self::Standby(args) => standby::run(args, Arc::new(NoHooks)),
+            Self::Watcher(args) => watcher::run(args, Arc::new(NoHooks)),
             Self::Explorer(args) => explorer::execute(args),
             Self::Judge(args) => judge::execute(args),
             Self::Operator(args) => operator::execute(args, output),
@@ -158,7 +162,7 @@ impl Command {
             Self::Cheater(args) => cheater::execute(args),
             Self::Sim(args) => sim::execute(args, output),
             Self::Load(args) => load::execute(args, output),
-            Self::LoadShare(args) => load::execute_share(args),
+            Self::LoadShare(args) => load_share::execute(args),
             Self::Check(args) => check::execute(args, output),
             Self::Completions { shell } => print_completions(shell),
         }

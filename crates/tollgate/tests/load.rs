@@ -131,6 +131,26 @@ fn the_smoke_workload_keeps_every_promise_and_its_history_reads_back_every_recei
 }
 
 #[test]
+fn the_shipped_roles_keep_every_promise_through_a_restart_of_the_judge_and_of_a_cheater() {
+    let bench = Bench::new();
+    let faults = json!([
+        { "at_s": 2, "do": "kill", "on": "storm_servers", "for_s": 0.2 },
+        { "at_s": 4, "do": "kill", "on": "judges", "for_s": 1 },
+    ]);
+    let mut workload = smoke_with(json!({
+        "servers": 3, "users": 10, "watchers": 2, "backlog": 10, "rate": [[2, 10]],
+        "challenge_window_s": 600, "max_cutoff_s": 30, "limit_s": 120, "faults": faults,
+    }));
+    workload["storms"][0]["honest_challengers"] = 2.into();
+    workload["storms"][0]["standby"] = true.into();
+    bench.succeed(bench.load(&workload).arg("--shipped"));
+    let report = bench.report();
+    assert_eq!(report["answers"]["overturned"], 15);
+    assert!(report["reconnect_s"]["count"].as_u64() >= Some(5), "{report}");
+    assert!(report["shares"]["watcher-1"]["replays"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn a_transfer_moves_the_lead_and_is_no_fault_that_could_excuse_anything() {
     let bench = Bench::new();
     let faults = json!([{ "at_s": 4.5, "do": "transfer", "on": "leader" }]);

@@ -45,6 +45,7 @@ pub enum Role {
     Standby,
     Watcher,
     FalseChallenger,
+    Gateway,
 }
 
 #[derive(Deserialize)]

@@ -7,7 +7,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerId, Decline};
+use tollgate_protocol::{AnswerId, Decline, Refusal};
 
 use crate::buyer::Failure;
 use crate::directory::NoRoute;
@@ -77,6 +77,9 @@ impl ApiError {
             },
             Decline::Busy { .. } => {
                 Self { retry_after, ..Self::unavailable("overloaded", decline) }
+            }
+            Decline::Refused(Refusal::WrongRoot | Refusal::Malformed(_)) => {
+                Self::unavailable("rejected", format!("the server's claim is unsound: {decline}"))
             }
             _ => Self::unavailable("unserved", format!("the server declined: {decline}")),
         }

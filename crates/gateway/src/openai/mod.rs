@@ -29,6 +29,7 @@ use tollgate_protocol::{Identity, Tariff};
 use self::completion::Completion;
 use self::error::ApiError;
 use self::nonces::Nonces;
+pub use self::nonces::keyed_nonce;
 use self::request::{Endpoint, Request};
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::directory::Directory;

@@ -48,7 +48,7 @@ impl Nonces {
 
     pub fn ticket(&self, user: &Identity, idempotency_key: Option<&[u8]>, body: &[u8]) -> Ticket {
         if let Some(key) = idempotency_key {
-            let nonce = secret_hash(user, "nonce", key);
+            let nonce = keyed_nonce(user, key);
             return Ticket { nonce, is_retry: true, unfinished: None };
         }
         let fingerprint = secret_hash(user, "request", body);
@@ -88,6 +88,11 @@ impl Drop for Ticket {
             unfinished.push_back((fingerprint, self.nonce, Instant::now()));
         }
     }
+}
+
+/// The nonce of the purchase that `user` names with this `Idempotency-Key`.
+pub fn keyed_nonce(user: &Identity, idempotency_key: &[u8]) -> Nonce {
+    secret_hash(user, "nonce", idempotency_key)
 }
 
 /// Keyed by the user's secret, so that nobody else can foresee a nonce or a seed.

@@ -78,10 +78,11 @@ impl Heading {
 }
 
 fn with_receipt(mut body: Value, ending: &Ending) -> Value {
-    let Bought { receipt, signed, server, .. } = &ending.bought;
+    let Bought { receipt, signed, server, output } = &ending.bought;
     body["provider"] = ending.provider.as_str().into();
     body["receipt"] = json!({
         "server": server,
+        "tokens": output,
         "root": receipt.root.to_string(),
         "price": receipt.price,
         "claimed_at_ms": receipt.claimed_at,

@@ -2,11 +2,15 @@
 
 use std::fs::{self, Metadata};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
+use serde_json::Value;
 use tollgate_node::Probes;
 
-/// Adds gauges for the memory of this process and for the files of both stores.
+/// Adds metrics for the processor time and memory of this process, and for the files of both stores.
 pub fn report_footprint(probes: &Probes, state: &Path, log: &Path) {
+    probes.seconds("judge_cpu_seconds", "Processor time used", || cpu_time().as_secs_f64());
     let memory = [
         ("judge_resident_bytes", "Memory in use; 0 where the system does not say", "VmRSS:"),
         ("judge_peak_resident_bytes", "The most that it has been", "VmHWM:"),
@@ -22,6 +26,17 @@ pub fn report_footprint(probes: &Probes, state: &Path, log: &Path) {
         let directory = directory.to_owned();
         probes.gauge(name, help, move || disk_bytes(&directory) as f64);
     }
+}
+
+/// Adds the processor time and memory of this process to a replica's `status`.
+pub fn describe_footprint(status: &mut Value) {
+    status["cpu_ms"] = (cpu_time().as_millis() as u64).into();
+    status["resident_bytes"] = memory_bytes("VmRSS:").into();
+    status["peak_resident_bytes"] = memory_bytes("VmHWM:").into();
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 fn memory_bytes(field: &str) -> Option<u64> {

@@ -15,18 +15,22 @@ use tokio::task::JoinSet;
 use tollgate_protocol::AnswerNo;
 
 use super::Run;
+use super::tally::Life;
 use super::violations::Broken;
 use crate::control::{Briefing, Cue, NOTE_MARK, Note};
 use crate::history::describe;
 use crate::plan::Share;
-use crate::site::{Host, Site};
+use crate::site::{Host, Place, Site};
 
 /// How long a share may take to hand over the rest of its history.
 const FAREWELL: Duration = Duration::from_secs(30);
 
+/// A share reports more often than this, so one that has been silent for as long is lost.
+const SILENCE: Duration = Duration::from_secs(5);
+
 /// Shares that start early are left waiting until the backlog has loaded. Those that the kernel has
 /// no room for think that they are connected, and then time out.
-const WAITING_SHARES: u32 = 4096;
+const WAITING_SHARES: u32 = 1 << 15;
 
 type Briefings = BTreeMap<Share, Briefing>;
 
@@ -42,17 +46,19 @@ impl Run {
     pub(super) async fn start_shares(&self, driver: SocketAddr) -> Result<Briefings> {
         let mut briefings = Briefings::new();
         let first_answer = AnswerNo(self.client.overview().await.counts.claimed);
-        for share in self.plan.shares(self.split).into_keys() {
+        let shares = Vec::from_iter(self.plan.shares(self.split).into_keys());
+        if self.on_site(|_| ()).is_none() {
+            self.say_what_to_start(&shares, driver.port());
+        }
+        for (index, &share) in shares.iter().enumerate() {
+            // A storm's server has the work of thousands of games, and gets every core.
+            let is_small = matches!(share, Share::Server(_) | Share::Watcher(_));
+            let place = is_small.then_some(Place { index, count: shares.len() });
             let start = |site: &mut Site| {
-                anyhow::Ok((site.view(Host::Share(share))?, site.start(share, driver)?))
+                anyhow::Ok((site.view(Host::Share(share))?, site.start(share, driver, place)?))
             };
-            let (cluster, relay) = self.on_site(start).transpose()?.unwrap_or_else(|| {
-                eprintln!(
-                    "waiting for: tollgate load-share {share} --driver HOST:{}",
-                    driver.port()
-                );
-                (self.tap.cluster(), None)
-            });
+            let started = self.on_site(start).transpose()?;
+            let (cluster, relay) = started.unwrap_or_else(|| (self.tap.cluster(), None));
             let briefing = Briefing {
                 workload: self.plan.workload.clone(),
                 split: self.split,
@@ -66,6 +72,23 @@ impl Run {
             briefings.insert(share, briefing);
         }
         Ok(briefings)
+    }
+
+    /// Shipped roles are listed by the first and the last of their kind.
+    fn say_what_to_start(&self, shares: &[Share], port: u16) {
+        let is_run = |a: &Share, b: &Share| {
+            matches!(
+                (a, b),
+                (Share::Server(_), Share::Server(_)) | (Share::Watcher(_), Share::Watcher(_))
+            )
+        };
+        for run in shares.chunk_by(is_run) {
+            let names = match run {
+                [first, _, .., last] => format!("{first} ... {last}"),
+                _ => Vec::from_iter(run.iter().map(Share::to_string)).join(" "),
+            };
+            eprintln!("waiting for: tollgate load-share {names} --driver HOST:{port}");
+        }
     }
 
     pub(super) async fn hear_shares(self: Arc<Self>, listener: TcpListener, briefings: Briefings) {
@@ -95,11 +118,11 @@ impl Run {
         let line = describe::client(share, self.clock.now(), clock_error_us);
         self.scribe.record(|| line);
 
-        let life = self.tally.lock().begin_life(share);
+        let life = self.tally.lock().begin_life(share, self.clock.now());
         let listen = async {
             loop {
                 let note = self.next_note(&mut reader).await?;
-                self.tally.lock().handle_note(life, note);
+                self.tally.lock().handle_note(life, note, self.clock.now());
             }
         };
         let ended = tokio::select! {
@@ -133,13 +156,18 @@ impl Run {
     }
 
     pub(super) async fn dismiss_shares(&self) {
+        let dismissed = self.clock.now();
         self.phase.send_modify(|phase| phase.is_over = true);
         let farewells = self.until(|tally| tally.lives.iter().all(|life| life.is_over));
         _ = tokio::time::timeout(FAREWELL, farewells).await;
         // A machine that is lost closes no connection, and servers that have a standby may be lost.
         let storms = &self.plan.workload.storms;
-        let may_be_lost = |share| matches!(share, Share::Storm(at) if storms[at as usize].standby);
-        if !self.tally.lock().lives.iter().all(|life| life.is_over || may_be_lost(life.share)) {
+        let is_excused = |life: &Life| {
+            let has_standby =
+                self.plan.storm_sold_by(life.share).is_some_and(|it| storms[it as usize].standby);
+            has_standby && dismissed.since(life.heard) > SILENCE
+        };
+        if !self.tally.lock().lives.iter().all(|life| life.is_over || is_excused(life)) {
             self.violate(Broken::Run, "a share did not hand over its notes");
         }
         let at = self.clock.now();

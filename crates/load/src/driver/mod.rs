@@ -103,7 +103,7 @@ pub async fn drive(workload: Workload, options: Options) -> Result<Report> {
     }
     let briefings = run.start_shares(shares.local_addr()?).await?;
     tasks.spawn(run.clone().hear_shares(shares, briefings));
-    run.while_alive(run.until(|tally| tally.ready.len() == tally.shares.len())).await?;
+    run.while_alive(run.until_ready()).await?;
     run.while_alive(run.back_up()).await??;
 
     let zero = run.clock.now() + COUNTDOWN;
@@ -197,6 +197,18 @@ impl Run {
         }
     }
 
+    async fn until_ready(&self) {
+        let is_ready = |tally: &Tally| tally.ready.len() == tally.shares.len();
+        while tokio::time::timeout(5 * PROGRESS_INTERVAL, self.until(is_ready)).await.is_err() {
+            let usage = self.monitor.lock().usage(false);
+            let Tally { shares, ready, .. } = &*self.tally.lock();
+            if let Some(late) = shares.difference(ready).next() {
+                let (ready, all) = (ready.len(), shares.len());
+                eprintln!("{ready} of {all} shares are ready, but not {late}; {usage}");
+            }
+        }
+    }
+
     async fn back_up(&self) -> Result<()> {
         for host in faults::exposed(&self.plan, self.split, Harm::Restore) {
             self.on_site(|site| site.back_up(host)).transpose()?;
@@ -245,9 +257,12 @@ impl Run {
             if elapsed >= PROGRESS_INTERVAL * (beat + 1) {
                 continue;
             }
-            let (log_time_s, rss_mib) =
-                (self.client.now().0 as f64 / 1e3, self.monitor.lock().rss_mib());
-            let progress = self.tally.lock().beat(elapsed.as_secs_f64(), log_time_s, rss_mib);
+            let log_time_s = self.client.now().0 as f64 / 1e3;
+            let usage = self
+                .monitor
+                .lock()
+                .usage(PROGRESS_INTERVAL * beat <= self.plan.workload.idle_span());
+            let progress = self.tally.lock().beat(elapsed.as_secs_f64(), log_time_s, usage);
             eprintln!("{progress}");
         }
     }

@@ -12,12 +12,10 @@ use tollgate_rules::default_tariff;
 use super::Run;
 use super::backlog::Backlog;
 use crate::history::describe;
-use crate::plan::Member;
+use crate::plan::{Member, STAKE};
 
-/// More than the busiest user or server of a long run can spend or lock, and yet a small part of the
-/// supply, so that one cluster can take many runs.
+/// More than the busiest user of a long run can spend.
 const BALANCE: Credits = Credits(1 << 34);
-const STAKE: Credits = Credits(1 << 42);
 const FUNDED_AT_ONCE: usize = 4096;
 
 impl Run {
@@ -40,10 +38,14 @@ impl Run {
             }
             party.stake(STAKE).await
         };
-        let members = stream::iter(self.plan.bonded().chain(self.plan.users()));
+        let members = stream::iter(self.members());
         let funded = members.map(Ok).try_for_each_concurrent(FUNDED_AT_ONCE, fund).await;
         funded.context("cannot fund the parties")?;
         self.load_backlog(&client).await
+    }
+
+    fn members(&self) -> impl Iterator<Item = Member> + use<> {
+        self.plan.shares(self.split).into_values().flatten().chain(self.plan.users())
     }
 
     fn standby_key(&self, member: Member) -> Option<PartyKey> {
@@ -80,6 +82,7 @@ impl Run {
                     Member::Server(_) => "server",
                     Member::Standby(_) => "standby",
                     Member::Watcher(_) => "watcher",
+                    Member::Gateway(_) => "gateway",
                     Member::FalseChallenger { .. } => "false_challenger",
                 };
                 let (key, client) = (self.cast.identity(member).key(), share.to_string());
@@ -132,7 +135,7 @@ impl Run {
             }
         };
         record_overview().await;
-        let members = stream::iter(self.plan.bonded().chain(self.plan.users()));
+        let members = stream::iter(self.members());
         members.for_each_concurrent(super::audit::READS_AT_ONCE, record_account).await;
         record_overview().await;
     }

@@ -10,7 +10,7 @@ use super::Run;
 use super::audit::Findings;
 use super::figures::{Figure, Spread, Wait, longest_outage_s};
 use super::monitor::JudgeReport;
-use super::tally::{Beat, Fight, Tally};
+use super::tally::{Beat, Fight, Life, Tally};
 use super::transfer::Transfers;
 use super::violations::Broken;
 use crate::clock::Moment;
@@ -35,6 +35,7 @@ pub struct Report {
     receipt_ms: Spread,
     storm_receipt_ms: Spread,
     purchase_ms: Spread,
+    reconnect_s: Spread,
     longest_outage_s: Figure,
     longest_freeze_s: Figure,
     transfers: Transfers,
@@ -107,6 +108,7 @@ impl Run {
             receipt_ms: Spread::of(receipts.iter().copied().map(ms)),
             storm_receipt_ms: Spread::of(in_storm.copied().map(ms)),
             purchase_ms: Spread::of(purchases.map(ms)),
+            reconnect_s: Spread::of(self.reconnections(tally, zero, ended).map(Wait::seconds)),
             longest_outage_s: Figure(longest_outage_s(&claims)),
             longest_freeze_s: Figure(self.monitor.lock().clock.longest_freeze_s(zero, ended)),
             transfers: tally.transfers,
@@ -146,6 +148,28 @@ impl Run {
         let due = self.plan.arrivals().take_while(|(_, offset)| zero + *offset < until);
         let unheard = due.filter(|(ticket, _)| !tally.purchases.contains_key(ticket));
         unheard.map(|(_, offset)| Wait { from: zero + offset, until: None }).collect()
+    }
+
+    /// Each time that a share was without the judge, from when there was one to go back to.
+    fn reconnections(
+        &self,
+        tally: &Tally,
+        zero: Moment,
+        ended: Moment,
+    ) -> impl Iterator<Item = Wait> {
+        let revivals = self.monitor.lock().revivals.clone();
+        // A process that a fault has ended never says that it is back.
+        let counts = move |life: &Life, wait: &Wait| {
+            (zero..ended).contains(&wait.from) && (wait.until.is_some() || life.heard >= ended)
+        };
+        let waits = tally
+            .lives
+            .iter()
+            .flat_map(move |life| life.cutoffs.iter().filter(move |it| counts(life, it)));
+        waits.map(move |&Wait { from, until }| {
+            let revived = revivals.iter().rfind(|at| until.is_none_or(|until| **at <= until));
+            Wait { from: revived.map_or(from, |at| from.max(*at)), until }
+        })
     }
 
     /// Each storm, from its first challenge until it was settled.
@@ -221,7 +245,7 @@ fn clearing(Fight { contest, cleared, .. }: &Fight, zero: Moment) -> Option<Wait
 }
 
 fn is_server_or_watcher(share: Share) -> bool {
-    matches!(share, Share::Servers(_) | Share::Storm(_) | Share::Standby(_) | Share::Watchers(_))
+    !matches!(share, Share::Users(_) | Share::Challengers(_))
 }
 
 impl fmt::Display for Report {
@@ -242,6 +266,7 @@ impl fmt::Display for Report {
         writeln!(f, "receipt, ms        {}", self.receipt_ms)?;
         writeln!(f, "  in a storm       {}", self.storm_receipt_ms)?;
         writeln!(f, "whole purchase, ms {}", self.purchase_ms)?;
+        writeln!(f, "reconnection, s    {}", self.reconnect_s)?;
         writeln!(f, "longest outage     {:.2} s", self.longest_outage_s.0)?;
         writeln!(f, "longest freeze     {:.2} s", self.longest_freeze_s.0)?;
         if let Transfers { tried: tried @ 1.., moved } = self.transfers {
@@ -249,9 +274,15 @@ impl fmt::Display for Report {
         }
         writeln!(f, "largest check      {} bytes", self.judge.largest_check_bytes)?;
         write!(f, "{}", self.judge.timing)?;
-        if let (Some(cpu_s), Some(mib)) = (self.judge.cpu_s, self.judge.peak_rss_mib) {
-            writeln!(f, "worst replica      {cpu_s:.1} s of CPU, {mib:.0} MiB")?;
+        write!(f, "worst replica      {:.1} s of CPU", self.judge.cpu_s)?;
+        if let Some(cores) = self.judge.idle_cores {
+            write!(f, ", {cores:.3} cores while idle")?;
         }
+        writeln!(
+            f,
+            "{}",
+            self.judge.peak_rss_mib.map(|mib| format!(", {mib:.0} MiB")).unwrap_or_default()
+        )?;
         writeln!(f, "parties            {party_cpu_s:.1} s of CPU, {replays} replays")?;
         match &self.violations[..] {
             [] => write!(f, "every promise held"),

@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use tollgate_protocol::{AnswerId, AnswerNo};
 
+use super::figures::Wait;
+use super::monitor::Usage;
 use super::transfer::Transfers;
 use super::violations::{Broken, Violations};
 use crate::clock::Moment;
@@ -43,7 +45,9 @@ pub struct Beat {
     pub surged: u64,
     pub acknowledged: usize,
     pub unsettled: usize,
-    pub rss_mib: Option<f64>,
+    pub cut_off: usize,
+    #[serde(flatten)]
+    pub usage: Usage,
 }
 
 /// A share's process, from its start to its end.
@@ -51,6 +55,10 @@ pub struct Life {
     pub share: Share,
     pub spent: Spent,
     pub is_over: bool,
+    /// When its last note came.
+    pub heard: Moment,
+    /// Each time that it had no replica to turn to.
+    pub cutoffs: Vec<Wait>,
 }
 
 /// How one of a storm's answers has fared.
@@ -75,8 +83,14 @@ impl Tally {
         Self { shares, fights, unsettled, ..Self::default() }
     }
 
-    pub fn begin_life(&mut self, share: Share) -> usize {
-        self.lives.push(Life { share, spent: Spent::default(), is_over: false });
+    pub fn begin_life(&mut self, share: Share, now: Moment) -> usize {
+        self.lives.push(Life {
+            share,
+            spent: Spent::default(),
+            is_over: false,
+            heard: now,
+            cutoffs: vec![],
+        });
         self.lives.len() - 1
     }
 
@@ -84,10 +98,15 @@ impl Tally {
         self.lives[life].is_over = true;
     }
 
-    pub fn handle_note(&mut self, life: usize, note: Note) {
+    pub fn handle_note(&mut self, life: usize, note: Note, now: Moment) {
+        self.lives[life].heard = now;
         match note {
             Note::WhatTime | Note::Hello { .. } => {}
             Note::Ready => _ = self.ready.insert(self.lives[life].share),
+            Note::CutOff(from) => self.lives[life].cutoffs.push(Wait { from, until: None }),
+            Note::Back(at) => {
+                self.lives[life].cutoffs.last_mut().into_iter().for_each(|it| it.until = Some(at))
+            }
             Note::Goodbye => self.end_life(life),
             Note::Spent(spent) => self.lives[life].spent = spent,
             Note::Released(at) => _ = self.released.get_or_insert(at),
@@ -175,14 +194,24 @@ impl Tally {
     }
 
     /// Adds a beat to the timeline, and puts it into words.
-    pub fn beat(&mut self, at_s: f64, log_time_s: f64, rss_mib: Option<f64>) -> String {
+    pub fn beat(&mut self, at_s: f64, log_time_s: f64, usage: Usage) -> String {
         let (acknowledged, unsettled) = (self.acknowledged.len(), self.unsettled.len());
         let (surged, all) = (self.surged, self.fights.len());
-        self.timeline.push(Beat { at_s, log_time_s, surged, acknowledged, unsettled, rss_mib });
-        let memory = rss_mib.map(|mib| format!(", {mib:.0} MiB")).unwrap_or_default();
+        let is_cut_off = |life: &&Life| life.cutoffs.last().is_some_and(|it| it.until.is_none());
+        let cut_off = self.lives.iter().filter(|life| !life.is_over).filter(is_cut_off).count();
+        self.timeline.push(Beat {
+            at_s,
+            log_time_s,
+            surged,
+            acknowledged,
+            unsettled,
+            cut_off,
+            usage,
+        });
+        let away = if cut_off > 0 { format!(", {cut_off} cut off") } else { String::new() };
         format!(
             "{at_s:>5.0} s  {acknowledged} receipts, {} of {all} contested answers settled, \
-             log time {log_time_s:.1} s{memory}",
+             log time {log_time_s:.1} s, {usage}{away}",
             all - unsettled
         )
     }

@@ -15,7 +15,7 @@ const TELLING_COUNT: u64 = 5;
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub struct Measures {
     /// Differs for each of its processes.
-    boot: String,
+    pub boot: String,
     metered_check_us: u64,
     disk_reads_in_checks: u64,
     longest_load_us: u64,

@@ -62,7 +62,12 @@ impl Tap {
 
     /// The same tap, on connections that belong to `owner`.
     pub fn as_party(&self, owner: &Identity) -> Self {
-        Self { directory: self.directory.as_party(owner), ..self.clone() }
+        self.on(self.directory.as_party(owner))
+    }
+
+    /// The same tap, on the connections that `directory` makes.
+    pub fn on(&self, directory: Directory) -> Self {
+        Self { directory, ..self.clone() }
     }
 
     /// Lets no more batches out, and waits until those in flight are answered or [overdue](Flight).

@@ -1,9 +1,13 @@
 //! A run's parties and their keys.
 
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{AnswerId, ClusterId, Identity, Root};
+use tollgate_protocol::{AnswerId, ClusterId, Credits, Identity, Root};
 
 use super::{Plan, Wish};
+
+/// More than the busiest server of a long run can lock, and yet a small part of the supply, so that
+/// one cluster can take many runs.
+pub const STAKE: Credits = Credits(1 << 42);
 
 /// One party.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,6 +17,8 @@ pub enum Member {
     /// That of the server with this number.
     Standby(u32),
     Watcher(u32),
+    /// That of the share of users with this number. Its stake lets it in ahead of strangers.
+    Gateway(u32),
     FalseChallenger {
         storm: u32,
         index: u32,
@@ -34,10 +40,15 @@ impl Cast {
         Identity::from_secret(*blake3::keyed_hash(&self.0, &name).as_bytes())
     }
 
+    /// What spends that user's credits at a gateway.
+    pub fn api_key(self, user: u32) -> String {
+        format!("sk-{}", blake3::keyed_hash(&self.0, &user.to_le_bytes()))
+    }
+
     /// The id that the answer to `wish` will have.
     pub fn id(self, cluster: ClusterId, model: Root, wish: &Wish) -> AnswerId {
-        let user = self.identity(Member::User(wish.user)).key();
-        AnswerId::of(cluster, user, wish.ticket.nonce(), model, &wish.task)
+        let user = self.identity(Member::User(wish.user));
+        AnswerId::of(cluster, user.key(), wish.ticket.nonce_of(&user), model, &wish.task)
     }
 }
 
@@ -46,7 +57,7 @@ impl Plan {
         (0..self.workload.users).map(Member::User)
     }
 
-    /// Everyone who needs a stake.
+    /// Everyone who can have a part in a game.
     pub fn bonded(&self) -> impl Iterator<Item = Member> {
         let servers = (0..self.workload.servers).map(Member::Server);
         let watchers = (0..self.workload.watchers).map(Member::Watcher);

@@ -18,12 +18,13 @@ use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-pub use self::cast::{Cast, Member};
+pub use self::cast::{Cast, Member, STAKE};
 pub use self::contest::Contest;
 pub use self::purchase::{Ticket, Wish};
 pub use self::shares::{Share, Split};
 use crate::workload::{Fault, Harm, Target, Workload};
 
+#[derive(Clone)]
 pub struct Plan {
     pub workload: Workload,
     /// For each storm, who sells it.
@@ -84,6 +85,19 @@ impl Plan {
         self.storm_servers.iter().position(|it| it.contains(&server)).map(|storm| storm as u32)
     }
 
+    /// The storm whose servers are in `share`, if any.
+    pub fn storm_sold_by(&self, share: Share) -> Option<u32> {
+        match share {
+            Share::Storm(storm) => Some(storm),
+            Share::StormServer(place) => self.storm_of(self.storm_servers.concat()[place as usize]),
+            _ => None,
+        }
+    }
+
+    pub fn has_lies(&self, storm: u32) -> bool {
+        self.wrong[storm as usize].contains(&true)
+    }
+
     /// The standby that `member` names, if any.
     pub fn standby_of(&self, member: Member) -> Option<Member> {
         let Member::Server(server) = member else { return None };
@@ -101,7 +115,10 @@ impl Plan {
                 let faults = self.workload.faults.iter().enumerate();
                 faults.filter(|(_, fault)| hits(fault)).map(|(index, _)| index).collect()
             }
-            Member::User(_) | Member::Standby(_) | Member::FalseChallenger { .. } => vec![],
+            Member::User(_)
+            | Member::Gateway(_)
+            | Member::Standby(_)
+            | Member::FalseChallenger { .. } => vec![],
         }
     }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use rand_distr::{Gamma, LogNormal, Zipf};
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{LogTime, Order, PartyKey, Root, Sampling, Tariff, Task, Token};
+use tollgate_gateway::openai::keyed_nonce;
+use tollgate_protocol::{Identity, LogTime, Order, PartyKey, Root, Sampling, Tariff, Task, Token};
 use tollgate_vm::tokens_root;
 
 use super::Plan;
@@ -24,7 +25,17 @@ pub enum Ticket {
 }
 
 impl Ticket {
-    /// Its order's nonce, by which a storm's server knows the orders that it is to lie in.
+    /// What its user calls it at a gateway.
+    pub fn idempotency_key(self) -> String {
+        hex::encode(self.nonce())
+    }
+
+    /// The nonce of a purchase under that key, by which a storm's server knows when to lie.
+    pub fn nonce_of(self, user: &Identity) -> [u8; 16] {
+        keyed_nonce(user, self.idempotency_key().as_bytes())
+    }
+
+    /// The nonce of an order that the driver signs itself.
     pub fn nonce(self) -> [u8; 16] {
         let (kind, index) = match self {
             Self::Backlog(index) => (0, index),
@@ -47,6 +58,10 @@ pub struct Wish {
 }
 
 impl Wish {
+    pub fn is_contested(&self) -> bool {
+        matches!(self.ticket, Ticket::Storm { .. })
+    }
+
     /// For a claim that the driver files itself. It never expires, however long that takes.
     pub fn order(&self, ticket: Ticket, server: PartyKey, model: Root, tariff: Tariff) -> Order {
         let (nonce, task, expires_at) = (ticket.nonce(), self.task.clone(), LogTime(u64::MAX));

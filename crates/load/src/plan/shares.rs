@@ -18,6 +18,9 @@ pub struct Split {
     pub servers: NonZeroU32,
     /// The watchers. Those that a fault hits are set apart from the rest in any case.
     pub watchers: NonZeroU32,
+    /// Whether each server, standby and watcher is instead a process of the shipped role, and each
+    /// share of users buys through a gateway.
+    pub shipped: bool,
 }
 
 /// The parties of one process, all on the same side.
@@ -35,6 +38,24 @@ pub enum Share {
     Watchers(u32),
     /// `challengers-N`: the false challengers of that storm.
     Challengers(u32),
+    /// `server-N`: one server that is in no storm, as `tollgate server`. They count from the busiest.
+    Server(u32),
+    /// `storm-server-N`: one server of a storm. They count on from one storm to the next.
+    StormServer(u32),
+    /// `storm-standby-N`: its standby, as `tollgate standby`.
+    StormStandby(u32),
+    /// `watcher-N`: that watcher, as `tollgate watcher`.
+    Watcher(u32),
+}
+
+impl Share {
+    /// Whether it is one party, which a shipped role plays.
+    pub fn is_solo(self) -> bool {
+        matches!(
+            self,
+            Self::Server(_) | Self::StormServer(_) | Self::StormStandby(_) | Self::Watcher(_)
+        )
+    }
 }
 
 impl fmt::Display for Share {
@@ -46,6 +67,10 @@ impl fmt::Display for Share {
             Self::Standby(index) => write!(f, "standby-{index}"),
             Self::Watchers(index) => write!(f, "watchers-{index}"),
             Self::Challengers(index) => write!(f, "challengers-{index}"),
+            Self::Server(index) => write!(f, "server-{index}"),
+            Self::StormServer(index) => write!(f, "storm-server-{index}"),
+            Self::StormStandby(index) => write!(f, "storm-standby-{index}"),
+            Self::Watcher(index) => write!(f, "watcher-{index}"),
         }
     }
 }
@@ -62,6 +87,10 @@ impl FromStr for Share {
             Self::Standby,
             Self::Watchers,
             Self::Challengers,
+            Self::Server,
+            Self::StormServer,
+            Self::StormStandby,
+            Self::Watcher,
         ];
         let share = kinds.map(|kind| kind(index)).into_iter().find(|it| it.to_string() == name);
         share.ok_or("expected one of the names that the driver is waiting for, such as `users-0`")
@@ -71,12 +100,26 @@ impl FromStr for Share {
 impl Plan {
     /// Every share with its bonded parties. A user is in whichever share makes its purchase.
     pub fn shares(&self, split: Split) -> BTreeMap<Share, Vec<Member>> {
-        let users = (0..split.users.get()).map(|index| (Share::Users(index), vec![]));
+        let gateway = |index| Vec::from_iter(split.shipped.then_some(Member::Gateway(index)));
+        let users = (0..split.users.get()).map(|index| (Share::Users(index), gateway(index)));
         let mut shares: BTreeMap<_, _> = users.collect();
+        let in_storms = self.storm_servers.concat();
         let mut watcher_groups = BTreeMap::new();
         for member in self.bonded() {
             let share = match member {
-                Member::User(_) => continue,
+                Member::User(_) | Member::Gateway(_) => continue,
+                Member::Server(server) if split.shipped => {
+                    match in_storms.iter().position(|it| *it == server) {
+                        Some(place) => Share::StormServer(place as u32),
+                        None => Share::Server(
+                            server - in_storms.iter().filter(|it| **it < server).count() as u32,
+                        ),
+                    }
+                }
+                Member::Standby(server) if split.shipped => Share::StormStandby(
+                    in_storms.iter().take_while(|it| **it != server).count() as u32,
+                ),
+                Member::Watcher(watcher) if split.shipped => Share::Watcher(watcher),
                 Member::Server(server) => self
                     .storm_of(server)
                     .map_or(Share::Servers(server % split.servers), Share::Storm),

@@ -62,7 +62,9 @@ fn lost_watchers_have_a_process_of_their_own_and_leave_each_wrong_answer_a_chall
         assert!(!contest.watchers.iter().all(|&watcher| is_lost(&Member::Watcher(watcher))));
     }
     let one = NonZeroU32::MIN;
-    for members in plan.shares(Split { users: one, servers: one, watchers: one }).values() {
+    for members in
+        plan.shares(Split { users: one, servers: one, watchers: one, shipped: false }).values()
+    {
         assert!(members.iter().all(is_lost) || !members.iter().any(is_lost));
     }
 }

@@ -1,6 +1,6 @@
 //! Watchers and false challengers.
 //!
-//! The plan tells a watcher only when to challenge. It checks every answer that the feed brings, and
+//! The plan tells a watcher only when to challenge. It checks answers that the feed brings, and
 //! challenges none that it has not found wrong itself.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use tollgate_adversary::Mob;
 use tollgate_advocate::{Advocate, PartyNo, Prosecution};
 use tollgate_protocol::Transcript;
-use tollgate_watcher::{Config, Watcher};
+use tollgate_watcher::{Config, Watcher, secret_share};
 
 use super::targets::Targets;
 use super::{Stage, Troupe};
@@ -18,40 +18,54 @@ use crate::plan::{Contest, Member};
 
 pub async fn start_watchers(stage: &Arc<Stage>) -> Troupe {
     let places: BTreeMap<_, _> = stage.members.iter().copied().zip((0..).map(PartyNo)).collect();
-    let own = move |contest: &Contest| -> Vec<_> {
-        contest
-            .watchers
-            .iter()
-            .filter_map(|it| places.get(&Member::Watcher(*it)).copied())
-            .collect()
-    };
-    let wrong: BTreeSet<_> =
-        stage.contests(|contest| contest.cheat.is_some()).into_keys().collect();
-    let targets = Targets::new(stage, true, stage.contests(|contest| !own(contest).is_empty()));
-    let setup = stage.honest_setup();
-    let advocate = targets.prosecute(setup.clone());
+    let targets = honest_targets(stage);
+    let advocate = targets.prosecute(stage.honest_setup());
     let accuse = {
         let (targets, advocate) = (targets.clone(), advocate.clone());
-        let runtime = tokio::runtime::Handle::current();
         move |transcript: Arc<Transcript>| {
-            if !wrong.contains(&transcript.id) {
-                let violation =
-                    format!("a watcher's replay differs from right answer {}", transcript.id);
-                targets.stage.scribe.note(Note::Violation(violation));
-            } else if let Some(contest) = targets.contests.get(&transcript.id) {
-                runtime.spawn(targets.clone().challenge(
-                    advocate.clone(),
-                    transcript,
-                    own(contest),
-                ));
-            }
+            let watchers = targets.contests[&transcript.id].watchers.iter();
+            let own = watchers.filter_map(|it| places.get(&Member::Watcher(*it)).copied());
+            advocate.challenge(transcript, own.collect());
         }
     };
-    let select = move |transcript: &Transcript| {
-        targets.meet(transcript);
-        true
+    let identity = stage.briefing.cast.identity(stage.members[0]);
+    let is_in_share = secret_share(&identity, stage.briefing.conduct.checked_share);
+    let config = config(stage, move |transcript| is_in_share(transcript.id), accuse);
+    watch(stage, advocate, on_schedule(&targets, config)).await
+}
+
+/// The answers that the share's watchers are to challenge.
+pub fn honest_targets(stage: &Arc<Stage>) -> Arc<Targets> {
+    let own = BTreeSet::from_iter(&stage.members);
+    let is_own = |it: &Contest| it.watchers.iter().any(|it| own.contains(&Member::Watcher(*it)));
+    Targets::new(stage, true, stage.contests(is_own))
+}
+
+/// `config`, but it checks all `targets`, and accuses only those, each when it falls due.
+pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
+    let Config { identity, select, accuse, .. } = config;
+    let from = targets.stage.briefing.first_answer;
+    let select = {
+        let targets = targets.clone();
+        move |transcript: &Transcript| targets.meet(transcript).is_some() || select(transcript)
     };
-    watch(stage, advocate, select, accuse).await
+    let wrong = targets.stage.contests(|contest| contest.cheat.is_some());
+    let wrong = BTreeSet::from_iter(wrong.into_keys());
+    let (targets, runtime) = (targets.clone(), tokio::runtime::Handle::current());
+    let accuse = move |transcript: Arc<Transcript>| {
+        let id = transcript.id;
+        if !wrong.contains(&id) {
+            let violation = format!("a watcher's replay differs from right answer {id}");
+            targets.stage.scribe.note(Note::Violation(violation));
+        } else if targets.contests.contains_key(&id) {
+            let (targets, accuse) = (targets.clone(), accuse.clone());
+            runtime.spawn(async move {
+                targets.until_due(id).await;
+                accuse(transcript);
+            });
+        }
+    };
+    Config { identity, from, select: Arc::new(select), accuse: Arc::new(accuse) }
 }
 
 pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> Troupe {
@@ -69,26 +83,32 @@ pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> Troupe {
                 }
                 let everyone = (0..parties.len() as u32).map(PartyNo).collect();
                 let transcript = Arc::new(transcript.clone());
-                tokio::spawn(targets.clone().challenge(advocate.clone(), transcript, everyone));
+                let (targets, advocate) = (targets.clone(), advocate.clone());
+                tokio::spawn(async move {
+                    targets.until_due(transcript.id).await;
+                    advocate.challenge(transcript, everyone);
+                });
             }
             false
         }
     };
-    watch(stage, advocate, select, drop).await
+    watch(stage, advocate, config(stage, select, drop)).await
 }
 
-async fn watch(
+fn config(
     stage: &Stage,
-    advocate: Advocate<Prosecution>,
     select: impl Fn(&Transcript) -> bool + Send + Sync + 'static,
     accuse: impl Fn(Arc<Transcript>) + Send + Sync + 'static,
-) -> Troupe {
-    let config = Config {
+) -> Config {
+    Config {
         identity: stage.briefing.cast.identity(stage.members[0]),
         from: stage.briefing.first_answer,
         select: Arc::new(select),
         accuse: Arc::new(accuse),
-    };
+    }
+}
+
+async fn watch(stage: &Stage, advocate: Advocate<Prosecution>, config: Config) -> Troupe {
     let watcher = Watcher::start(&stage.client, advocate.clone(), config);
     _ = watcher.progress().wait_for(|progress| progress.is_following).await;
     Box::new(move || watcher.progress().borrow().checked + advocate.stats().replays)

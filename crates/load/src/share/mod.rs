@@ -2,8 +2,11 @@
 
 mod challengers;
 mod dam;
+mod files;
+mod gateway;
 mod link;
 mod servers;
+mod solo;
 mod targets;
 mod timekeeper;
 mod users;
@@ -14,25 +17,23 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use rustix::time::{ClockId, clock_gettime};
+use anyhow::{Context, Result, bail};
 use tokio::sync::watch;
+use tokio::task::block_in_place;
 use tollgate_adversary::{Cheat, Plot};
 use tollgate_advocate::Setup;
 use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Party};
 use tollgate_model::Model;
 use tollgate_player::Honest;
-use tollgate_protocol::{AnswerId, Lane, Manifest};
+use tollgate_protocol::{AnswerId, Manifest};
 
 use self::link::Link;
+pub use self::solo::Solo;
 use crate::clock::{Clock, Moment};
-use crate::control::{Briefing, Note, Phase, Spent};
-use crate::history::{Scribe, Tap};
+use crate::control::{Briefing, Phase};
+use crate::history::Scribe;
 use crate::plan::{Contest, Member, Plan, Share};
-
-/// What a share has spent since it last said is lost if it is killed.
-const SPENDING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Which part to play, and where.
 #[derive(Clone, Debug)]
@@ -43,7 +44,7 @@ pub struct ShareOptions {
     pub driver: String,
     /// Where servers take orders. The default is any port on the interface that faces the driver.
     pub listen: Option<SocketAddr>,
-    /// Where servers keep the claims that are not acknowledged yet.
+    /// Where it keeps claims that are not acknowledged yet, and the files that shipped roles read.
     pub data: PathBuf,
 }
 
@@ -67,92 +68,70 @@ struct Stage {
 /// Keeps a share's parties alive, and tells how many runs they have re-executed.
 type Troupe = Box<dyn Fn() -> u64 + Send>;
 
-/// Plays a share of whatever workload the driver runs, until that is over.
+/// Plays a share of whatever workload the driver runs, until that is over. A shipped role is
+/// played by a [`Solo`] instead.
 pub async fn play(options: ShareOptions) -> Result<()> {
-    let Link { briefing, clock, mut phase, scribe, host } = Link::open(&options).await?;
-    let plan = Plan::new(briefing.workload.clone())?;
-    let members = plan.shares(briefing.split).remove(&options.share).unwrap_or_default();
-    let model = Arc::new(Catalog::from_env().model(&plan.workload.model)?);
-    let tap = Tap::new(
-        briefing.cluster.clone(),
-        &options.share.to_string(),
-        scribe.clone(),
-        clock.clone(),
-    );
+    let link = block_in_place(|| Link::open(&options))?;
+    let Briefing { workload, split, cast, cluster, conduct, .. } = &link.briefing;
+    let plan = Plan::new(workload.clone())?;
+    let members = plan.shares(*split).remove(&options.share).unwrap_or_default();
+    let model = Arc::new(Catalog::from_env().model(&workload.model)?);
     // A connection belongs to the first of the members that share it.
     let connect = |number: u32| {
-        let owner = members.get(number as usize).map(|member| briefing.cast.identity(*member));
-        let tap = owner.map_or_else(|| tap.clone(), |owner| tap.as_party(&owner));
-        let seed = u64::from_le_bytes(tollgate_wire::random());
-        Client::new(briefing.cluster.genesis.clone(), tap, seed)
+        let owner = members.get(number as usize).map(|member| cast.identity(*member));
+        link.connect(owner.map_or_else(|| cluster.clone().into(), |owner| cluster.as_party(&owner)))
     };
     let is_mob = matches!(options.share, Share::Challengers(_));
-    let connections = if is_mob { briefing.conduct.mob_connections.get() } else { 1 };
+    let connections = if is_mob { conduct.mob_connections.get() } else { 1 };
     let clients: Vec<_> = (0..connections).map(connect).collect();
-    let client = clients[0].clone();
-
-    let perform = {
-        let clients = clients.clone();
-        let (client, phase, scribe) = (client.clone(), phase.clone(), scribe.clone());
-        async move {
-            let manifest = client.models().await.into_iter().find(|it| it.root() == model.root());
-            let manifest = manifest.context("this build's model is not the driver's")?;
-            let stage = Stage {
-                briefing,
-                plan,
-                members,
-                model,
-                manifest,
-                client,
-                clients,
-                clock,
-                phase,
-                scribe,
-                host,
-            };
-            Arc::new(stage).perform(&options).await
-        }
-    };
-    tokio::select! {
-        failure = perform => return failure,
-        over = phase.wait_for(|phase| phase.is_over) => over.map(drop).context("the driver has gone")?,
-    }
-    tap.close().await;
-    scribe.note(Note::Goodbye);
-    // Only the driver may end the connection, or it could not tell this from a crash.
-    while phase.changed().await.is_ok() {}
-    Ok(())
+    link.attend(async {
+        let manifest = clients[0].models().await.into_iter().find(|it| it.root() == model.root());
+        let manifest = manifest.context("this build's model is not the driver's")?;
+        let stage = Stage::new(&link, plan, members, model, manifest, clients);
+        Ok(link.keep_reporting(stage.start(&options).await?).await)
+    })
+    .await
 }
 
 impl Stage {
-    /// Returns only if it fails.
-    async fn perform(self: Arc<Self>, options: &ShareOptions) -> Result<()> {
-        let replays = match options.share {
-            Share::Users(turn) => users::start(self.clone(), turn).await,
+    fn new(
+        link: &Link,
+        plan: Plan,
+        members: Vec<Member>,
+        model: Arc<Model>,
+        manifest: Manifest,
+        clients: Vec<Client>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            briefing: link.briefing.clone(),
+            client: clients[0].clone(),
+            clock: link.clock.clone(),
+            phase: link.phase.clone(),
+            scribe: link.scribe.clone(),
+            host: link.host,
+            plan,
+            members,
+            model,
+            manifest,
+            clients,
+        })
+    }
+
+    async fn start(self: Arc<Self>, options: &ShareOptions) -> Result<Troupe> {
+        Ok(match options.share {
+            Share::Users(turn) => users::start(self, turn, &options.data).await?,
             Share::Servers(_) => servers::start(&self, options, None).await?,
-            Share::Storm(storm) => servers::start(&self, options, Some(self.cheat(storm))).await?,
+            Share::Storm(storm) => servers::start(&self, options, Some(storm)).await?,
             Share::Standby(_) => servers::start_standbys(&self),
             Share::Watchers(_) => challengers::start_watchers(&self).await,
             Share::Challengers(storm) => challengers::start_mob(&self, storm).await,
-        };
-        self.scribe.note(Note::Ready);
-        // What a share spends on a restart counts, and what it spends on its first start does not.
-        let is_restart = self.phase.borrow().zero.is_some();
-        let cpu_before_s = if is_restart { 0.0 } else { cpu_s() };
-        loop {
-            tokio::time::sleep(SPENDING_INTERVAL).await;
-            let stats: Vec<_> = self.clients.iter().map(Client::stats).collect();
-            let busy = |lane| stats.iter().map(|it| it.busy(lane)).sum();
-            self.scribe.note(Note::Spent(Spent {
-                cpu_s: cpu_s() - cpu_before_s,
-                replays: replays(),
-                batches: stats.iter().map(|it| it.batches).sum(),
-                resent_batches: stats.iter().map(|it| it.unanswered).sum(),
-                busy_claims: busy(Lane::Claims),
-                busy_challenges: busy(Lane::Challenges),
-                busy_moves: busy(Lane::Moves),
-            }));
-        }
+            Share::Server(_)
+            | Share::StormServer(_)
+            | Share::StormStandby(_)
+            | Share::Watcher(_) => {
+                bail!("{} is a shipped role", options.share)
+            }
+        })
     }
 
     /// The moment that is `offset` after time 0, once that is known.
@@ -198,8 +177,4 @@ impl Stage {
         };
         Cheat::new(self.model.clone(), self.plan.workload.seed, plot)
     }
-}
-
-fn cpu_s() -> f64 {
-    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default().as_secs_f64()
 }

@@ -1,11 +1,11 @@
 //! Servers, honest or in a storm, and their standbys.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tokio::net::TcpListener;
-use tollgate_adversary::{Cheat, Forger};
+use tollgate_adversary::Forger;
 use tollgate_advocate::{Advocate, Setup, Speeds};
 use tollgate_listener::Listener;
 use tollgate_player::{Honest, Vouching};
@@ -14,48 +14,30 @@ use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Run
 
 use super::dam::Dam;
 use super::{ShareOptions, Stage, Troupe};
-use crate::control::{Filed, Note, Stub};
+use crate::clock::Clock;
+use crate::control::{Briefing, Filed, Note, Stub};
+use crate::history::Scribe;
 use crate::plan::{Member, Share};
 
 /// One port takes the orders of all the share's servers.
 const ROOM_BYTES: usize = 2 << 30;
 
-pub async fn start(
-    stage: &Stage,
-    options: &ShareOptions,
-    cheat: Option<Arc<Cheat>>,
-) -> Result<Troupe> {
+pub async fn start(stage: &Stage, options: &ShareOptions, storm: Option<u32>) -> Result<Troupe> {
     let listen = options.listen.unwrap_or(SocketAddr::new(stage.host, 0));
     let orders =
         TcpListener::bind(listen).await.with_context(|| format!("cannot listen at {listen}"))?;
-    let address = orders.local_addr()?;
-    let endpoint = stage.briefing.endpoint.clone().unwrap_or_else(|| format!("http://{address}"));
+    let endpoint = endpoint(&stage.briefing, stage.host, orders.local_addr()?);
 
     let mut setup = stage.honest_setup();
     let measure = measurer(stage, options.share, &setup);
     let speeds = measure.as_ref().map_or_else(Speeds::least_admitted, |measure| measure());
     let batcher = Batcher::new(&stage.model, stage.manifest.floor, setup.workers.count());
     let mut runner: Arc<dyn Runner> = Arc::new(batcher);
-    if let Some(cheat) = cheat {
-        setup = cheat.setup(setup);
-        runner = Arc::new(Forger::new(cheat, runner, setup.workers.clone()));
-    }
-    if let Share::Storm(storm) = options.share
-        && stage.briefing.conduct.hold_back
-    {
-        setup.courier = Dam::before(setup.courier, stage, storm);
+    if let Some(storm) = storm {
+        join_storm(stage, storm, &mut setup, &mut runner);
     }
     let advocate = Advocate::defend(&stage.client, stage.parties(), setup);
     let (scribe, clock) = (stage.scribe.clone(), stage.clock.clone());
-    let on_filing = move |Filing { id, ready_at, result }: Filing<'_>| {
-        let stub = result.as_ref().ok().map(|receipt| Stub::of(&receipt.body));
-        scribe.note(Note::Filed(Filed {
-            id,
-            ready: clock.at(ready_at),
-            answered: clock.now(),
-            stub,
-        }));
-    };
     let config = Config {
         client: stage.client.clone(),
         manifest: stage.manifest.clone(),
@@ -64,7 +46,7 @@ pub async fn start(
         advocate: advocate.clone(),
         outbox: Arc::new(FileOutbox::open(options.data.join("outbox"))?),
         limits: Limits { speeds, ..Limits::for_model(&stage.manifest) },
-        on_filing: Box::new(on_filing),
+        on_filing: Box::new(move |filing| note_filing(&scribe, &clock, filing)),
     };
     let provider = |(index, member): (usize, &Member)| Provider {
         identity: stage.briefing.cast.identity(*member),
@@ -81,6 +63,28 @@ pub async fn start(
     let orders = Listener::for_many(orders, ROOM_BYTES);
     tokio::spawn(tollgate_wire::market::serve(orders, Arc::new(server), std::future::pending()));
     Ok(Box::new(move || advocate.stats().replays))
+}
+
+/// The URL at which buyers reach servers that `listen` on this `host`.
+pub fn endpoint(briefing: &Briefing, host: IpAddr, listen: SocketAddr) -> String {
+    let ip = if listen.ip().is_unspecified() { host } else { listen.ip() };
+    let direct = || format!("http://{}", SocketAddr::new(ip, listen.port()));
+    briefing.endpoint.clone().unwrap_or_else(direct)
+}
+
+/// Turns honest servers into those of `storm`.
+pub fn join_storm(stage: &Stage, storm: u32, setup: &mut Setup, runner: &mut Arc<dyn Runner>) {
+    let cheat = stage.cheat(storm);
+    *setup = cheat.setup(setup.clone());
+    *runner = Arc::new(Forger::new(cheat, runner.clone(), setup.workers.clone()));
+    if stage.briefing.conduct.hold_back {
+        setup.courier = Dam::before(setup.courier.clone(), stage, storm);
+    }
+}
+
+pub fn note_filing(scribe: &Scribe, clock: &Clock, Filing { id, ready_at, result }: Filing<'_>) {
+    let stub = result.as_ref().ok().map(|receipt| Stub::of(&receipt.body));
+    scribe.note(Note::Filed(Filed { id, ready: clock.at(ready_at), answered: clock.now(), stub }));
 }
 
 /// They know nothing of the storm's lies, and find out which answers are right by replaying them.
@@ -102,7 +106,7 @@ fn measurer(
     share: Share,
     setup: &Setup,
 ) -> Option<impl Fn() -> Speeds + Clone + use<>> {
-    let cheats = matches!(share, Share::Storm(storm) if stage.plan.workload.storms[storm as usize].wrong > 0.0);
+    let cheats = matches!(share, Share::Storm(storm) if stage.plan.has_lies(storm));
     let is_capped = stage.client.genesis().settings.horizon_ms < Settings::NO_HORIZON_MS;
     let (model, setup) = (stage.model.clone(), setup.clone());
     // They share the process, so each declares no more than its load calls for.

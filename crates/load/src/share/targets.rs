@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Setup};
+use tollgate_advocate::{Advocate, Notice, Prosecution, Setup};
 use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, PartyKey, Status, Transcript};
 
 use super::Stage;
@@ -43,12 +43,20 @@ impl Targets {
     }
 
     pub fn prosecute(self: &Arc<Self>, setup: Setup) -> Advocate<Prosecution> {
-        let targets = self.clone();
-        let setup =
-            Setup { notify: Arc::new(move |notice| targets.handle_notice(notice)), ..setup };
-        let advocate = Advocate::prosecute(&self.stage.client, self.stage.parties(), setup);
+        let advocate =
+            Advocate::prosecute(&self.stage.client, self.stage.parties(), self.overhear(setup));
         tokio::spawn(self.clone().sweep(advocate.clone()));
         advocate
+    }
+
+    /// `setup`, whose notices come here too.
+    pub fn overhear(self: &Arc<Self>, setup: Setup) -> Setup {
+        let (targets, others) = (self.clone(), setup.notify.clone());
+        let notify = move |notice: Notice| {
+            targets.handle_notice(notice.clone());
+            others(notice);
+        };
+        Setup { notify: Arc::new(notify), ..setup }
     }
 
     /// The contest over this answer, if the share has a part in one.
@@ -63,15 +71,10 @@ impl Targets {
         if self.is_honest { contest.honest_challenges_at } else { contest.false_challenges_at }
     }
 
-    pub async fn challenge(
-        self: Arc<Self>,
-        advocate: Advocate<Prosecution>,
-        transcript: Arc<Transcript>,
-        challengers: Vec<PartyNo>,
-    ) {
-        let due = self.stage.moment(self.due(transcript.id)).await;
+    /// Waits until its challenges of this answer fall due.
+    pub async fn until_due(&self, id: AnswerId) {
+        let due = self.stage.moment(self.due(id)).await;
         self.stage.clock.sleep_until(due).await;
-        advocate.challenge(transcript, challengers);
     }
 
     fn handle_notice(&self, notice: Notice) {
@@ -116,7 +119,7 @@ impl Targets {
     /// that it takes nothing from the games, it does so only when none is in play. A challenger that
     /// plays garbage may never notice that its game is over, so for false ones it is enough that all
     /// stand still. A watcher gets no such help.
-    async fn sweep(self: Arc<Self>, advocate: Advocate<Prosecution>) {
+    pub async fn sweep(self: Arc<Self>, advocate: Advocate<Prosecution>) {
         let zero = self.stage.moment(Duration::ZERO).await;
         let (mut last_open, mut still_sweeps) = (0, 0);
         while !self.stage.phase.borrow().storms_are_settled {

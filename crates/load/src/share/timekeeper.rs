@@ -17,6 +17,8 @@ use crate::history::{Scribe, describe};
 use crate::plan::Share;
 
 const READINGS: usize = 16;
+/// No more are taken after one this good, since thousands of shares may be asking.
+const GOOD_ENOUGH: Duration = Duration::from_millis(1);
 const INTERVAL: Duration = Duration::from_secs(5);
 
 /// It has a connection of its own, on which no reading waits behind the history.
@@ -81,7 +83,14 @@ impl Timekeeper {
             let error = asked.elapsed() / 2;
             Some(Reading { instant: asked + error, moment, error })
         };
-        (0..READINGS).map_while(|_| read_once()).min_by_key(|reading| reading.error)
+        let mut best = read_once()?;
+        for _ in 1..READINGS {
+            if best.error <= GOOD_ENOUGH {
+                break;
+            }
+            best = std::cmp::min_by_key(best, read_once()?, |reading| reading.error);
+        }
+        Some(best)
     }
 }
 

@@ -1,39 +1,53 @@
 //! Users, who buy on schedule whatever became of their earlier purchases.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Result;
 use serde_json::json;
 use tokio::sync::mpsc;
 use tollgate_client::News;
 use tollgate_gateway::buyer::{Bought, Buyer, Failure, Listing, Purchase};
-use tollgate_protocol::{AccountView, Decline, Event, Topics};
+use tollgate_protocol::{AccountView, Decline, Event, Refusal, Topics};
 use tollgate_wire::market::{Connections, Reach};
 
+use super::gateway::{Failed, Gateway};
 use super::{Stage, Troupe};
 use crate::clock::Moment;
 use crate::control::{Ending, Note, Purchased, Stub};
 use crate::history::describe;
-use crate::plan::{Member, Ticket};
+use crate::plan::{Member, Ticket, Wish};
 
-const OFFERS_POLL: Duration = Duration::from_millis(100);
+const OFFERS_POLL: Duration = Duration::from_millis(500);
 
 struct Users {
     stage: Arc<Stage>,
-    buyer: Buyer,
+    outlet: Outlet,
     /// One for each server, in order.
     listings: Vec<Listing>,
     /// Every purchase under way holds this, so the channel closes with the last of them.
     _under_way: mpsc::Sender<()>,
 }
 
-pub async fn start(stage: Arc<Stage>, turn: u32) -> Troupe {
-    let sellers = Arc::new(Connections::new(Reach::anywhere()));
-    let buyer = Buyer::new(stage.client.clone(), sellers, stage.manifest.clone());
+/// Where users buy.
+enum Outlet {
+    Buyer(Buyer),
+    Gateway(Box<Gateway>),
+}
+
+pub async fn start(stage: Arc<Stage>, turn: u32, data: &Path) -> Result<Troupe> {
+    let listings = listings(&stage).await;
+    let outlet = if stage.briefing.split.shipped {
+        Outlet::Gateway(Gateway::start(&stage, turn, data).await?.into())
+    } else {
+        let sellers = Arc::new(Connections::new(Reach::anywhere()));
+        Outlet::Buyer(Buyer::new(stage.client.clone(), sellers, stage.manifest.clone()))
+    };
     let (_under_way, mut all_done) = mpsc::channel(1);
     let (scribe, turns) = (stage.scribe.clone(), stage.briefing.split.users.get() as usize);
-    let users = Arc::new(Users { listings: listings(&stage).await, stage, buyer, _under_way });
+    let users = Arc::new(Users { listings, stage, outlet, _under_way });
 
     if turn == 0 {
         tokio::spawn(note_refunds(users.stage.clone()));
@@ -51,7 +65,7 @@ pub async fn start(stage: Arc<Stage>, turn: u32) -> Troupe {
         all_done.recv().await;
         scribe.note(Note::DoneBuying);
     });
-    Box::new(|| 0)
+    Ok(Box::new(|| 0))
 }
 
 /// Listens on behalf of all users for the refunds of wrong answers.
@@ -109,20 +123,18 @@ impl Users {
     async fn buy(self: Arc<Self>, ticket: Ticket, due: Moment) {
         let Stage { plan, briefing, manifest, clock, scribe, .. } = &*self.stage;
         let wish = plan.wish(ticket, manifest.vocabulary);
-        let purchase = Purchase {
-            user: briefing.cast.identity(Member::User(wish.user)),
-            nonce: ticket.nonce(),
-            prompt: wish.prompt,
-            sampling: wish.task.sampling,
-            stop: wish.task.stop,
-            max_tokens: wish.task.max_tokens,
-            servers: self.servers(wish.server),
-            retry_for: plan.workload.limit_s.0,
-            stream: None,
+        let user = briefing.cast.identity(Member::User(wish.user)).key();
+        let sent = clock.now();
+        let result = match &self.outlet {
+            Outlet::Buyer(buyer) => self.buy_directly(buyer, &wish).await,
+            Outlet::Gateway(gateway) => gateway.buy(&wish, &self.servers(wish.server)).await,
         };
-        let (id, user, sent) = (self.buyer.id(&purchase), purchase.user.key(), clock.now());
-        let result = self.persist(purchase).await;
         let ended = clock.now();
+        let planned = || briefing.cast.id(self.stage.client.cluster(), manifest.root(), &wish);
+        let id = match (&self.outlet, &result) {
+            (Outlet::Gateway(_), Ok(bought)) if !wish.is_contested() => bought.receipt.id,
+            _ => planned(),
+        };
         scribe.note(Note::Purchased(Purchased { ticket, id, due, ended, ending: ending(&result) }));
         scribe.record(move || {
             let got = match result {
@@ -133,10 +145,8 @@ impl Users {
                     "delivered_root": tollgate_vm::tokens_root(&output).to_string(),
                     "receipt": describe::receipt(&receipt),
                 }),
-                Err(why) if is_rejection(&why) => {
-                    json!({ "result": "rejected", "why": why.to_string() })
-                }
-                Err(why) => json!({ "result": "unserved", "why": why.to_string() }),
+                Err(Failed::Rejected(why)) => json!({ "result": "rejected", "why": why }),
+                Err(Failed::Unserved(why)) => json!({ "result": "unserved", "why": why }),
             };
             let asked = json!({
                 "kind": "purchase", "id": id, "user": user,
@@ -156,29 +166,38 @@ impl Users {
     }
 
     /// A buyer gives up on a judge that is away for long, but a workload's users never do.
-    async fn persist(&self, purchase: Purchase) -> Result<Bought, Failure> {
-        let mut result = self.buyer.buy(purchase.clone()).await;
+    async fn buy_directly(&self, buyer: &Buyer, wish: &Wish) -> Result<Bought, Failed> {
+        let user = self.stage.briefing.cast.identity(Member::User(wish.user));
+        let purchase = Purchase {
+            nonce: wish.ticket.nonce_of(&user),
+            user,
+            prompt: wish.prompt.clone(),
+            sampling: wish.task.sampling,
+            stop: wish.task.stop.clone(),
+            max_tokens: wish.task.max_tokens,
+            servers: self.servers(wish.server),
+            retry_for: self.stage.plan.workload.limit_s.0,
+            stream: None,
+        };
+        let mut result = buyer.buy(purchase.clone()).await;
         while result == Err(Failure::JudgeAway) {
-            result = self.buyer.buy_again(purchase.clone()).await;
+            result = buyer.buy_again(purchase.clone()).await;
         }
-        result
+        result.map_err(|failure| match failure {
+            Failure::Contradicted
+            | Failure::Overturned
+            | Failure::Declined(Decline::Refused(Refusal::WrongRoot | Refusal::Malformed(_))) => {
+                Failed::Rejected(failure.to_string())
+            }
+            _ => Failed::Unserved(failure.to_string()),
+        })
     }
 }
 
-fn ending(result: &Result<Bought, Failure>) -> Ending {
+fn ending(result: &Result<Bought, Failed>) -> Ending {
     match result {
         Ok(bought) => Ending::Bought(Stub::of(&bought.receipt)),
-        Err(why) if is_rejection(why) => Ending::Rejected(why.to_string()),
-        Err(why) => Ending::Unserved(why.to_string()),
+        Err(Failed::Rejected(why)) => Ending::Rejected(why.clone()),
+        Err(Failed::Unserved(why)) => Ending::Unserved(why.clone()),
     }
-}
-
-fn is_rejection(failure: &Failure) -> bool {
-    use tollgate_protocol::Refusal::{Malformed, WrongRoot};
-    matches!(
-        failure,
-        Failure::Contradicted
-            | Failure::Overturned
-            | Failure::Declined(Decline::Refused(WrongRoot | Malformed(_)))
-    )
 }

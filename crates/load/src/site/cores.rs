@@ -1,10 +1,12 @@
-//! Giving each replica two cores of its own.
+//! Giving each replica two cores of its own, and each of many parties a slice of the rest.
 
 use std::num::NonZeroUsize;
 
 use tollgate_wire::REPLICAS;
 
 const PER_REPLICA: usize = 2;
+/// The narrowest slice.
+const PER_PARTY: usize = 2;
 /// With fewer left for the parties, it would be they and not the judge that is measured.
 const FEWEST_FOR_PARTIES: usize = 4;
 
@@ -45,6 +47,27 @@ impl Cores {
         affinity::set(&self.parties);
         started
     }
+}
+
+/// One of several processes that share a machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub index: usize,
+    pub count: usize,
+}
+
+/// Runs `start` on the slice of the caller's cores that falls to `place`. A role sizes its threads
+/// by the cores that it has, so hundreds of them then fit on one machine with no flags.
+pub fn lend_slice<T>(place: Option<Place>, start: impl FnOnce() -> T) -> T {
+    let all = affinity::get();
+    let Some(Place { index, count }) = place.filter(|_| all.len() > PER_PARTY) else {
+        return start();
+    };
+    let slices = Vec::from_iter(all.chunks_exact((all.len() / count).max(PER_PARTY)));
+    affinity::set(slices[index % slices.len()]);
+    let started = start();
+    affinity::set(&all);
+    started
 }
 
 #[cfg(target_os = "linux")]

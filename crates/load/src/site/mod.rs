@@ -1,25 +1,26 @@
 //! A run's processes on this machine, and the harm that can be done to them.
 
 mod cores;
+mod launch;
 mod relay;
-mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
 use std::time::Duration;
 use std::{fmt, fs, io};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::process::Command;
 use tollgate_catalog::ModelName;
-use tollgate_cluster::{Layout, Node, Ports, Role, Supervisor};
+use tollgate_cluster::{Layout, Ports, Role, Supervisor};
 use tollgate_protocol::{Settings, Terms};
 use tollgate_wire::{Cluster, Founding, REPLICAS, ReplicaId};
 
-pub use self::cores::Cores;
+pub use self::cores::{Cores, Place};
+pub use self::launch::launch;
 use self::relay::Relays;
-pub use self::usage::Usage;
 use crate::plan::Share;
 use crate::workload::Harm;
 
@@ -54,6 +55,7 @@ pub struct Site {
     program: PathBuf,
     ports: Ports,
     cores: Cores,
+    places: BTreeMap<Share, Place>,
     relays: Relays,
     cuttable: BTreeSet<Host>,
     /// Faults may overlap, and a process is well again only when the last of them is over.
@@ -81,6 +83,7 @@ impl Site {
             program,
             ports,
             cores,
+            places: BTreeMap::new(),
             relays,
             cuttable,
             harms,
@@ -112,20 +115,18 @@ impl Site {
         Ok(cluster)
     }
 
-    /// Starts a share, and returns the relay in front of its servers if it needs one.
-    pub fn start(&mut self, share: Share, driver: SocketAddr) -> Result<Option<SocketAddr>> {
-        let (host, name, listen) = (Host::Share(share), share.to_string(), self.ports.take()?);
-        let role = match share {
-            Share::Users(_) => Role::Gateway,
-            Share::Servers(_) | Share::Standby(_) => Role::Server,
-            Share::Watchers(_) => Role::Watcher,
-            Share::Storm(_) | Share::Challengers(_) => Role::Cheater,
-        };
-        let argv = vec![self.program.display().to_string(), "load-share".to_owned(), name.clone()];
-        let data = self.layout.data(&name);
-        let node = Node { name, role, pid: 0, argv, data: data.clone(), http: String::new() };
-        let node = node.flag("driver", driver).flag("listen", listen).flag("data", data.display());
-        self.supervisor.start(node)?;
+    /// Starts a share, and returns the relay in front of its servers if it needs one. With a `place`, it
+    /// gets only a slice of the cores.
+    pub fn start(
+        &mut self,
+        share: Share,
+        driver: SocketAddr,
+        place: Option<Place>,
+    ) -> Result<Option<SocketAddr>> {
+        let (host, listen) = (Host::Share(share), self.ports.take()?);
+        let node = launch::node(share, driver, listen, self.layout.data(&share.to_string()))?;
+        self.places.extend(place.map(|place| (share, place)));
+        cores::lend_slice(place, || self.supervisor.start(node))?;
         let relay = || self.relays.open(&[host], listen.to_string());
         Ok(self.cuttable.contains(&host).then(relay).transpose()?)
     }
@@ -200,19 +201,13 @@ impl Site {
         let (is_paused, is_cut) = (harms.contains(&Harm::Pause), harms.contains(&Harm::Cut));
         self.relays.set_cut(host, is_cut);
         if was_down && !self.is_down(host) {
-            let mut restart = || self.supervisor.restart(&name);
+            let restart = || self.supervisor.restart(&name);
             match host {
                 Host::Replica(replica) => self.cores.lend(replica as usize, restart)?,
-                Host::Share(_) => restart()?,
+                Host::Share(share) => cores::lend_slice(self.places.get(&share).copied(), restart)?,
             }
         }
         if is_paused { self.supervisor.pause(&name) } else { self.supervisor.resume(&name) }
-    }
-
-    /// The process that is `host` now, if there is one.
-    pub fn pid(&self, host: Host) -> Option<u32> {
-        let (name, mut nodes) = (host.to_string(), self.supervisor.nodes());
-        nodes.find(|node| node.name == name && !self.is_down(host)).map(|node| node.pid)
     }
 
     pub fn has_pinned_replicas(&self) -> bool {
@@ -221,12 +216,18 @@ impl Site {
 
     /// Fails, with its last words, if a process has ended that no fault has killed.
     pub fn check_alive(&mut self) -> Result<()> {
-        let Some((name, status)) = self.supervisor.reap().pop() else { return Ok(()) };
-        let log = fs::read_to_string(self.supervisor.log(&name)).unwrap_or_default();
-        let lines = Vec::from_iter(log.lines());
-        let last_words = &lines[lines.len().saturating_sub(4)..];
-        bail!("{name} ended by itself ({status}): {}", last_words.join(" / "))
+        self.supervisor
+            .reap()
+            .pop()
+            .map_or(Ok(()), |ended| Err(last_words(&self.supervisor, ended)))
     }
+}
+
+fn last_words(supervisor: &Supervisor, (name, status): (String, ExitStatus)) -> anyhow::Error {
+    let log = fs::read_to_string(supervisor.log(&name)).unwrap_or_default();
+    let lines = Vec::from_iter(log.lines());
+    let last_words = &lines[lines.len().saturating_sub(4)..];
+    anyhow!("{name} ended by itself ({status}): {}", last_words.join(" / "))
 }
 
 fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {

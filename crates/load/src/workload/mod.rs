@@ -201,6 +201,15 @@ impl Workload {
         self.rate.iter().map(|(span, _)| span.0).sum()
     }
 
+    /// How long after time 0 nothing at all is to happen.
+    pub(crate) fn idle_span(&self) -> Duration {
+        let idle_steps = self.rate.iter().take_while(|(_, rate)| *rate == 0.0);
+        let storms = self.storms.iter().map(|storm| storm.buy_s.0);
+        let faults = self.faults.iter().map(|fault| fault.at_s);
+        let starts = storms.chain(faults).chain(self.surge.map(|surge| surge.claim_s.0));
+        starts.fold(idle_steps.map(|(span, _)| span.0).sum(), |idle, start| idle.min(start.0))
+    }
+
     /// Whether the run goes on until every answer is final or overturned.
     pub(crate) fn outlasts_windows(&self) -> bool {
         self.challenge_window_s < self.limit_s

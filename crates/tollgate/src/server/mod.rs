@@ -13,16 +13,17 @@ use futures::FutureExt;
 use futures::future::try_join;
 use tollgate_advocate::{Advocate, Notice, Setup, Threads};
 use tollgate_catalog::ModelName;
-use tollgate_client::{Client, Party};
+use tollgate_client::Party;
 use tollgate_model::Model;
 use tollgate_node::Probes;
 use tollgate_player::{Docket, Honest};
 use tollgate_protocol::{Credits, Manifest, PartyKey, Side, Status};
-use tollgate_server::{Batcher, Provider, Runner};
+use tollgate_server::{Batcher, Provider};
 use tollgate_wire::read_key;
 
 use self::sales::{Meters, Sales};
 use crate::account::{self, Account};
+use crate::hooks::{Conduct, Hooks};
 use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{RETRY, load};
@@ -74,23 +75,13 @@ pub struct Args {
     retire: bool,
 }
 
-/// How a server runs orders and plays its games.
-pub struct Conduct {
-    pub runner: Arc<dyn Runner>,
-    pub setup: Setup,
-}
-
-pub fn execute(args: Args) -> anyhow::Result<()> {
-    run(args, |_, honest| honest)
-}
-
-/// Runs a server whose conduct is whatever `adapt` makes of the honest one.
-pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> anyhow::Result<()> {
+pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     let directory = link::directory(&args.cluster, Some(&args.data))?;
     let (identity, endpoint) = (read_key(&args.key)?, args.endpoint()?);
     let directory = directory.as_party(&identity);
     tollgate_node::run_probed(args.http, async |probes, stop| {
-        let client = Client::follow(&directory);
+        hooks.clone().start(probes);
+        let client = hooks.connect(&directory);
         link::publish(probes, &client, &directory);
         let party = client.party(identity.clone());
         let account = Account::publish(probes, &client, party.key());
@@ -100,7 +91,8 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
         obligations.check(&manifest, args.retire).await?;
 
         // Deadlines on earlier answers are running, so defence starts before anything can fail.
-        let Conduct { runner, setup } = adapt(&model, args.honest(&model, &manifest)?);
+        let Conduct { runner, setup, speeds } =
+            hooks.adapt_server(&client, &model, args.honest(&model, &manifest)?);
         let advocate = Advocate::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &advocate);
         party.name_standby(args.standby).await.context("cannot name the standby")?;
@@ -119,6 +111,8 @@ pub fn run(args: Args, adapt: impl FnOnce(&Arc<Model>, Conduct) -> Conduct) -> a
             runner,
             account,
             endpoint,
+            speeds,
+            hooks,
         });
         let probes = probes.clone();
         Ok(async move {
@@ -167,7 +161,11 @@ impl Args {
             ..Setup::new(manifest.clone(), Arc::new(Honest(model.clone())))
                 .with_cache(self.cache_mib)
         };
-        Ok(Conduct { runner: Arc::new(Batcher::new(model, manifest.floor, threads)), setup })
+        Ok(Conduct {
+            runner: Arc::new(Batcher::new(model, manifest.floor, threads)),
+            setup,
+            speeds: None,
+        })
     }
 }
 

@@ -12,7 +12,6 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tokio::sync::watch;
 use tollgate_advocate::{Advocate, Defence, Speeds, check_fitness};
-use tollgate_client::Client;
 use tollgate_model::Model;
 use tollgate_node::{Probes, Stop, in_bulkhead};
 use tollgate_protocol::{Manifest, Side};
@@ -20,6 +19,7 @@ use tollgate_server::{Config, FileOutbox, Filing, Limits, Provider, Runner, Serv
 use tollgate_wire::Directory;
 
 use crate::account::Account;
+use crate::hooks::Hooks;
 use crate::obligations::Obligations;
 use crate::party::RETRY;
 
@@ -39,6 +39,9 @@ pub struct Sales {
     pub endpoint: String,
     pub data: PathBuf,
     pub meters: Meters,
+    /// What it declares, if that is not what it measures.
+    pub speeds: Option<Speeds>,
+    pub hooks: Arc<dyn Hooks>,
 }
 
 /// What monitors are told. It outlasts any failure of the sales.
@@ -91,6 +94,9 @@ impl Sales {
     }
 
     fn measure(&self) -> Speeds {
+        if let Some(speeds) = self.speeds {
+            return speeds;
+        }
         let speeds @ Speeds { measured, most, .. } =
             Speeds::measure(&self.model, self.advocate.setup(), Side::Server);
         tracing::info!("measured {measured} times the floor speed, and declares at most {most}");
@@ -108,14 +114,14 @@ impl Sales {
         let outbox = FileOutbox::open(self.data.join("outbox"))
             .with_context(|| format!("cannot write in {}", self.data.display()))?;
         let config = Config {
-            client: Client::follow(&self.directory),
+            client: self.hooks.connect(&self.directory),
             manifest: self.manifest.clone(),
             endpoint: self.endpoint.clone(),
             runner: self.runner.clone(),
             advocate: self.advocate.clone(),
             outbox: Arc::new(outbox),
             limits: Limits { speeds, ..Limits::for_model(&self.manifest) },
-            on_filing: self.meters.on_filing(),
+            on_filing: self.meters.on_filing(self.hooks.clone()),
         };
         let server = Server::open(config, vec![self.provider.clone()]).await?;
         self.account.refresh();
@@ -157,14 +163,17 @@ impl Meters {
         meters
     }
 
-    fn on_filing(&self) -> Box<dyn Fn(Filing<'_>) + Send + Sync> {
+    fn on_filing(&self, hooks: Arc<dyn Hooks>) -> Box<dyn Fn(Filing<'_>) + Send + Sync> {
         let seconds = self.receipt_seconds.clone();
         let refused = self.refused_claims.clone();
-        Box::new(move |Filing { id, ready_at, result }| match result {
-            Ok(_) => seconds.observe(ready_at.elapsed().as_secs_f64()),
-            Err(refusal) => {
-                tracing::warn!(%id, %refusal, "a claim was refused");
-                refused.inc();
+        Box::new(move |filing @ Filing { id, ready_at, result }| {
+            hooks.handle_filing(filing);
+            match result {
+                Ok(_) => seconds.observe(ready_at.elapsed().as_secs_f64()),
+                Err(refusal) => {
+                    tracing::warn!(%id, %refusal, "a claim was refused");
+                    refused.inc();
+                }
             }
         })
     }

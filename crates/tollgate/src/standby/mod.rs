@@ -12,7 +12,6 @@ use std::sync::Arc;
 use tokio::task::block_in_place;
 use tollgate_advocate::{Advocate, Setup, Speeds, Threads};
 use tollgate_catalog::ModelName;
-use tollgate_client::Client;
 use tollgate_node::Probes;
 use tollgate_player::{Honest, Vouching};
 use tollgate_protocol::{Credits, PartyKey, Side};
@@ -20,6 +19,7 @@ use tollgate_wire::read_key;
 
 use self::coverage::Coverage;
 use crate::account::Account;
+use crate::hooks::Hooks;
 use crate::link;
 use crate::party::{fitness, load, stake};
 use crate::server::{log, publish_defence};
@@ -52,9 +52,10 @@ pub struct Args {
     cache_mib: Option<u32>,
 }
 
-pub fn execute(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     tollgate_node::run_probed(args.http, async |probes, stop| {
-        let standing_by = start(args, probes).await?;
+        hooks.clone().start(probes);
+        let standing_by = start(args, probes, &*hooks).await?;
         Ok(async move {
             tokio::select! {
                 () = stop => Ok(()),
@@ -64,10 +65,14 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     })
 }
 
-async fn start(args: Args, probes: &Probes) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+async fn start(
+    args: Args,
+    probes: &Probes,
+    hooks: &dyn Hooks,
+) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let directory = link::directory(&args.cluster, None)?;
     let identity = read_key(&args.key)?;
-    let client = Client::follow(&directory.as_party(&identity));
+    let client = hooks.connect(&directory.as_party(&identity));
     link::publish(probes, &client, &directory);
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key());

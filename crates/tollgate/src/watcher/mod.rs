@@ -12,7 +12,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Setup, Speeds, Threads};
 use tollgate_catalog::ModelName;
-use tollgate_client::{Client, Party};
+use tollgate_client::Party;
 use tollgate_node::Probes;
 use tollgate_player::Honest;
 use tollgate_protocol::{Credits, Refusal, Side, Status, Transcript};
@@ -21,6 +21,7 @@ use tollgate_wire::read_key;
 
 use self::bookmark::Bookmark;
 use crate::account::Account;
+use crate::hooks::Hooks;
 use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{RETRY, fitness, load, stake};
@@ -69,13 +70,14 @@ pub struct Args {
     cache_mib: Option<u32>,
 }
 
-fn share(text: &str) -> Result<f64, &'static str> {
+pub fn share(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("use a number from 0 to 1")
 }
 
-pub fn execute(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     tollgate_node::run_probed(args.http, async |probes, stop| {
-        let (obligations, watching) = start(args, probes).await?;
+        hooks.clone().start(probes);
+        let (obligations, watching) = start(args, probes, &*hooks).await?;
         Ok(async move {
             tokio::select! {
                 () = obligations.warn_at(stop) => Ok(()),
@@ -88,10 +90,11 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
 async fn start(
     args: Args,
     probes: &Probes,
+    hooks: &dyn Hooks,
 ) -> anyhow::Result<(Obligations, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let directory = link::directory(&args.cluster, args.data.as_deref())?;
     let identity = read_key(&args.key)?;
-    let client = Client::follow(&directory.as_party(&identity));
+    let client = hooks.connect(&directory.as_party(&identity));
     link::publish(probes, &client, &directory);
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key());
@@ -106,6 +109,7 @@ async fn start(
     let mut setup = Setup::new(manifest.clone(), strategy).with_cache(args.cache_mib);
     setup.workers = args.threads.map_or(setup.workers, |count| Arc::new(Threads::new(count)));
     setup.notify = Arc::new(listener(bookmark.clone(), probes));
+    let setup = hooks.adapt_games(&client, &model, setup);
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
 
     fitness(&model, &manifest, probes).await?;
@@ -124,7 +128,7 @@ async fn start(
     let select = Arc::new(move |transcript: &Transcript| is_in_share(transcript.id));
     let (identity, from) = (party.identity().clone(), bookmark.start());
     let config = Config { identity, from, select, accuse: Arc::new(accuse) };
-    let watcher = Watcher::start(&client, advocate.clone(), config);
+    let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
     publish(probes, account, &watcher, &advocate);
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
     tokio::spawn(async move {

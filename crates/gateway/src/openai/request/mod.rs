@@ -40,6 +40,8 @@ pub struct Request {
     pub top_p_q16: u32,
     pub seed: Option<u64>,
     pub stop: Vec<String>,
+    /// Whether the output goes on past the model's own stop tokens.
+    pub ignore_eos: bool,
     pub stream: bool,
     pub include_usage: bool,
     /// The names or keys of the servers that may be used; any server if none.
@@ -88,6 +90,7 @@ impl Request {
             top_p_q16: fraction_q16(&mut fields, "top_p", 1.0)?,
             seed: seed(&mut fields)?,
             stop: stop(&mut fields)?,
+            ignore_eos: fields.take("ignore_eos", "true or false")?.unwrap_or(false),
             stream: fields.take("stream", "true or false")?.unwrap_or(false),
             include_usage: fields.inner("stream_options", "include_usage", "true or false")?
                 == Some(true),

@@ -1,0 +1,54 @@
+//! Where a cheater or a workload can reach into a role as it starts.
+
+use std::sync::Arc;
+
+use tollgate_advocate::{Advocate, Prosecution, Setup, Speeds};
+use tollgate_client::Client;
+use tollgate_model::Model;
+use tollgate_node::Probes;
+use tollgate_server::{Filing, Runner};
+use tollgate_wire::Directory;
+
+/// How a server runs orders and plays its games.
+pub struct Conduct {
+    pub runner: Arc<dyn Runner>,
+    pub setup: Setup,
+    /// What it declares, if that is not what it measures.
+    pub speeds: Option<Speeds>,
+}
+
+/// By default each of these changes nothing.
+pub trait Hooks: Send + Sync + 'static {
+    /// Called first of all, on the role's runtime.
+    fn start(self: Arc<Self>, _probes: &Probes) {}
+
+    fn connect(&self, directory: &Directory) -> Client {
+        Client::follow(directory)
+    }
+
+    fn adapt_server(&self, _client: &Client, _model: &Arc<Model>, honest: Conduct) -> Conduct {
+        honest
+    }
+
+    /// Hears how each of a server's claims fared.
+    fn handle_filing(&self, _filing: Filing<'_>) {}
+
+    /// How a watcher plays its games.
+    fn adapt_games(&self, _client: &Client, _model: &Arc<Model>, setup: Setup) -> Setup {
+        setup
+    }
+
+    /// What a watcher checks, and when it accuses.
+    fn adapt_checks(
+        &self,
+        _advocate: &Advocate<Prosecution>,
+        config: tollgate_watcher::Config,
+    ) -> tollgate_watcher::Config {
+        config
+    }
+}
+
+/// Those of a role that is run for real.
+pub struct NoHooks;
+
+impl Hooks for NoHooks {}
