@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use tollgate_advocate::Setup;
-use tollgate_model::{Edit, Model, Replay};
+use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::{Honest, Line, Strategy, Trace, respond};
 use tollgate_protocol::{
     Act, AnswerId, AnswerNo, Course, Duty, Interval, Lengths, Root, Task, Token, Transcript, encode,
@@ -12,7 +12,7 @@ use tollgate_protocol::{
 
 use crate::lie::coarsened;
 use crate::tamperer::Tamperer;
-use crate::{Assignment, Dice, Forgery, Lie, Play};
+use crate::{Assignment, Dice, Edit, EditedReplay, Forgery, Lie, Play};
 
 /// How many answers a cheat remembers things about. It can work all of them out again.
 const MEMORY: usize = 1 << 20;
@@ -71,9 +71,16 @@ impl Cheat {
     ///
     /// # Panics
     /// If the manifest would not admit the claim.
-    pub fn replay(&self, id: AnswerId, task: &Task, prompt: &[Token], output: &[Token]) -> Replay {
+    pub fn replay(
+        &self,
+        id: AnswerId,
+        task: &Task,
+        prompt: &[Token],
+        output: &[Token],
+    ) -> EditedReplay {
         let (model, edit) = (&self.honest.0, lock(&self.edits).get(&id).copied());
-        let honest = || Replay::new(model.clone(), task, prompt, output).expect("it is admitted");
+        let engine = Engine::single_threaded(model.clone());
+        let honest = || Replay::new(&engine, task, prompt, output).expect("it is admitted").into();
         match edit {
             Some(edit) => Assignment { model, task, prompt }.edited(output, edit),
             None => self.forge(id, task, prompt).map_or_else(honest, |forgery| forgery.trace),

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tollgate_model::{Edit, Model, NodeKind, Replay, Word};
+use tollgate_model::{Engine, Model, NodeKind, Replay, Run};
 use tollgate_protocol::{NodeIndex, Root, StepIndex, Task, Token};
 use tollgate_vm::tokens_root;
 
-use crate::Dice;
+use crate::{Dice, Edit, EditedReplay, Word};
 
 /// High enough to outlast rounding, whether a word is one number or two.
 const FLIP: u32 = 1 << 14;
@@ -53,7 +53,7 @@ pub struct Forgery {
     /// The cache's root for the claim.
     pub cache_root: Root,
     /// The run to defend it with.
-    pub trace: Replay,
+    pub trace: EditedReplay,
     /// The one change that makes the run wrong, if that is all there is to it.
     pub edit: Option<Edit>,
 }
@@ -73,7 +73,7 @@ impl Lie {
 
 impl Forgery {
     /// The answer that tells of `trace` just as it is.
-    pub fn of(mut trace: Replay, edit: Option<Edit>) -> Self {
+    pub fn of(mut trace: EditedReplay, edit: Option<Edit>) -> Self {
         let (output, cache_root) = (trace.output().to_vec(), trace.cache_root());
         Self { streamed: output.clone(), output, cache_root, trace, edit }
     }
@@ -82,15 +82,20 @@ impl Forgery {
 impl Assignment<'_> {
     /// The right answer.
     pub fn truth(self) -> Forgery {
-        let room = vec![0; self.task.max_tokens as usize];
-        let trace = Replay::new(self.model.clone(), self.task, self.prompt, &room);
-        Forgery::of(trace.expect("the manifest admits the task"), None)
+        Forgery::of(self.replay(&[]).into(), None)
     }
 
     /// The run in which `edit` happens. A `guess` at its output makes it faster.
-    pub fn edited(self, guess: &[Token], edit: Edit) -> Replay {
-        Replay::edited(self.model.clone(), self.task, self.prompt, guess, edit)
+    pub fn edited(self, guess: &[Token], edit: Edit) -> EditedReplay {
+        EditedReplay::new(self.replay(guess), edit)
             .expect("the edit names a word that its position writes")
+    }
+
+    fn replay(self, guess: &[Token]) -> Replay {
+        let run = Run::new(self.model, self.task.clone(), self.prompt.to_vec());
+        let mut run = run.expect("the manifest admits the task");
+        run.expect(guess.to_vec());
+        Replay::of_run(&Engine::single_threaded(self.model.clone()), run)
     }
 
     /// How many nodes the run of `answer` has.
@@ -109,7 +114,8 @@ impl Assignment<'_> {
         step: StepIndex,
         dice: &mut Dice,
     ) -> Forgery {
-        let (own, cached) = (self.model.results(node, self.prompt.len()), self.cached_before(node));
+        let (own, cached) =
+            (Word::results(self.model, node, self.prompt.len()), self.cached_before(node));
         let first_tries = [(&own, step), (&cached, step)];
         let tries = first_tries.into_iter().chain(std::iter::repeat((&own, Edit::END)));
         let attempt = |(words, step): (&Vec<Word>, StepIndex)| {
@@ -191,7 +197,7 @@ impl Assignment<'_> {
         let shape = self.model.shape();
         let earlier = (shape.first_node(shape.node(node).position).0..node.0).map(NodeIndex);
         let writer = earlier.rev().find(|&node| shape.node(node).kind == NodeKind::Rotate);
-        writer.map_or(Vec::new(), |writer| self.model.results(writer, self.prompt.len()))
+        writer.map_or(Vec::new(), |writer| Word::results(self.model, writer, self.prompt.len()))
     }
 
     /// The bits that turn the token that `node` samples into another of the vocabulary.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tollgate_adversary::{Cheat, Play, Plot};
 use tollgate_catalog::Catalog;
-use tollgate_model::{Model, Replay};
+use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::{Trace, respond};
 use tollgate_protocol::{
     Act, AnswerId, AnswerNo, Course, Duty, Lengths, Task, Token, Turn, encoded_len,
@@ -86,19 +86,20 @@ impl Sale {
     }
 
     /// The server's, and the challengers'.
-    fn traces(&self, model: &Arc<Model>) -> [Replay; 2] {
+    fn traces(&self, model: &Arc<Model>) -> [Box<dyn Trace>; 2] {
         let Self { cheat, id, task, prompt, output } = self;
-        let honest = Replay::new(model.clone(), task, prompt, output).expect("it has been sold");
-        [cheat.replay(*id, task, prompt, output), honest].map(|mut replay| {
-            replay.root();
-            replay
-        })
+        let honest = Replay::new(&Engine::single_threaded(model.clone()), task, prompt, output);
+        let lie = cheat.replay(*id, task, prompt, output);
+        let mut traces: [Box<dyn Trace>; 2] =
+            [Box::new(lie), Box::new(honest.expect("it has been sold"))];
+        traces.iter_mut().for_each(|trace| _ = trace.root());
+        traces
     }
 }
 
 /// Plays one game, and gives its rounds and the bytes of its moves.
-fn play(course: Course<'_>, lengths: Lengths, sides: &mut [Replay; 2]) -> (usize, usize) {
-    let [server, challenger] = sides;
+fn play(course: Course<'_>, lengths: Lengths, sides: &mut [Box<dyn Trace>; 2]) -> (usize, usize) {
+    let [server, challenger] = sides.each_mut().map(Box::as_mut);
     let (mut interval, mut rounds, mut bytes) = (course.whole(lengths), 0, 0);
     let mut make = |trace: &mut dyn Trace, interval, turn| {
         let duty = Duty {

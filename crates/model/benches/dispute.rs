@@ -47,7 +47,13 @@ fn games(model: &Arc<Model>) {
 fn game(model: &Arc<Model>, run: &Run, seed: u64) -> [Duration; PARTS.len()] {
     let (shape, mut last) = (model.shape(), Instant::now());
     let mut lap = || std::mem::replace(&mut last, Instant::now()).elapsed();
-    let mut replay = Replay::new(model.clone(), run.task(), run.prompt(), run.output()).unwrap();
+    let mut replay = Replay::new(
+        &Engine::single_threaded(model.clone()),
+        run.task(),
+        run.prompt(),
+        run.output(),
+    )
+    .unwrap();
     black_box(replay.root());
     let replaying = lap();
 

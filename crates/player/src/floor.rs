@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tollgate_model::spec::layout::{CacheLayout, ScratchLayout};
-use tollgate_model::{Model, Replay, Shape, ShapeError};
+use tollgate_model::{Engine, Model, Replay, Shape, ShapeError};
 use tollgate_protocol::{
     Course, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, Side, StepIndex,
     Task,
@@ -142,7 +142,9 @@ fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) -> Vec<Root> {
         stop: Vec::new(),
         max_tokens: lengths.output,
     };
-    let mut replay = Replay::new(model.clone(), &task, &prompt, &guess).expect("the lengths fit");
+    let engine = Engine::single_threaded(model.clone());
+    let mut replay = Replay::new(&engine, &task, &prompt, &guess).expect("the lengths fit");
+    while replay.advance() {}
     let end = lengths.positions() * model.graph().nodes_per_position();
     let node = (0..end).rev().map(NodeIndex).find(|&node| model.graph().steps(node) == steps);
     let node = node.expect("some node takes the most steps");
@@ -155,7 +157,7 @@ fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) -> Vec<Root> {
 mod tests {
     use std::cell::Cell;
 
-    use tollgate_model::{Engine, Kernels, Weights};
+    use tollgate_model::{Kernels, Weights};
 
     use super::*;
 

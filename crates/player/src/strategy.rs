@@ -3,7 +3,7 @@
 use std::iter;
 use std::sync::Arc;
 
-use tollgate_model::{Model, Replay};
+use tollgate_model::{Engine, Model, Replay};
 use tollgate_protocol::{Act, AnswerNo, Course, Duty, PartyKey, Transcript, Turn};
 
 use crate::Trace;
@@ -82,7 +82,8 @@ impl Honest {
     /// passed [`check_fitness`](crate::check_fitness) gives out no such transcript.
     pub fn replay(&self, transcript: &Transcript) -> Replay {
         let Transcript { task, prompt, output, .. } = transcript;
-        Replay::new(self.0.clone(), task, prompt, output).expect("the judge has admitted the claim")
+        Replay::new(&Engine::single_threaded(self.0.clone()), task, prompt, output)
+            .expect("the judge has admitted the claim")
     }
 }
 

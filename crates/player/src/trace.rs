@@ -43,10 +43,13 @@ pub trait Trace: Send {
 
 impl Trace for Replay {
     fn advance(&mut self, interval: Interval) -> bool {
-        self.prepare(match interval {
-            Interval::Nodes { start, end } => start..end,
-            Interval::Steps { node, .. } => node..node,
-        })
+        match interval {
+            Interval::Nodes { start, end } => self.prepare_nodes(start..end),
+            Interval::Steps { node, .. } if interval.lone_step().is_some() => {
+                self.prepare_proof(node)
+            }
+            Interval::Steps { node, .. } => self.prepare_steps(node),
+        }
     }
 
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root> {

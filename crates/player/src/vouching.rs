@@ -39,13 +39,14 @@ struct UntilWrong {
 
 impl UntilWrong {
     fn may_be_right(&self) -> bool {
-        self.claimed.starts_with(self.replay.output_so_far())
+        self.claimed.starts_with(self.replay.run().output())
     }
 }
 
 impl Trace for UntilWrong {
     fn advance(&mut self, interval: Interval) -> bool {
-        self.may_be_right() && Trace::advance(&mut self.replay, interval)
+        // Every move waits for the whole run, which says whether the claim is right.
+        self.may_be_right() && (self.replay.advance() || Trace::advance(&mut self.replay, interval))
     }
 
     fn ends_in(&mut self, root: Root) -> bool {

@@ -152,6 +152,8 @@ impl Slot<'_> {
         if run.is_finished() {
             let mut trace = Box::new(Replay::of_run(engine, run));
             let (output, cache_root) = (trace.output().to_vec(), trace.cache_root());
+            // A defence shares no thread with sales.
+            trace.move_to(&Engine::single_threaded(engine.model().clone()));
             let _ = job.progress.send(Progress::Tokens(output[reported..].to_vec()));
             let _ = job.progress.send(Progress::Finished(Finished { output, cache_root, trace }));
         }

@@ -1,7 +1,6 @@
 //! Attacks that have broken other dispute games, as far as they need a real trace to try.
 
-use tollgate_adversary::{Forgery, Lie, Mob, Play, Plot};
-use tollgate_model::{Edit, Word};
+use tollgate_adversary::{Edit, Forgery, Lie, Mob, Play, Plot, Word};
 use tollgate_protocol::{Act, Interval, NodeIndex, Sampling, Side, StepIndex, Turn};
 use tollgate_vm::describe_step;
 
@@ -40,7 +39,7 @@ fn a_lie_that_sends_the_run_wild_can_still_be_challenged() {
     let shift = Word::Scratch(TINY.scratch_layout().input_shift.start / 4);
     let mut games = 0;
     for node in (0..TINY.graph().nodes_per_position() - 1).map(NodeIndex) {
-        for word in [shift, TINY.results(node, table.prompt.len())[0]] {
+        for word in [shift, Word::results(&TINY, node, table.prompt.len())[0]] {
             let edit = Edit { node, step: Edit::END, word, xor: 0xC000_003F };
             let lie = Forgery::of(table.assignment().edited(&truth.output, edit), Some(edit));
             if lie.cache_root != truth.cache_root {

@@ -1,7 +1,6 @@
 //! Wherever a lie is, the game finds it.
 
-use tollgate_adversary::{Dice, Lie, Play, Plot};
-use tollgate_model::Edit;
+use tollgate_adversary::{Dice, Edit, Lie, Play, Plot};
 use tollgate_protocol::{Interval, NodeIndex, Refusal, Sampling, StepIndex};
 
 use crate::table::{ARITIES, Fork, OVERTURNED, TINY, Table, UPHELD, last_step};

@@ -1,6 +1,7 @@
 //! Whole games on a real model, against the real rules.
 
 mod attacks;
+mod edits;
 mod lies;
 mod outlook;
 mod plays;

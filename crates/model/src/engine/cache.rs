@@ -2,20 +2,18 @@
 //!
 //! The committed cache is laid out by position, which attention would have to read in long
 //! strides. Here each head's keys and values are panels instead, and rows are gathered to be hashed.
-//! The VM is given one leaf at a time, so a game never needs a second copy.
 
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice};
-use tollgate_merkle::Leaf;
-use tollgate_vm::Past;
 
+use crate::backend::{self, DeviceError};
 use crate::kernels::ColumnPair;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 
 /// Aligned, so that no load straddles two cache lines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
 struct Pairs([[i16; 2]; PANEL_ROWS]);
 
@@ -23,7 +21,7 @@ struct Pairs([[i16; 2]; PANEL_ROWS]);
 type Block = [i16; PANEL_ROWS];
 
 /// One key head in one layer.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct Head {
     /// A panel for every 32 positions, with a column for each dimension.
     keys: Vec<Pairs>,
@@ -96,21 +94,21 @@ impl Head {
         }
     }
 
-    /// Keeps whole panels for `positions`, with zeros after them.
-    fn resize(&mut self, before: usize, positions: usize) {
+    /// Makes whole panels for `positions`.
+    fn grow(&mut self, positions: usize) {
         let padded = positions.next_multiple_of(PANEL_ROWS);
         let key_pairs = padded / PANEL_ROWS * (self.size() / 2);
         resize(&mut self.keys, key_pairs);
         self.values.iter_mut().for_each(|panel| resize(panel, padded / 2));
-        if positions < before.min(padded) {
-            let panel = self.key_panel(positions);
-            for pairs in &mut self.keys[panel] {
-                pairs.0[positions % PANEL_ROWS..].fill([0; 2]);
-            }
-            for panel in &mut self.values {
-                panel[positions.div_ceil(2)..].fill(Pairs::zeroed());
-                panel[positions / 2].0.iter_mut().for_each(|pair| pair[1] = 0);
-            }
+    }
+
+    /// A copy of the whole panels that hold the first `positions`.
+    fn fork(&self, positions: usize) -> Self {
+        let padded = positions.next_multiple_of(PANEL_ROWS);
+        let keys = self.keys[..padded / PANEL_ROWS * (self.size() / 2)].to_vec();
+        Self {
+            keys,
+            values: self.values.iter().map(|panel| panel[..padded / 2].to_vec()).collect(),
         }
     }
 }
@@ -123,8 +121,7 @@ fn resize(pairs: &mut Vec<Pairs>, length: usize) {
     pairs.resize(length, Pairs::zeroed());
 }
 
-/// Every head of every layer, for the positions begun so far.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Every head of every layer, for the positions that it has room for.
 pub struct Cache {
     heads: Vec<Head>,
     kv_heads: usize,
@@ -151,22 +148,16 @@ impl Cache {
         &mut self.heads
     }
 
-    /// Drops rows, or adds rows of zeros.
-    pub fn resize(&mut self, positions: usize) {
-        self.resizing(positions).for_each(|piece| piece());
+    /// Makes room for `positions`, in pieces of work that must all be done.
+    pub fn growing(&mut self, positions: usize) -> impl Iterator<Item = impl FnOnce() + Send> {
+        let heads = if positions > self.positions { &mut self.heads[..] } else { &mut [] };
+        self.positions = self.positions.max(positions.next_multiple_of(PANEL_ROWS));
+        heads.iter_mut().map(move |head| move || head.grow(positions))
     }
 
-    /// The same, as pieces of work that must all be done.
-    pub fn resizing(&mut self, positions: usize) -> impl Iterator<Item = impl FnOnce() + Send> {
-        let before = std::mem::replace(&mut self.positions, positions);
-        let changes = positions < before || positions > before.next_multiple_of(PANEL_ROWS);
-        let heads = if changes { &mut self.heads[..] } else { &mut [] };
-        heads.iter_mut().map(move |head| move || head.resize(before, positions))
-    }
-
-    /// Adds rows of zeros, if it has fewer than `positions`.
-    pub fn extend(&mut self, positions: usize) {
-        self.resize(positions.max(self.positions));
+    /// The same, at once.
+    pub fn grow(&mut self, positions: usize) {
+        self.growing(positions).for_each(|piece| piece());
     }
 
     /// The length of one layer's part of a row.
@@ -183,22 +174,12 @@ impl Cache {
         }
     }
 
-    pub fn set_row(&mut self, position: usize, row: &[i16]) {
-        for (layer, part) in row.chunks(self.layer_len()).enumerate() {
-            self.write(layer, position, part);
-        }
-    }
-
-    pub fn row(&self, position: usize) -> Vec<i16> {
-        let length = self.heads.len() / self.kv_heads * self.layer_len();
-        self.rows(position..position + 1, length)
-    }
-
-    /// Some rows, each padded with zeros to `stride` numbers.
+    /// Some layers of some rows, each row padded with zeros to `stride` numbers.
     #[inline(always)]
-    pub fn rows(&self, positions: Range<usize>, stride: usize) -> Vec<i16> {
+    pub fn rows(&self, positions: Range<usize>, layers: Range<usize>, stride: usize) -> Vec<i16> {
         let mut rows = vec![0; positions.len() * stride];
-        for (index, head) in self.heads.iter().enumerate() {
+        let heads = &self.heads[layers.start * self.kv_heads..layers.end * self.kv_heads];
+        for (index, head) in heads.iter().enumerate() {
             let start =
                 index / self.kv_heads * self.layer_len() + index % self.kv_heads * head.size();
             for (position, row) in positions.clone().zip(rows.chunks_exact_mut(stride)) {
@@ -208,28 +189,33 @@ impl Cache {
         }
         rows
     }
-
-    pub fn heap_bytes(&self) -> usize {
-        let pairs = |head: &Head| head.values.iter().chain([&head.keys]).map(Vec::capacity).sum();
-        self.heads.iter().map::<usize, _>(pairs).sum::<usize>() * size_of::<Pairs>()
-    }
 }
 
-impl Past for Cache {
-    fn leaf(&self, position: usize, index: usize) -> Leaf {
-        let (head_blocks, kv_heads) = (self.heads[0].values.len(), self.kv_heads);
-        let mut leaf = [[0; PANEL_ROWS]; size_of::<Leaf>() / size_of::<Block>()];
-        for (block, numbers) in (index * leaf.len()..).zip(&mut leaf) {
-            // A layer's part of a row is each head's key, and then each head's value.
-            let (vector, block) = (block / head_blocks, block % head_blocks);
-            let (half, head) = (vector / kv_heads, vector % kv_heads);
-            match self.heads.get(half / 2 * kv_heads + head) {
-                Some(head) if half.is_multiple_of(2) => head.read_key(position, block, numbers),
-                Some(head) => head.read_value(position, block, numbers),
-                // Zeros pad the row to its stride.
-                None => {}
-            }
-        }
-        cast(leaf)
+impl backend::Cache for Cache {
+    /// It grows when it is written, where a batch's threads can share the work.
+    fn reserve(&mut self, _: usize) -> Result<(), DeviceError> {
+        Ok(())
+    }
+
+    fn read(&self, rows: Range<usize>, layers: Range<usize>) -> Result<Vec<i16>, DeviceError> {
+        let stride = layers.len() * self.layer_len();
+        Ok(self.rows(rows, layers, stride))
+    }
+
+    fn write(&mut self, position: usize, layer: usize, part: &[i16]) -> Result<(), DeviceError> {
+        self.grow(position + 1);
+        Cache::write(self, layer, position, part);
+        Ok(())
+    }
+
+    fn fork(&self, rows: usize) -> Result<Box<dyn backend::Cache>, DeviceError> {
+        let heads = self.heads.iter().map(|head| head.fork(rows)).collect();
+        let positions = rows.next_multiple_of(PANEL_ROWS);
+        Ok(Box::new(Self { heads, kv_heads: self.kv_heads, positions }))
+    }
+
+    fn bytes(&self) -> usize {
+        let pairs = |head: &Head| head.values.iter().chain([&head.keys]).map(Vec::capacity).sum();
+        self.heads.iter().map::<usize, _>(pairs).sum::<usize>() * size_of::<Pairs>()
     }
 }

@@ -2,14 +2,12 @@
 //!
 //! Everything here is inlined into [`vectorised`](crate::kernels::vectorised).
 
-use tollgate_vm::Token;
-
 use crate::kernels::ColumnPair;
 use crate::spec::fixed::{self, ACTIVATION_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 use crate::spec::tables::Tables;
-use crate::weights::Weights;
+use crate::weights::{Matrix, Weights};
 
 /// What becomes of a product.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,8 +17,7 @@ pub enum Effect {
 }
 
 #[inline(always)]
-pub fn embed(weights: &Weights, token: Token, residual: &mut [i32]) {
-    let (embedding, row) = (weights.embedding(), weights.shape().embedding_row(token));
+pub fn embed(embedding: Matrix, row: usize, residual: &mut [i32]) {
     let first = row / PANEL_ROWS * PANEL_ROWS;
     let panel: &[ColumnPair<i8>] = embedding.slice(first..first + PANEL_ROWS).panels.as_chunks().0;
     let (panel, scale) = (panel.as_chunks::<{ PANEL_ROWS / 2 }>().0, embedding.scales[row]);

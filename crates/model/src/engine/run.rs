@@ -1,14 +1,17 @@
 //! One run's state.
 
-use tollgate_vm::{MAX_STOP_TOKENS, NodeIndex, Past, Sampling, Task, Token, tokens_root};
+use std::collections::BTreeMap;
+use std::fmt;
 
-use super::cache::Cache;
-use crate::kernels::{Isa, vectorised};
+use tollgate_vm::{MAX_STOP_TOKENS, Task, Token, tokens_root};
+
+use super::placement::Placed;
+use crate::backend::{DeviceError, Sampler};
 use crate::model::Model;
-use crate::spec::memory::{Memory, Scratch};
+use crate::spec::layout::CacheLayout;
+use crate::spec::memory::Memory;
 use crate::spec::sampling;
 use crate::spec::shape::Shape;
-use crate::spec::tables::Tables;
 
 /// A task that a model cannot run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,7 +52,8 @@ impl Shape {
 }
 
 /// A run's tokens and cache. It takes memory for the positions done, whatever the context.
-#[derive(Clone, Debug, PartialEq, Eq)]
+///
+/// The cache may be dropped at any time, and the engine makes again as much of it as it needs.
 pub struct Run {
     task: Task,
     /// The prompt, then the output.
@@ -58,7 +62,9 @@ pub struct Run {
     position: usize,
     /// What someone says that the output is.
     claimed: Option<Vec<Token>>,
-    pub(super) cache: Cache,
+    pub(super) cache: Option<Placed>,
+    /// The rows that came from outside, and so may not follow from the tokens.
+    given: BTreeMap<usize, Vec<i16>>,
 }
 
 impl Run {
@@ -74,11 +80,20 @@ impl Run {
         if (prompt.len(), tokens_root(&prompt)) != (task.prompt_len as usize, task.prompt_root) {
             return Err(TaskError::WrongPrompt);
         }
-        Ok(Self::start(model.shape(), task, prompt))
+        Ok(Self::start(task, prompt))
     }
 
-    pub(super) fn start(shape: &Shape, task: Task, tokens: Vec<Token>) -> Self {
-        Self { task, tokens, finished: false, position: 0, claimed: None, cache: Cache::new(shape) }
+    /// The run that has `memory`, less its scratch, when `position` begins.
+    pub fn from_memory(memory: &Memory, position: usize) -> Self {
+        let tokens = [&memory.prompt[..], &memory.output].concat();
+        let given = memory.cache[..position].iter().cloned().enumerate().collect();
+        let start = Self::start(memory.task.clone(), tokens);
+        Self { finished: memory.finished, position, given, ..start }
+    }
+
+    fn start(task: Task, tokens: Vec<Token>) -> Self {
+        let (claimed, cache, given) = Default::default();
+        Self { task, tokens, finished: false, position: 0, claimed, cache, given }
     }
 
     /// What the order asks for.
@@ -106,10 +121,17 @@ impl Run {
         self.position
     }
 
-    /// The memory that the run holds.
+    /// How many of their rows the cache has now.
+    pub fn cache_rows(&self) -> usize {
+        self.cache.as_ref().map_or(0, |placed| placed.rows)
+    }
+
+    /// The memory that the run holds, on the host or on a device.
     pub fn heap_bytes(&self) -> usize {
         let tokens = self.tokens.capacity() + self.claimed.as_ref().map_or(0, Vec::capacity);
-        tokens * size_of::<Token>() + self.cache.heap_bytes()
+        let given = self.given.values().map(|row| size_of_val(&row[..])).sum::<usize>();
+        let cache = self.cache.as_ref().map_or(0, |placed| placed.cache.bytes());
+        tokens * size_of::<Token>() + given + cache
     }
 
     /// Lets the engine run ahead on a claimed output, many positions at a time, for as long as it
@@ -118,13 +140,20 @@ impl Run {
         self.claimed = Some(claimed);
     }
 
-    /// The tokens, known or expected, of the positions that can be run together next.
+    /// Gives up all memory that is not needed to go on.
+    pub(crate) fn shed(&mut self) {
+        self.cache = None;
+        self.claimed.take_if(|_| self.finished);
+        self.tokens.shrink_to_fit();
+    }
+
+    /// The tokens, known or expected, of the positions whose rows can be written next.
     pub(super) fn upcoming(&self) -> impl Iterator<Item = Token> {
         let claimed = self.claimed.as_deref().unwrap_or_default();
         let expected = claimed.strip_prefix(self.output()).unwrap_or_default();
         let positions = (self.task.prompt_len + self.task.max_tokens.max(1) - 1) as usize;
-        let left = if self.finished { 0 } else { positions.saturating_sub(self.position).max(1) };
-        self.tokens[self.position..].iter().chain(expected).copied().take(left)
+        let end = if self.finished { self.position } else { positions.max(self.position + 1) };
+        self.tokens.iter().chain(expected).copied().take(end).skip(self.cache_rows())
     }
 
     /// The token at `position`, or 0 like the rest of the segment.
@@ -132,124 +161,76 @@ impl Run {
         self.tokens.get(position).copied().unwrap_or(0)
     }
 
-    /// The index of the output token that `position` samples, if it samples one.
-    pub(super) fn sampled_at(&self, position: usize) -> Option<usize> {
-        (position + 1).checked_sub(self.task.prompt_len as usize)
+    /// How `position` chooses its token, if it samples one.
+    pub(super) fn sampler(&self, position: usize) -> Option<Sampler> {
+        let index = (position + 1).checked_sub(self.task.prompt_len as usize)?;
+        Some(Sampler { sampling: self.task.sampling, index })
     }
 
-    /// How `position`, which must be one that samples, chooses its token.
-    pub(super) fn sampler(&self, position: usize) -> Sampler {
-        let index = self.sampled_at(position).expect("the position samples");
-        Sampler { sampling: self.task.sampling, index }
-    }
-
-    pub(super) fn push_output(&mut self, token: Token) {
-        self.tokens.push(token);
-    }
-
-    /// Ends `position`, by applying the stop rule.
-    pub(super) fn finish_position(&mut self, position: usize) {
-        self.position = position + 1;
-        self.finished = sampling::is_complete(&self.task, self.output());
-    }
-}
-
-/// All that one token of the output depends on, besides its logits.
-pub(super) struct Sampler {
-    sampling: Sampling,
-    index: usize,
-}
-
-impl Sampler {
-    pub fn sample(&self, isa: Isa, logits: &[i32]) -> Token {
-        let tables = Tables::get();
-        vectorised!(isa, sampling::sample(tables, logits, &self.sampling, self.index))
-    }
-}
-
-/// The run as the specification's memory, for those who dispute it node by node.
-impl Run {
-    /// Shows `visit` the run as it was when `position` began, for it to apply that position's nodes.
-    /// Later rows stay in the cache, where no node of an earlier position looks.
-    pub(crate) fn revisit<T>(&mut self, position: usize, visit: impl FnOnce(&mut Self) -> T) -> T {
-        if position >= self.position {
-            return visit(self);
+    /// Counts the row of `position` as written. If the position is a new one, it ends with `sampled`.
+    pub(super) fn finish_position(&mut self, position: usize, sampled: Option<Token>) {
+        self.cache.as_mut().expect("a run in a batch has a cache").rows = position + 1;
+        if position == self.position {
+            self.tokens.extend(sampled);
+            self.position += 1;
+            self.finished = sampling::is_complete(&self.task, self.output());
         }
-        let known = (position + 1).clamp(self.prompt().len(), self.tokens.len());
-        let (rows, later) = (self.cache.positions(), self.tokens.split_off(known));
-        let end = (self.position, self.finished);
-        self.cache.extend(position + 1);
-        let row = self.cache.row(position);
-        self.cache.set_row(position, &vec![0; row.len()]);
-        (self.position, self.finished) = (position, false);
-
-        let seen = visit(self);
-
-        self.cache.set_row(position, &row);
-        self.cache.resize(rows);
-        self.tokens.truncate(known);
-        self.tokens.extend(later);
-        (self.position, self.finished) = end;
-        seen
     }
 
-    /// Gives up the cache of a run that will go no further. [`Engine::refill`](super::Engine::refill)
-    /// makes it again.
-    pub(crate) fn shed_cache(&mut self, shape: &Shape) {
-        (self.cache, self.claimed) = (Cache::new(shape), None);
-        self.tokens.shrink_to_fit();
-    }
-
-    /// Sets the row of `position`.
-    pub(crate) fn set_cache_row(&mut self, position: usize, row: &[i16]) {
-        self.cache.extend(position + 1);
-        self.cache.set_row(position, row);
-    }
-
-    /// How many of the cache's rows have been begun. The rest are zeros.
-    pub fn cache_rows(&self) -> usize {
-        self.cache.positions()
-    }
-
-    /// One of those rows, as [`CacheLayout`](crate::spec::layout::CacheLayout) has it.
-    pub fn cache_row(&self, position: usize) -> Vec<i16> {
-        self.cache.row(position)
-    }
-
-    /// Overwrites all that follows from tokens.
-    pub(crate) fn set_output(&mut self, output: &[Token], finished: bool) {
+    /// Ends `position` as someone else says that it ended, and forgets all later ones.
+    pub(super) fn accept(
+        &mut self,
+        position: usize,
+        row: Vec<i16>,
+        output: &[Token],
+        finished: bool,
+    ) {
         self.tokens.truncate(self.task.prompt_len as usize);
         self.tokens.extend(output);
-        self.finished = finished;
+        (self.position, self.finished) = (position + 1, finished);
+        self.given.retain(|&given, _| given < position);
+        self.given.insert(position, row);
+        if let Some(placed) = &mut self.cache {
+            placed.rows = placed.rows.min(position);
+        }
     }
 
-    /// The cache as the VM reads it.
-    pub fn past(&self) -> &impl Past {
-        &self.cache
+    /// Writes the given rows that the cache has come to.
+    pub(super) fn restore_given_rows(&mut self, layout: &CacheLayout) -> Result<(), DeviceError> {
+        while let Some(Placed { cache, rows, .. }) = &mut self.cache
+            && let Some(row) = self.given.get(rows)
+        {
+            cache.reserve(*rows + 1)?;
+            for (layer, part) in row.chunks(layout.layer_bytes / size_of::<i16>()).enumerate() {
+                cache.write(*rows, layer, part)?;
+            }
+            *rows += 1;
+        }
+        Ok(())
     }
 
-    /// A copy of the run's whole memory, given its scratch.
-    pub fn to_memory(&self, scratch: Scratch) -> Memory {
-        Memory {
+    /// The first given row that the cache lacks, or a row that no run reaches.
+    pub(super) fn next_given_row(&self) -> usize {
+        self.given.range(self.cache_rows()..).next().map_or(usize::MAX, |(&row, _)| row)
+    }
+}
+
+impl Clone for Run {
+    fn clone(&self) -> Self {
+        Self {
             task: self.task.clone(),
-            prompt: self.prompt().to_vec(),
-            output: self.output().to_vec(),
-            finished: self.finished,
-            cache: (0..self.cache_rows()).map(|position| self.cache_row(position)).collect(),
-            scratch,
+            tokens: self.tokens.clone(),
+            claimed: self.claimed.clone(),
+            cache: self.cache.as_ref().and_then(|placed| placed.fork(placed.rows)),
+            given: self.given.clone(),
+            ..*self
         }
     }
+}
 
-    /// The run that has `memory`, less its scratch, at boundary `index`.
-    pub fn from_memory(shape: &Shape, memory: &Memory, index: NodeIndex) -> Self {
-        let tokens = [&memory.prompt[..], &memory.output].concat();
-        let mut run = Self::start(shape, memory.task.clone(), tokens);
-        run.finished = memory.finished;
-        run.position = shape.node(index).position.min(memory.cache.len());
-        run.cache.resize(memory.cache.len());
-        for (position, row) in memory.cache.iter().enumerate() {
-            run.cache.set_row(position, row);
-        }
-        run
+impl fmt::Debug for Run {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut run = formatter.debug_struct("Run");
+        run.field("tokens", &self.tokens).field("position", &self.position).finish_non_exhaustive()
     }
 }

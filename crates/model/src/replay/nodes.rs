@@ -1,9 +1,11 @@
 //! Phase one of a game: the memory between nodes.
 
-use tollgate_merkle::Root;
+use tollgate_merkle::{Root, Tree};
 use tollgate_vm::{NodeIndex, Ram, Timeline};
 
 use super::Replay;
+use super::steps::Earlier;
+use crate::Boundary;
 
 impl Replay {
     /// The root of the memory before each of `nodes`. Past the run's end it is the root at the end.
@@ -12,9 +14,9 @@ impl Replay {
     /// If the nodes are not in ascending order.
     pub fn node_roots(&mut self, nodes: &[NodeIndex]) -> Vec<Root> {
         assert!(nodes.is_sorted(), "nodes run in order");
-        self.complete();
-        let shape = *self.record.model().shape();
-        let nodes: Vec<_> = nodes.iter().map(|&node| self.record.clamp(node)).collect();
+        let Some(&last) = nodes.last() else { return Vec::new() };
+        let (shape, last) = (*self.model().shape(), self.record.reach_node(last));
+        let nodes: Vec<_> = nodes.iter().map(|&node| node.min(last)).collect();
         let position = |node: &NodeIndex| shape.node(*node).position;
         // The position that a boundary lies strictly inside, if any.
         let inside =
@@ -30,16 +32,47 @@ impl Replay {
         roots
     }
 
+    /// The last boundary whose root takes no more positions to be run.
+    pub fn reached(&self) -> NodeIndex {
+        self.model().shape().first_node(self.record.hashed_rows())
+    }
+
     fn roots_inside(&mut self, position: usize, nodes: &[NodeIndex]) -> Vec<Root> {
-        let image = *self.record.model().image();
-        self.record.revisit(position, |mut inside, tree| {
-            let (mut timeline, mut ram) = (Timeline::new(&image, tree, position), Ram::default());
-            for &node in nodes {
-                inside.advance_to(node);
-                inside.write(&mut ram);
-                timeline.record(&ram);
-            }
-            timeline.roots()
-        })
+        // The walk borrows the whole replay, and a tree over rows is small beside one position's work.
+        let (image, tree) = (*self.model().image(), self.record.tree().clone());
+        let (mut timeline, mut ram) = (Timeline::new(&image, &tree, position), Ram::default());
+        self.walk(position, nodes, |record, at| {
+            at.write(record.engine.model(), &record.run, &mut ram);
+            timeline.record(&ram);
+        });
+        timeline.roots()
+    }
+}
+
+/// For a caller that goes through a position by itself.
+impl Replay {
+    /// The start of `position`, unless the run stops before it.
+    pub fn enter(&mut self, position: usize) -> Option<Boundary> {
+        let inside = NodeIndex(self.model().shape().first_node(position).0 + 1);
+        let is_reached = self.record.reach_node(inside) == inside;
+        is_reached.then(|| Boundary::start(self.model(), self.run(), position))
+    }
+
+    /// Takes `at` to the next boundary, whatever it holds. The replay does not change.
+    pub fn apply(&mut self, at: &mut Boundary) {
+        self.record.engine.apply(&mut self.record.run, at);
+    }
+
+    /// A tree that starts with the rows before a `position` that has been [entered](Self::enter).
+    pub fn cache_tree(&mut self, position: usize) -> &Tree {
+        self.record.reach(position);
+        self.record.tree()
+    }
+
+    /// Becomes the run that goes on from the `end` of a position that has been [entered](Self::enter).
+    /// It has no true answer about the inside of that position any more.
+    pub fn resume(&mut self, end: Boundary) {
+        self.record.resume(end);
+        (self.focus, self.earlier, self.checkpoint) = (None, Earlier::default(), None);
     }
 }

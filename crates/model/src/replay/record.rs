@@ -1,132 +1,109 @@
 //! What a run leaves behind, and the memory that this implies between its positions.
 
-use std::cell::OnceCell;
-use std::mem;
-use std::sync::Arc;
-
 use bytemuck::cast_slice;
 use tollgate_merkle::{self as merkle, History, Root, Tree};
 use tollgate_vm::{Header, MemoryRoots, NodeIndex, TOKEN_DEPTH};
 
-use super::edit::{Edit, Tampering};
-use super::position::Position;
-use crate::{Engine, Kernels, Model, Run};
+use crate::{Boundary, Engine, Model, Run};
 
-const INCOMPLETE: &str = "a replay completes its run before it answers";
+/// Rows wait until there are so many to hash, or until their roots are needed.
+const HASHED_TOGETHER: usize = 128;
 
 pub struct Record {
     pub engine: Engine,
     pub run: Run,
-    tampering: Option<Tampering>,
     /// The run stops after this many positions, finished or not.
     limit: usize,
-    stage: Stage,
+    hashed: Hashed,
 }
 
-enum Stage {
-    Running,
-    /// The tree is over the cache, with a row under each node of its floor. The cache has only its
-    /// first rows if it has been shed.
-    Stopped {
+/// The roots of the rows that have been hashed.
+enum Hashed {
+    Rows {
+        roots: Vec<Root>,
+    },
+    /// With a row under each node of its floor. It takes twice the memory.
+    Tree {
         tree: Tree,
-        edited_row: Option<EditedRow>,
+        rows: usize,
     },
-    /// As small as can be.
-    Shed {
-        row_roots: Vec<Root>,
-        edited_row: Option<EditedRow>,
-    },
-}
-
-/// The one row that does not follow from the tokens and the rows before it.
-type EditedRow = (usize, Vec<i16>);
-
-impl Stage {
-    fn tree(&self) -> &Tree {
-        let Self::Stopped { tree, .. } = self else { panic!("{INCOMPLETE}") };
-        tree
-    }
 }
 
 impl Record {
-    pub fn new(model: Arc<Model>, run: Run, limit: usize, edit: Option<Edit>) -> Self {
-        let engine = Engine::new(model, Kernels::best(), 1);
-        let tampering = edit.map(|edit| Tampering { edit, effect: OnceCell::new() });
-        Self { engine, run, tampering, limit, stage: Stage::Running }
+    pub fn new(engine: &Engine, run: Run, limit: usize) -> Self {
+        Self { engine: engine.clone(), run, limit, hashed: Hashed::Rows { roots: Vec::new() } }
     }
 
-    pub fn model(&self) -> &Model {
+    fn model(&self) -> &Model {
         self.engine.model()
     }
 
-    pub fn edit(&self) -> Option<Edit> {
-        self.tampering.as_ref().map(|tampering| tampering.edit)
-    }
-
-    /// Runs one more batch, and says whether more is left.
-    pub fn advance(&mut self) -> bool {
-        if !self.has_stopped() {
-            self.run_batch();
+    /// Does one more batch toward having run and hashed so many `positions`, and says whether more is left.
+    pub fn advance(&mut self, positions: usize) -> bool {
+        let hashed = self.hashed_rows();
+        if hashed >= self.within_run(positions) {
+            return false;
         }
-        match mem::replace(&mut self.stage, Stage::Running) {
-            Stage::Running if self.has_stopped() => self.stop(&self.engine.clone()),
-            Stage::Shed { row_roots, edited_row } => {
-                self.stage = Stage::Stopped { tree: self.tree_over(row_roots), edited_row };
-            }
-            stage => self.stage = stage,
+        if self.run.cache_rows() < self.within_run(positions) {
+            self.engine.extend(&mut self.run, positions.min(self.limit));
         }
-        matches!(self.stage, Stage::Running)
+        let (written, wanted) = (self.run.cache_rows(), self.within_run(positions));
+        if written > hashed && written >= wanted.min(hashed + HASHED_TOGETHER) {
+            let roots = self.engine.row_roots(&mut self.run, hashed..written);
+            self.row_roots().extend(roots);
+        }
+        self.hashed_rows() < wanted
     }
 
-    /// Hashes the cache of a run that has stopped, on the threads of `engine`.
-    pub fn stop(&mut self, engine: &Engine) {
-        let (shape, rows) = (self.model().shape(), self.run.position());
-        let edited = self.edit().map(|edit| shape.node(edit.node).position).filter(|&at| at < rows);
-        let edited_row = edited.map(|position| (position, self.run.cache_row(position)));
-        let tree = self.tree_over(engine.row_roots(&self.run, 0..rows));
-        self.stage = Stage::Stopped { tree, edited_row };
-    }
-
-    /// Keeps only the tokens, and a root for each position.
-    pub fn shed(&mut self) {
-        self.stage = match mem::replace(&mut self.stage, Stage::Running) {
-            Stage::Stopped { tree, edited_row } => {
-                self.run.shed_cache(self.engine.model().shape());
-                Stage::Shed { row_roots: tree.into_floor(), edited_row }
-            }
-            stage => stage,
-        };
+    /// Runs and hashes so many `positions`, or all that there are, and makes the [tree](Self::tree).
+    pub fn reach(&mut self, positions: usize) {
+        while self.advance(positions) {}
+        if let Hashed::Rows { roots } = &mut self.hashed {
+            let (model, roots) = (self.engine.model(), std::mem::take(roots));
+            let (depth, rows) = (model.image().depths.cache, roots.len());
+            let tree = Tree::from_floor(roots, depth, model.cache_layout().row_depth());
+            self.hashed = Hashed::Tree { tree, rows };
+        }
     }
 
     /// Makes one more batch of the rows that `position` reads, and says whether there was any to make.
     pub fn recall(&mut self, position: usize) -> bool {
-        let (held, wanted) = (self.run.cache_rows(), position.min(self.run.position()));
-        let Stage::Stopped { edited_row, .. } = &self.stage else { panic!("{INCOMPLETE}") };
-        match edited_row.as_ref().filter(|(edited, _)| (held..wanted).contains(edited)) {
-            _ if held >= wanted => return false,
-            Some((edited, row)) if *edited == held => self.run.set_cache_row(held, row),
-            Some(&(edited, _)) => self.engine.refill(&mut self.run, edited),
-            None => self.engine.refill(&mut self.run, wanted),
+        let wanted = position.min(self.run.position());
+        let is_short = self.run.cache_rows() < wanted;
+        if is_short {
+            self.engine.extend(&mut self.run, wanted);
         }
-        true
+        is_short
     }
 
-    /// Shows `visit` the start of `position`, and the tree.
-    pub fn revisit<T>(&mut self, position: usize, visit: impl FnOnce(Position, &Tree) -> T) -> T {
-        while self.recall(position) {}
-        let Self { engine, run, tampering, stage, .. } = self;
-        run.revisit(position, |run| {
-            visit(Position::enter(engine, run, tampering.as_ref()), stage.tree())
-        })
+    /// Goes on from the `end` of a position, and forgets what came of that one and later ones.
+    pub fn resume(&mut self, end: Boundary) {
+        self.row_roots().truncate(end.position);
+        self.run.resume(end);
     }
 
+    /// Keeps only the tokens, and a root for each position.
+    pub fn shed(&mut self) {
+        self.run.shed();
+        self.row_roots().shrink_to_fit();
+    }
+
+    /// A tree over the rows that were last [reached](Self::reach).
     pub fn tree(&self) -> &Tree {
-        self.stage.tree()
+        let Hashed::Tree { tree, .. } = &self.hashed else { panic!("no rows have been reached") };
+        tree
     }
 
-    /// `node`, or the end of the run if that comes first: the memory is the same at both.
-    pub fn clamp(&self, node: NodeIndex) -> NodeIndex {
-        node.min(self.model().shape().first_node(self.run.position()))
+    /// Reaches the position of `node`. Returns the node, or the end of the run if that comes first: the
+    /// memory is the same at both.
+    pub fn reach_node(&mut self, node: NodeIndex) -> NodeIndex {
+        let shape = *self.model().shape();
+        let position = shape.node(node).position;
+        self.reach(position);
+        match self.within_run(position + 1) {
+            end if end <= position => shape.first_node(end),
+            _ => node,
+        }
     }
 
     /// The root of the memory at the start of each of `positions`.
@@ -157,36 +134,34 @@ impl Record {
         MemoryRoots::root_of_each(&parts.map(memory).collect::<Vec<_>>())
     }
 
-    pub fn bytes(&self) -> usize {
-        let (roots, edited_row) = match &self.stage {
-            Stage::Running => (0, &None),
-            Stage::Stopped { tree, edited_row } => (tree.bytes(), edited_row),
-            Stage::Shed { row_roots, edited_row } => (size_of_val(&**row_roots), edited_row),
-        };
-        let row = edited_row.as_ref().map_or(0, |(_, row)| size_of_val(&**row));
-        let effect = self.tampering.as_ref().and_then(|tampering| tampering.effect.get());
-        self.run.heap_bytes() + roots + row + effect.map_or(0, |leaves| size_of_val(&**leaves))
-    }
-
-    fn tree_over(&self, row_roots: Vec<Root>) -> Tree {
-        let (depths, cache) = (self.model().image().depths, self.model().cache_layout());
-        Tree::from_floor(row_roots, depths.cache, cache.row_depth())
-    }
-
-    /// A batch stops short of the edit's position, which is then taken node by node.
-    fn run_batch(&mut self) {
-        let (shape, position) = (self.engine.model().shape(), self.run.position());
-        let edited = self.edit().map(|edit| shape.node(edit.node).position);
-        match edited.filter(|&edited| edited >= position).unwrap_or(self.limit) - position {
-            0 => Position::enter(&self.engine, &mut self.run, self.tampering.as_ref())
-                .advance_to(shape.first_node(position + 1)),
-            left => {
-                self.engine.advance(&mut [&mut self.run], left.min(self.engine.batch_positions()))
-            }
+    pub fn hashed_rows(&self) -> usize {
+        match &self.hashed {
+            Hashed::Rows { roots } => roots.len(),
+            Hashed::Tree { rows, .. } => *rows,
         }
     }
 
-    fn has_stopped(&self) -> bool {
-        self.run.is_finished() || self.run.position() >= self.limit
+    pub fn bytes(&self) -> usize {
+        let roots = match &self.hashed {
+            Hashed::Rows { roots } => roots.capacity() * size_of::<Root>(),
+            Hashed::Tree { tree, .. } => tree.bytes(),
+        };
+        self.run.heap_bytes() + roots
+    }
+
+    /// So many `positions`, or fewer if the run is known to stop sooner.
+    fn within_run(&self, positions: usize) -> usize {
+        let end = if self.run.is_finished() { self.run.position() } else { self.limit };
+        positions.min(end)
+    }
+
+    fn row_roots(&mut self) -> &mut Vec<Root> {
+        let empty = Hashed::Rows { roots: Vec::new() };
+        self.hashed = match std::mem::replace(&mut self.hashed, empty) {
+            Hashed::Tree { tree, .. } => Hashed::Rows { roots: tree.into_floor() },
+            rows => rows,
+        };
+        let Hashed::Rows { roots } = &mut self.hashed else { unreachable!("just made") };
+        roots
     }
 }

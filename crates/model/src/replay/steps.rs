@@ -1,13 +1,15 @@
 //! Phase two of a game: the machine between the steps of one node.
 
-use std::ops::Range;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 
-use tollgate_merkle::{Root, Tree};
-use tollgate_vm::{Machine, NodeIndex, Prover, Rom, StepIndex};
+use bytemuck::cast_slice;
+use tollgate_merkle::{LEAF_BYTES, Leaf, Root, leaf_at};
+use tollgate_vm::{Machine, NodeIndex, Past, Prover, Ram, Rom, StepIndex};
 
+use super::Replay;
 use super::record::Record;
-use super::{Edit, Replay};
-use crate::{Model, Run};
+use crate::Op;
 
 /// The machine before a step.
 pub struct Checkpoint {
@@ -16,7 +18,65 @@ pub struct Checkpoint {
     pub prover: Prover,
 }
 
+/// One layer's part of the rows before a position: all that a node reads of them. It is on the host,
+/// whichever backend has the cache.
+#[derive(Default)]
+pub struct Earlier {
+    /// The node that it is for.
+    node: Option<NodeIndex>,
+    /// Where a part begins within its row, and its length, in leaves.
+    first_leaf: usize,
+    leaves: usize,
+    parts: Vec<i16>,
+}
+
+impl Earlier {
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.parts[..])
+    }
+}
+
+impl Past for Earlier {
+    fn leaf(&self, row: usize, index: usize) -> Leaf {
+        match index.checked_sub(self.first_leaf).filter(|&within| within < self.leaves) {
+            Some(within) => leaf_at(cast_slice(&self.parts), row * self.leaves + within),
+            None => [0; LEAF_BYTES],
+        }
+    }
+}
+
+/// A proof's path hashes the whole row around a leaf. This has the rows that it has been given, and notes
+/// those that it lacks.
+struct WholeRows<'a> {
+    earlier: &'a dyn Past,
+    rows: &'a RefCell<BTreeMap<usize, Vec<i16>>>,
+}
+
+impl Past for WholeRows<'_> {
+    fn leaf(&self, row: usize, index: usize) -> Leaf {
+        match &self.rows.borrow_mut().entry(row).or_default()[..] {
+            [] => self.earlier.leaf(row, index),
+            whole => leaf_at(cast_slice(whole), index),
+        }
+    }
+}
+
 impl Replay {
+    /// Runs one more batch of what the roots between the steps of `node` need, and says whether more may
+    /// be left.
+    pub fn prepare_steps(&mut self, node: NodeIndex) -> bool {
+        let position = self.model().shape().node(node).position;
+        let has_machine = self.has_focus(position) || self.checkpoint_for(node, u32::MAX);
+        let has_past = self.layer_read_by(node).is_none() || self.earlier.node == Some(node);
+        self.record.advance(position) || !(has_machine && has_past) && self.recall(position)
+    }
+
+    /// The same, for the proof of any of its steps.
+    pub fn prepare_proof(&mut self, node: NodeIndex) -> bool {
+        let position = self.model().shape().node(node).position;
+        self.prepare_steps(node) || self.layer_read_by(node).is_some() && self.recall(position)
+    }
+
     /// The root of the machine before each of `steps` of `node`. Past its halt it stays halted.
     ///
     /// # Panics
@@ -29,92 +89,85 @@ impl Replay {
             [only] => only.0,
             [first, second, ..] => first.0.saturating_sub(second.0 - first.0).saturating_sub(1),
         };
-        self.complete();
-        let from = self.resume(node, at);
-        let (stepper, mut prover) = (&self.record.stepper(node), from.prover);
-        stepper.run(&mut prover, from.step..at);
-        self.checkpoint = Some(Checkpoint { node, step: at, prover: prover.clone() });
+        let checkpoint = self.machine_before(node, at);
+        let mut prover = self.checkpoint.insert(checkpoint).prover.clone();
+        let rom = self.rom(node);
         let legs = steps.iter().map(|step| {
-            let leg = std::mem::replace(&mut at, step.0)..step.0;
-            move |prover: &mut Prover| stepper.run(prover, leg)
+            let leg = step.0 - std::mem::replace(&mut at, step.0);
+            move |prover: &mut Prover| _ = prover.run(rom, leg)
         });
-        prover.roots_after(stepper.rom(), legs)
+        prover.roots_after(rom, legs)
     }
 
     /// The proof of `step` of `node`, from the root before it.
     pub fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
-        self.complete();
-        let Checkpoint { step: from, mut prover, .. } = self.resume(node, step.0);
-        let stepper = self.record.stepper(node);
-        stepper.run(&mut prover, from..step.0);
-        prover.prove(stepper.rom(), self.record.model().weights().tree())
+        let checkpoint = self.machine_before(node, step.0);
+        let proof = self.prove_next(node, &checkpoint.prover);
+        self.checkpoint = Some(checkpoint);
+        proof
     }
 
-    /// A machine on its way to `step` of `node`.
-    fn resume(&mut self, node: NodeIndex, step: u32) -> Checkpoint {
-        let at_hand = self.checkpoint.take().filter(|at| at.node == node && at.step <= step);
-        at_hand.unwrap_or_else(|| {
-            let boundary = self.record.clamp(node);
-            let position = self.record.model().shape().node(boundary).position;
-            let ram = self.record.revisit(position, |mut inside, _| {
-                inside.advance_to(boundary);
-                inside.ram()
+    /// The proof of the next step of `prover`, which is somewhere in `node`.
+    pub fn prove_next(&mut self, node: NodeIndex, prover: &Prover) -> Vec<u8> {
+        let (model, rows) = (self.record.engine.model().clone(), RefCell::default());
+        loop {
+            let rom = self.rom(node);
+            let past = &WholeRows { earlier: rom.past, rows: &rows };
+            let proof = prover.clone().prove(Rom { past, ..rom }, model.weights().tree());
+            let mut rows = rows.borrow_mut();
+            let Some((&row, lacking)) = rows.iter_mut().find(|(_, row)| row.is_empty()) else {
+                return proof;
+            };
+            let Record { engine, run, .. } = &mut self.record;
+            *lacking = engine.read(run, row..row + 1, 0..model.shape().layers);
+        }
+    }
+
+    /// All that the steps of `node` can read but not change.
+    pub fn rom(&mut self, node: NodeIndex) -> Rom<'_> {
+        let boundary = self.record.reach_node(node);
+        let rows = self.model().shape().node(boundary).position;
+        if self.earlier.node != Some(node) {
+            let leaves = self.model().cache_layout().layer_bytes / LEAF_BYTES;
+            self.earlier = self.layer_read_by(node).map_or_else(Earlier::default, |layer| {
+                let parts =
+                    self.record.engine.read(&mut self.record.run, 0..rows, layer..layer + 1);
+                Earlier { node: Some(node), first_leaf: layer * leaves, leaves, parts }
+            });
+        }
+        let model = self.model();
+        Rom {
+            image: model.image(),
+            program: model.program(),
+            weights: model.weights().bytes().as_chunks().0,
+            cache_tree: self.record.tree(),
+            rows,
+            past: &self.earlier,
+        }
+    }
+
+    /// The layer that `node` reads of the earlier rows, if it reads any.
+    fn layer_read_by(&self, node: NodeIndex) -> Option<usize> {
+        let op = self.model().weights().op(node);
+        op.cache_layer().filter(|_| !matches!(op, Op::Rotate { .. }))
+    }
+
+    fn checkpoint_for(&self, node: NodeIndex, step: u32) -> bool {
+        self.checkpoint.as_ref().is_some_and(|at| at.node == node && at.step <= step)
+    }
+
+    /// The machine before `step` of `node`. It uses the checkpoint up.
+    fn machine_before(&mut self, node: NodeIndex, step: u32) -> Checkpoint {
+        let is_at_hand = self.checkpoint_for(node, step);
+        let from = self.checkpoint.take().filter(|_| is_at_hand).unwrap_or_else(|| {
+            let (boundary, mut ram) = (self.record.reach_node(node), Ram::default());
+            self.walk(self.model().shape().node(boundary).position, &[boundary], |record, at| {
+                at.write(record.engine.model(), &record.run, &mut ram);
             });
             Checkpoint { node, step: 0, prover: Prover { machine: Machine::entering(node), ram } }
-        })
-    }
-}
-
-impl Record {
-    fn stepper(&self, node: NodeIndex) -> Stepper<'_> {
-        let edit =
-            self.edit().filter(|edit| edit.node == node && self.clamp(NodeIndex(u32::MAX)) > node);
-        Stepper::new(self.model(), &self.run, self.tree(), node, edit)
-    }
-}
-
-/// What the steps of one node read, and the edit if it is in that node.
-pub struct Stepper<'a> {
-    model: &'a Model,
-    run: &'a Run,
-    rows: usize,
-    cache_tree: &'a Tree,
-    edit: Option<Edit>,
-}
-
-impl<'a> Stepper<'a> {
-    pub fn new(
-        model: &'a Model,
-        run: &'a Run,
-        cache_tree: &'a Tree,
-        node: NodeIndex,
-        edit: Option<Edit>,
-    ) -> Self {
-        let rows = model.shape().node(node).position.min(run.position());
-        Self { model, run, rows, cache_tree, edit }
-    }
-
-    /// Takes `prover` through `steps`, and makes the edit if it falls among them.
-    pub fn run(&self, prover: &mut Prover, steps: Range<u32>) {
-        let mut left = steps.end - steps.start;
-        let is_due = |edit: &Edit| edit.step.0 >= steps.start && prover.machine != Machine::HALTED;
-        if let Some(edit) = self.edit.filter(is_due) {
-            left -= prover.run(self.rom(), left.min((edit.step.0 - steps.start).saturating_add(1)));
-            if edit.step.0 < steps.end || prover.machine == Machine::HALTED {
-                edit.apply(self.model, self.run.prompt().len(), &mut prover.ram);
-            }
-        }
-        prover.run(self.rom(), left);
-    }
-
-    fn rom(&self) -> Rom<'_> {
-        Rom {
-            image: self.model.image(),
-            program: self.model.program(),
-            weights: self.model.weights().bytes().as_chunks().0,
-            cache_tree: self.cache_tree,
-            rows: self.rows,
-            past: self.run.past(),
-        }
+        });
+        let mut prover = from.prover;
+        prover.run(self.rom(node), step - from.step);
+        Checkpoint { node, step, prover }
     }
 }

@@ -16,6 +16,7 @@ use tollgate_vm::{Graph, Program, Routine, Segment, Value};
 use self::fixed::Fixed;
 use crate::spec::graph::NodeKind;
 use crate::spec::layout::{CacheLayout, ScratchLayout, WeightLayout};
+use crate::spec::ops::{Op, Target};
 use crate::spec::shape::Shape;
 
 /// The program for `shape`, and the steps that each of its nodes may take.
@@ -49,25 +50,22 @@ struct Author<'r> {
 
 impl<'r> Author<'r> {
     fn node(&self, kind: NodeKind) {
-        let (layer, scratch) = (&self.weights.layers[0], self.scratch);
         if kind.serves_sampling() {
             self.halt_within_prompt();
         }
-        match kind {
-            NodeKind::Embed => self.embed(),
-            NodeKind::AttentionNorm => self.normalise(&layer.attention_norm),
-            NodeKind::Qkv => self.project(&layer.qkv, &scratch.product),
-            NodeKind::Rotate => self.rotate(),
-            NodeKind::Attend => self.attend(),
-            NodeKind::AttentionOutput => self.project_into_residual(&layer.attention_output),
-            NodeKind::FeedNorm => self.normalise(&layer.feed_norm),
-            NodeKind::GateUp => self.project(&layer.gate_up, &scratch.product),
-            NodeKind::Activate => self.activate(),
-            NodeKind::Down => self.project_into_residual(&layer.down),
-            NodeKind::OutputNorm => self.normalise(&self.weights.output_norm),
-            NodeKind::Logits => self.project(&self.weights.output, &scratch.logits),
-            NodeKind::Sample => self.sample(),
-            NodeKind::Finish => self.finish(),
+        match kind.op(self.weights, 0) {
+            Op::Embed(matrix) => self.embed(&matrix),
+            Op::Normalise { gains } => self.normalise(&gains),
+            Op::Project { matrix, into } => match into {
+                Target::Product => self.project(&matrix, &self.scratch.product),
+                Target::Residual => self.project_into_residual(&matrix),
+                Target::Logits => self.project(&matrix, &self.scratch.logits),
+            },
+            Op::Rotate { .. } => self.rotate(),
+            Op::Attend { .. } => self.attend(),
+            Op::Activate => self.activate(),
+            Op::Sample => self.sample(),
+            Op::Finish => self.finish(),
         }
     }
 

@@ -8,7 +8,7 @@ use tollgate_vm::{Header, LANES, MAX_STOP_TOKENS, Op, Segment, Token, Value};
 use super::Author;
 use super::fixed::Shift;
 use crate::spec::fixed::{ACTIVATION_BITS, EXPONENT_BITS, SCALE_BITS};
-use crate::spec::layout::PANEL_ROWS;
+use crate::spec::layout::{MatrixLayout, PANEL_ROWS};
 use crate::spec::sampling::{CUTOFF_BITS, RATE_AT_UNIT_TEMPERATURE, SPLITMIX};
 
 impl<'r> Author<'r> {
@@ -17,8 +17,8 @@ impl<'r> Author<'r> {
         self.code.halt_if((self.code.position() + 1).is_below(prompt_len));
     }
 
-    pub(super) fn embed(&self) {
-        let (position, matrix) = (self.code.position(), &self.weights.embedding);
+    pub(super) fn embed(&self, matrix: &MatrixLayout) {
+        let position = self.code.position();
         let prompt_len = self.header(offset_of!(Header, prompt_len));
         let token = self.token_at(Segment::Prompt, &position);
         self.code.when(position.is_at_least(&prompt_len), || {

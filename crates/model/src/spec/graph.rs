@@ -6,7 +6,7 @@ use tollgate_vm::NodeIndex;
 
 use super::shape::Shape;
 
-/// What a node does. [`reference`](super::reference) defines each.
+/// A node's part in the model. [`Self::op`] says what it does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum NodeKind {
     /// Looks up the position's token.

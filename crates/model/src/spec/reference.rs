@@ -3,9 +3,9 @@
 use tollgate_vm::NodeIndex;
 
 use super::fixed::{self, ACTIVATION_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS};
-use super::graph::{Node, NodeKind};
 use super::layout::ScratchLayout;
 use super::memory::{Memory, Scratch};
+use super::ops::{Op, Target};
 use super::sampling;
 use super::shape::Shape;
 use super::tables::Tables;
@@ -18,31 +18,26 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
     }
     let shape = weights.shape();
     let node = shape.node(index);
-    let layer = weights.layer(node.layer);
     let token = memory.token(node.position);
     let samples = node.position + 1 >= memory.prompt.len();
     let Memory { task, output, finished, cache, scratch, .. } = memory;
     cache.resize(node.position + 1, vec![0; shape.layers * 2 * shape.kv_width()]);
 
-    match node.kind {
-        NodeKind::Embed => embed(weights.embedding(), shape.embedding_row(token), scratch),
-        NodeKind::AttentionNorm => normalise(shape, layer.attention_norm, scratch),
-        NodeKind::Qkv => project(layer.qkv, scratch),
-        NodeKind::Rotate => rotate(weights, node, scratch, &mut cache[node.position]),
-        NodeKind::Attend => attend(shape, node.layer, cache, scratch),
-        NodeKind::AttentionOutput => project_into_residual(layer.attention_output, scratch),
-        NodeKind::FeedNorm => normalise(shape, layer.feed_norm, scratch),
-        NodeKind::GateUp => project(layer.gate_up, scratch),
-        NodeKind::Activate => activate(shape, scratch),
-        NodeKind::Down => project_into_residual(layer.down, scratch),
-        NodeKind::OutputNorm | NodeKind::Logits | NodeKind::Sample if !samples => {}
-        NodeKind::OutputNorm => normalise(shape, weights.output_norm(), scratch),
-        NodeKind::Logits => scratch.logits = product(weights.output(), scratch),
-        NodeKind::Sample => {
+    match weights.op(index) {
+        _ if node.kind.serves_sampling() && !samples => {}
+        Op::Embed(matrix) => embed(weights.matrix(matrix), shape.embedding_row(token), scratch),
+        Op::Normalise { gains } => normalise(shape, weights.numbers(gains), scratch),
+        Op::Project { matrix, into } => project(weights.matrix(matrix), *into, scratch),
+        Op::Rotate { layer } => {
+            rotate(weights, node.position, *layer, scratch, &mut cache[node.position]);
+        }
+        Op::Attend { layer } => attend(shape, *layer, cache, scratch),
+        Op::Activate => activate(shape, scratch),
+        Op::Sample => {
             let logits = &scratch.logits[..shape.vocabulary];
             output.push(sampling::sample(Tables::get(), logits, &task.sampling, output.len()));
         }
-        NodeKind::Finish => {
+        Op::Finish => {
             *finished = sampling::is_complete(task, output);
             *scratch = Scratch::zero(&ScratchLayout::new(shape));
         }
@@ -82,14 +77,13 @@ fn product(matrix: Matrix, scratch: &Scratch) -> Vec<i32> {
     (0..matrix.rows()).map(row).collect()
 }
 
-fn project(matrix: Matrix, scratch: &mut Scratch) {
-    let product = product(matrix, scratch);
-    scratch.product[..product.len()].copy_from_slice(&product);
-}
-
-fn project_into_residual(matrix: Matrix, scratch: &mut Scratch) {
-    for (i, change) in product(matrix, scratch).into_iter().enumerate() {
-        scratch.residual[i] = scratch.residual[i].saturating_add(change);
+fn project(matrix: Matrix, into: Target, scratch: &mut Scratch) {
+    for (i, result) in product(matrix, scratch).into_iter().enumerate() {
+        match into {
+            Target::Product => scratch.product[i] = result,
+            Target::Residual => scratch.residual[i] = scratch.residual[i].saturating_add(result),
+            Target::Logits => scratch.logits[i] = result,
+        }
     }
 }
 
@@ -101,21 +95,27 @@ fn normalise(shape: &Shape, gains: &[i32], scratch: &mut Scratch) {
     set_input(&(0..gains.len()).map(normalised).collect::<Vec<_>>(), scratch);
 }
 
-fn rotate(weights: &Weights, node: Node, scratch: &mut Scratch, row: &mut [i16]) {
+fn rotate(
+    weights: &Weights,
+    position: usize,
+    layer: usize,
+    scratch: &mut Scratch,
+    row: &mut [i16],
+) {
     let shape = weights.shape();
     let (head, kv_width) = (shape.padded_head(), shape.kv_width());
     let rotate_heads = |from: &[i32], to: &mut [i16], bits| {
         for (from, to) in from.chunks(head).zip(to.chunks_mut(head)) {
             for (i, &frequency) in weights.frequencies().iter().enumerate() {
                 let (j, rotation) =
-                    (i + head / 2, fixed::rotation(Tables::get(), node.position, frequency));
+                    (i + head / 2, fixed::rotation(Tables::get(), position, frequency));
                 (to[i], to[j]) = fixed::rotate((from[i], from[j]), rotation, bits);
             }
         }
     };
     let (queries, rest) = scratch.product.split_at(shape.query_width());
     let (keys, values) = rest.split_at(kv_width);
-    let (cached_keys, rest) = row[node.layer * 2 * kv_width..].split_at_mut(kv_width);
+    let (cached_keys, rest) = row[layer * 2 * kv_width..].split_at_mut(kv_width);
     rotate_heads(queries, &mut scratch.query, QUERY_BITS);
     rotate_heads(keys, cached_keys, KEY_BITS);
     for (cached, &value) in rest[..kv_width].iter_mut().zip(values) {

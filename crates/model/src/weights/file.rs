@@ -16,6 +16,7 @@ use tollgate_merkle::{LEAF_BYTES, Root, Tree, depth_for};
 use super::Weights;
 use super::import::{Importer, Source};
 use crate::spec::layout::WeightLayout;
+use crate::spec::ops::Op;
 use crate::spec::shape::{Shape, ShapeError};
 use crate::spec::tables::{Rope, Tables};
 
@@ -84,7 +85,7 @@ impl Weights {
         on_threads(1, || importer.write_all(rope))??;
         let map = map.make_read_only().map_err(ImportError::from)?;
         let tree = Tree::new(&map, depth_for(layout.bytes), FLOOR);
-        Ok(Self { shape, layout, map, tree })
+        Ok(Self { ops: Op::list(&shape, &layout), shape, layout, map, tree })
     }
 
     /// A copy in memory with some bytes changed, as a cheater might run.
@@ -94,7 +95,13 @@ impl Weights {
         alter(&mut map);
         let map = map.make_read_only()?;
         let tree = Tree::from_floor(hash(&map).0, self.tree.depth(), FLOOR);
-        Ok(Self { shape: self.shape, layout: self.layout.clone(), map, tree })
+        Ok(Self {
+            shape: self.shape,
+            layout: self.layout.clone(),
+            ops: self.ops.clone(),
+            map,
+            tree,
+        })
     }
 
     /// Maps a file that [`Self::import`] wrote. It trusts the weights to be those under the stored
@@ -116,7 +123,7 @@ impl Weights {
         if tree.root() != stored[nodes] || map[layout.tables.clone()] != *bytes_of(Tables::get()) {
             return Err(ImportError::Damaged);
         }
-        Ok(Self { shape, layout, map, tree })
+        Ok(Self { ops: Op::list(&shape, &layout), shape, layout, map, tree })
     }
 
     /// Hashes every weight against the root. One bit that has rotted on disk would make every

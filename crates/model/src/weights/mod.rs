@@ -9,16 +9,19 @@ use std::ops::Range;
 use bytemuck::{Pod, cast_slice};
 use memmap2::Mmap;
 use tollgate_merkle::{Root, Tree};
+use tollgate_vm::NodeIndex;
 
 pub use self::file::{FORMAT, ImportError};
 pub use self::import::{LayerTensor, Source, Tensor};
 use crate::spec::layout::{MatrixLayout, WeightLayout, panel_index};
+use crate::spec::ops::Op;
 use crate::spec::shape::Shape;
 
 /// The weights segment, mapped into memory. The kernels and the VM read the same bytes.
 pub struct Weights {
     shape: Shape,
     layout: WeightLayout,
+    ops: Vec<Op>,
     map: Mmap,
     tree: Tree,
 }
@@ -76,6 +79,16 @@ impl Weights {
         &self.layout
     }
 
+    /// What each of a position's nodes does, in order.
+    pub fn ops(&self) -> &[Op] {
+        &self.ops
+    }
+
+    /// What the node does that runs from boundary `index` to the next.
+    pub fn op(&self, index: NodeIndex) -> &Op {
+        &self.ops[index.0 as usize % self.ops.len()]
+    }
+
     /// The segment, less the zeros that fill its tree.
     pub fn bytes(&self) -> &[u8] {
         &self.map[..self.layout.bytes]
@@ -124,11 +137,13 @@ impl Weights {
         self.matrix(&self.layout.output)
     }
 
-    fn numbers<T: Pod>(&self, region: &Range<usize>) -> &[T] {
+    /// The numbers in a `region` of the layout.
+    pub fn numbers<T: Pod>(&self, region: &Range<usize>) -> &[T] {
         cast_slice(&self.map[region.clone()])
     }
 
-    fn matrix(&self, layout: &MatrixLayout) -> Matrix<'_> {
+    /// One of the layout's matrices.
+    pub fn matrix(&self, layout: &MatrixLayout) -> Matrix<'_> {
         let (scales, panels) = (self.numbers(&layout.scales), self.numbers(&layout.panels));
         Matrix { columns: layout.columns, scales, panels }
     }

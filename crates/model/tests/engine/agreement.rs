@@ -6,10 +6,12 @@ use proptest::prelude::*;
 use tollgate_merkle::root_of;
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
-use tollgate_model::{Engine, Kernels, Memory, Model, Run, Scratch};
+use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch};
 use tollgate_vm::{NodeIndex, Sampling};
 
-use crate::cases::{self, by_reference, finished, hostile_bytes, prompt, recipes, samplings, task};
+use crate::cases::{
+    self, boundary, by_reference, finished, hostile_bytes, prompt, recipes, rows, samplings, task,
+};
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
@@ -31,10 +33,10 @@ proptest! {
             reference::apply(model.weights(), &mut after, index);
 
             for kernels in Kernels::available() {
-                let mut run = Run::from_memory(&shape, &before, index);
-                let mut scratch = before.scratch.clone();
-                Engine::new(model.clone(), kernels, 1).apply(&mut run, &mut scratch, index);
-                prop_assert!(run.to_memory(scratch) == after, "{kernels}: {}", shape.node(index));
+                let mut at = boundary(&model, &before, index);
+                Engine::new(model.clone(), kernels, 1).apply(&mut Run::from_memory(&before, position), &mut at);
+                let expected = Boundary { next: at.next, ..boundary(&model, &after, index) };
+                prop_assert!(at == expected, "{kernels}: {}", shape.node(index));
             }
         }
     }
@@ -63,8 +65,8 @@ proptest! {
             while !runs.iter().all(Run::is_finished) {
                 engine.advance(&mut runs.iter_mut().collect::<Vec<_>>(), max_positions);
             }
-            for (run, memory) in runs.iter().zip(&expected) {
-                prop_assert!(run.to_memory(memory.scratch.clone()) == *memory, "{kernels}");
+            for (run, memory) in runs.iter_mut().zip(&expected) {
+                prop_assert!(run.output() == memory.output && rows(&engine, run) == memory.cache, "{kernels}");
                 prop_assert_eq!(engine.commit(run).cache_root, cache_root(&model, memory));
             }
         }
@@ -83,14 +85,15 @@ fn tiny_agrees_with_the_reference_after_every_node() {
     let model = Arc::new(Model::tiny());
     let (engine, shape, tokens) = (cases::engine(&model), model.shape(), prompt(1, 30, 256));
     let task = task(&tokens, Sampling { temperature_q16: 50_000, top_p_q16: 60_000, seed: 7 }, 8);
-    let whole = finished(&engine, &task, &tokens);
-    let mut run = Run::new(&model, task.clone(), tokens.clone()).unwrap();
-    let mut scratch = Scratch::zero(model.scratch_layout());
+    let mut run = finished(&engine, &task, &tokens);
     let mut memory = Memory::start(shape, task, tokens);
-    for index in (0..shape.first_node(whole.position() + 2).0).map(NodeIndex) {
-        assert!(run.to_memory(scratch.clone()) == memory, "before {}", shape.node(index));
-        engine.apply(&mut run, &mut scratch, index);
-        reference::apply(model.weights(), &mut memory, index);
+    for position in 0..=run.position() {
+        let mut at = Boundary::start(&model, &run, position);
+        for index in (at.next.0..shape.first_node(position + 1).0).map(NodeIndex) {
+            assert!(at == boundary(&model, &memory, index), "before {}", shape.node(index));
+            engine.apply(&mut run, &mut at);
+            reference::apply(model.weights(), &mut memory, index);
+        }
     }
-    assert!(whole.to_memory(Scratch::zero(model.scratch_layout())) == memory);
+    assert!(run.output() == memory.output && rows(&engine, &mut run) == memory.cache);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
-use tollgate_model::{Engine, ImportError, Kernels, Memory, Model, Rope, Run};
+use tollgate_model::{Boundary, Engine, ImportError, Kernels, Memory, Model, Rope, Run};
 use tollgate_model::{Shape, Source, Tensor, Weights};
 use tollgate_vm::{NodeIndex, Sampling, Task, Token, tokens_root};
 
@@ -36,6 +36,26 @@ pub fn by_reference(model: &Model, task: &Task, prompt: &[Token]) -> Memory {
         reference::apply(model.weights(), &mut memory, indexes.next().unwrap());
     }
     memory
+}
+
+/// The rows of the positions that `run` has done.
+pub fn rows(engine: &Engine, run: &mut Run) -> Vec<Vec<i16>> {
+    let layers = engine.model().shape().layers;
+    (0..run.position()).map(|row| engine.read(run, row..row + 1, 0..layers)).collect()
+}
+
+/// What `memory` holds of the position of `node`.
+pub fn boundary(model: &Model, memory: &Memory, node: NodeIndex) -> Boundary {
+    let position = model.shape().node(node).position;
+    let zeros = || vec![0; model.cache_layout().row_bytes / 2];
+    Boundary {
+        position,
+        next: node,
+        output: memory.output.clone(),
+        finished: memory.finished,
+        row: memory.cache.get(position).cloned().unwrap_or_else(zeros),
+        scratch: memory.scratch.clone(),
+    }
 }
 
 /// Each row has its own size, from nothing to far beyond what the formats hold, and some rows are

@@ -64,7 +64,7 @@ proptest! {
         // True for a while, and then zeros: it may end before the true run does, or after.
         let mut claimed = run.output()[..right.index(run.output().len() + 1)].to_vec();
         claimed.resize(claimed_len.map_or(room, |len| 1 + len.index(room)), 0);
-        let mut replay = Replay::new(model.clone(), &task, &tokens, &claimed).unwrap();
+        let mut replay = Replay::new(&engine(&model), &task, &tokens, &claimed).unwrap();
         prop_assert_eq!(replay.node_roots(&[NodeIndex(0)]), [model.image().start_root(&task)]);
         let is_long_enough = claimed.len() >= run.output().len();
         prop_assert_eq!(replay.root() == engine(&model).commit(&run).root, is_long_enough);

@@ -7,32 +7,36 @@ use std::time::{Duration, Instant};
 use bytemuck::cast_slice;
 use proptest::prelude::*;
 use tollgate_catalog::Catalog;
-use tollgate_merkle::{LEAF_BYTES, Tree, root_of};
+use tollgate_merkle::{LEAF_BYTES, Leaf, Tree, leaf_at, root_of};
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
-use tollgate_model::{Engine, Kernels, Memory, Model, Run, Scratch};
+use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch};
 use tollgate_vm::{
-    Header, MAX_PROOF_BYTES, Machine, NodeIndex, Prover, Ram, Rom, Sampling, Segment, describe_step,
+    MAX_PROOF_BYTES, Machine, NodeIndex, Prover, Ram, Rom, Sampling, Segment, describe_step,
 };
 
-use crate::cases::{finished, hostile_bytes, prompt, recipes, samplings, task};
+use crate::cases::{boundary, finished, hostile_bytes, prompt, recipes, rows, samplings, task};
 
 /// Takes every branch of the sampler.
 const NUCLEUS: Sampling = Sampling { temperature_q16: 50_000, top_p_q16: 60_000, seed: 7 };
 
-/// The cache before one position, as the VM reads it. The tree is over whole rows, so a proof
-/// holds the engine's leaves to those.
+/// The cache before one position, as the VM reads it.
 struct Past {
-    run: Run,
-    rows: usize,
+    rows: Vec<Vec<i16>>,
     tree: Tree,
 }
 
+impl tollgate_vm::Past for Past {
+    fn leaf(&self, row: usize, index: usize) -> Leaf {
+        leaf_at(cast_slice(&self.rows[row]), index)
+    }
+}
+
 impl Past {
-    fn new(model: &Model, run: Run, rows: usize) -> Self {
+    fn new(model: &Model, rows: Vec<Vec<i16>>) -> Self {
         let (depth, row_depth) = (model.image().depths.cache, model.cache_layout().row_depth());
-        let root = |row| root_of(cast_slice(&run.cache_row(row)), row_depth);
-        Self { tree: Tree::from_floor((0..rows).map(root).collect(), depth, row_depth), run, rows }
+        let roots = rows.iter().map(|row| root_of(cast_slice(row), row_depth));
+        Self { tree: Tree::from_floor(roots.collect(), depth, row_depth), rows }
     }
 
     fn rom<'a>(&'a self, model: &'a Model) -> Rom<'a> {
@@ -40,23 +44,16 @@ impl Past {
             image: model.image(),
             program: model.program(),
             weights: model.weights().bytes().as_chunks().0,
-            rows: self.rows,
-            past: self.run.past(),
+            rows: self.rows.len(),
+            past: self,
             cache_tree: &self.tree,
         }
     }
 }
 
-fn ram(model: &Model, run: &Run, scratch: &Scratch, position: usize) -> Ram {
-    let (mut ram, mut header) = (Ram::default(), Header::new(run.task()));
-    (header.output_len, header.finished) = (run.output().len() as u32, run.is_finished().into());
-    ram.set(Segment::Prompt, cast_slice(run.prompt()));
-    ram.set(Segment::Header, &header.to_leaf());
-    ram.set(Segment::Output, cast_slice(run.output()));
-    ram.set(Segment::Scratch, &scratch.to_bytes(model.scratch_layout()));
-    if position < run.cache_rows() {
-        ram.set(Segment::Cache, cast_slice(&run.cache_row(position)));
-    }
+fn ram(model: &Model, run: &Run, at: &Boundary) -> Ram {
+    let mut ram = Ram::default();
+    at.write(model, run, &mut ram);
     ram
 }
 
@@ -111,16 +108,19 @@ impl Census {
 /// With a census, the first node of each kind is proved too.
 fn compare_position(engine: &Engine, run: &mut Run, mut census: Option<&mut Census>) {
     let (model, position) = (engine.model(), run.position());
-    let past = Past::new(model, run.clone(), position);
-    let (shape, mut scratch) = (model.shape(), Scratch::zero(model.scratch_layout()));
+    let past = Past::new(model, rows(engine, run));
+    let (shape, mut at) = (model.shape(), Boundary::start(model, run, position));
     let mut kinds = HashSet::new();
-    for node in (shape.first_node(position).0..shape.first_node(position + 1).0).map(NodeIndex) {
-        let before = ram(model, run, &scratch, position);
+    for node in (at.next.0..shape.first_node(position + 1).0).map(NodeIndex) {
+        let before = ram(model, run, &at);
         if let Some(census) = census.as_mut().filter(|_| kinds.insert(shape.node(node).kind)) {
             census.take(model, &past, node, before.clone());
         }
-        engine.apply(run, &mut scratch, node);
-        assert_routine_leaves(model, &past, node, before, &ram(model, run, &scratch, position));
+        engine.apply(run, &mut at);
+        assert_routine_leaves(model, &past, node, before, &ram(model, run, &at));
+    }
+    if !run.is_finished() {
+        run.resume(at);
     }
 }
 
@@ -136,7 +136,7 @@ fn compare_and_prove_at_full_context(model: Model) {
         words.map(|word| random(row as u64, word) as i16 >> 6).collect()
     };
     memory.cache = (0..position).map(row).collect();
-    let mut run = Run::from_memory(&shape, &memory, shape.first_node(position));
+    let mut run = Run::from_memory(&memory, position);
     drop(memory);
 
     let mut census = Census::default();
@@ -156,7 +156,7 @@ fn compare_whole_run(model: Model, tokens: &[u32], max_tokens: u32) {
     }
     // And one more position, whose nodes must do nothing.
     compare_position(&engine, &mut run, None);
-    assert!(run == finished(&engine, &task, tokens));
+    assert_eq!(engine.commit(&run), engine.commit(&finished(&engine, &task, tokens)));
 }
 
 fn built_in(name: &str) -> Model {
@@ -212,7 +212,7 @@ proptest! {
         (before.output, before.task.stop) = (output, stop);
         let row = |row| hostile_bytes(random(seed, row), model.cache_layout().row_bytes);
         before.cache = (0..=position as u64).map(|at| cast_slice(&row(at)).to_vec()).collect();
-        let past = Past::new(&model, Run::from_memory(&shape, &before, shape.first_node(position)), position);
+        let (past, run) = (Past::new(&model, before.cache[..position].to_vec()), Run::from_memory(&before, position));
 
         for node in (shape.first_node(position).0..shape.first_node(position + 1).0).map(NodeIndex) {
             let (layout, seed) = (model.scratch_layout(), random(seed, node.0.into()));
@@ -220,7 +220,7 @@ proptest! {
             let mut after = before.clone();
             reference::apply(model.weights(), &mut after, node);
             let [before, after] = [&before, &after].map(|memory| {
-                ram(&model, &Run::from_memory(&shape, memory, node), &memory.scratch, position)
+                ram(&model, &run, &boundary(&model, memory, node))
             });
             assert_routine_leaves(&model, &past, node, before, &after);
         }

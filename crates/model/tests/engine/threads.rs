@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollgate_model::{Engine, Kernels, Model, Run, Shape, Weights};
+use tollgate_model::{Commitment, Engine, Kernels, Model, Run, Shape, Weights};
 use tollgate_vm::Sampling;
 
 use crate::cases::{self, Recipe, prompt, task};
@@ -22,7 +22,7 @@ const SHAPE: Shape = Shape {
 };
 
 /// Runs of several lengths, taken to their ends together.
-fn finished(engine: &Engine, count: usize) -> Vec<Run> {
+fn finished(engine: &Engine, count: usize) -> Vec<Commitment> {
     let start = |index| {
         let tokens = prompt(index as u64, 25 + index, SHAPE.vocabulary);
         Run::new(engine.model(), task(&tokens, WARM, 12 + index as u32), tokens).unwrap()
@@ -31,7 +31,7 @@ fn finished(engine: &Engine, count: usize) -> Vec<Run> {
     while !runs.iter().all(Run::is_finished) {
         engine.advance(&mut runs.iter_mut().collect::<Vec<_>>(), engine.batch_positions());
     }
-    runs
+    runs.iter().map(|run| engine.commit(run)).collect()
 }
 
 fn model() -> Arc<Model> {

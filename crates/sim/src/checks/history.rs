@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tollgate_player::Trace;
 use tollgate_protocol::{
     Act, AnswerId, AnswerNo, AnswerRef, Done, Event, Interval, LogTime, Outcome, PartyKey, Query,
     Receipt, Refusal, Reply, Root, Status,

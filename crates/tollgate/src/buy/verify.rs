@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 use tollgate_catalog::{Catalog, ModelName};
 use tollgate_client::Client;
-use tollgate_model::Replay;
+use tollgate_model::{Engine, Replay};
 use tollgate_protocol::{AnswerId, Status, Transcript};
 
 use super::challenge::challenge;
@@ -78,7 +78,7 @@ async fn verify(
     );
 
     let Transcript { task, prompt, output: claimed, .. } = &transcript;
-    let mut replay = Replay::new(model.clone(), task, prompt, claimed)?;
+    let mut replay = Replay::new(&Engine::single_threaded(model.clone()), task, prompt, claimed)?;
     let (root, true_output) = (replay.root(), replay.output());
     let agreed =
         claimed.iter().zip(true_output).take_while(|(claimed, right)| claimed == right).count();

@@ -2,8 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use tollgate_adversary::Edit;
 use tollgate_adversary::{Checks, Chronicle, Round};
-use tollgate_model::{Edit, Shape};
+use tollgate_model::Shape;
 use tollgate_protocol::{By, Course, Interval, Lengths, NodeIndex, Side};
 use tollgate_story::Legend;
 use tollgate_vm::describe_step;

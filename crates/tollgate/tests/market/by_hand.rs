@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tokio::runtime::Runtime;
-use tollgate_adversary::{Assignment, Dice, Lie};
+use tollgate_adversary::{Assignment, Dice, EditedReplay, Lie};
 use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Party};
 use tollgate_cluster::Layout;
-use tollgate_model::{Model, Replay};
+use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::respond;
 use tollgate_protocol::{
     Act, AnswerId, AnswerNo, AnswerRef, Claim, Course, Credits, Duty, Order, Receipt, Root,
@@ -31,7 +31,7 @@ pub struct Game {
     hand: Hand,
     pub id: AnswerId,
     answer: AnswerNo,
-    trace: Replay,
+    trace: EditedReplay,
 }
 
 impl Hand {
@@ -60,12 +60,12 @@ impl Hand {
             client.transcripts_of(vec![answer]).await.remove(0)
         });
         let trace = Replay::new(
-            self.model.clone(),
+            &Engine::single_threaded(self.model.clone()),
             &transcript.task,
             &transcript.prompt,
             &transcript.output,
         );
-        Game { hand: self, id, answer: transcript.answer, trace: trace.unwrap() }
+        Game { hand: self, id, answer: transcript.answer, trace: trace.unwrap().into() }
     }
 
     /// Sells the local user a wrong answer.

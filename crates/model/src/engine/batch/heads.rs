@@ -14,7 +14,7 @@ const QUERIES_TOGETHER: usize = 12;
 
 impl Batch<'_, '_> {
     pub(super) fn rotate_and_attend(&mut self, layer: usize) {
-        let is_one_each = self.slots.iter().map(|slot| slot.run).eq(0..self.runs.len());
+        let is_one_each = self.slots.iter().map(|slot| slot.run).eq(0..self.caches.len());
         let is_decoding = is_one_each && self.samplers == self.slots.len();
         if is_decoding && self.samplers >= self.pass.threads() {
             return self.rotate_and_attend_run_by_run(layer);
@@ -42,7 +42,7 @@ impl Batch<'_, '_> {
         });
         vectorised!(isa, {
             for (index, slot) in self.slots.iter().enumerate() {
-                self.runs[slot.run].cache.write(layer, slot.position, cached.row(index));
+                self.caches[slot.run].write(layer, slot.position, cached.row(index));
             }
         });
     }
@@ -56,8 +56,8 @@ impl Batch<'_, '_> {
         // One head's blocks in a row find its keys and values still in the cache.
         blocks.sort_by_key(|block| (slots[block.rows.start].run, block.columns.start));
         self.pass.for_each(cycles(shape, slots), &mut blocks, |block| {
-            let run = &self.runs[slots[block.rows.start].run];
-            let head = run.cache.head(layer, block.columns.start / shape.group_width());
+            let cache = &self.caches[slots[block.rows.start].run];
+            let head = cache.head(layer, block.columns.start / shape.group_width());
             let groups = block.rows.clone().map(|slot| &query.row(slot)[block.columns.clone()]);
             let queries = Queries { isa, shape, slots: &slots[block.rows.clone()] };
             queries.attend(groups, head, &mut block.parts);
@@ -71,13 +71,13 @@ impl Batch<'_, '_> {
         let (isa, shape, slots) = (self.isa, self.weights.shape(), self.slots);
         let Grids { input, input_shift, product, rotations, .. } = &mut self.grids;
         let rows = product.rows_mut(0..slots.len()).zip(input.rows_mut(0..slots.len()));
-        let runs = self.runs.iter_mut().zip(rows.zip(input_shift)).enumerate();
-        self.pass.for_each(cycles(shape, slots), runs, |(index, (run, row))| {
+        let runs = self.caches.iter_mut().zip(rows.zip(input_shift)).enumerate();
+        self.pass.for_each(cycles(shape, slots), runs, |(index, (cache, row))| {
             let ((product, input), shift) = row;
             let (means, projected) = product.split_at_mut(shape.query_width());
             let (slot, rotations) = (slots[index], rotations.row(index));
             let newest = Newest { isa, shape, slot, rotations, projected };
-            let heads = &mut run.cache.heads_mut()[layer * shape.kv_heads..];
+            let heads = &mut cache.heads_mut()[layer * shape.kv_heads..];
             for (number, (group, head)) in
                 means.chunks_mut(shape.group_width()).zip(heads).enumerate()
             {

@@ -12,11 +12,13 @@ use tollgate_vm::Token;
 
 pub use self::projection::BAND;
 use self::scratch::Grids;
+use super::cache::Cache;
 use super::threads::Pass;
-use super::{Engine, Run, Slot};
+use super::{Processor, Slot};
+use crate::backend::Sampler;
 use crate::kernels::Isa;
-use crate::spec::graph::{Node, NodeKind};
 use crate::spec::memory::Scratch;
+use crate::spec::ops::{Op, Target};
 use crate::weights::Weights;
 
 /// Slots, and their scratch.
@@ -24,7 +26,7 @@ pub struct Batch<'a, 'b> {
     isa: Isa,
     weights: &'a Weights,
     pass: Pass<'a>,
-    runs: &'a mut [&'b mut Run],
+    caches: &'a mut [&'b mut Cache],
     slots: &'a [Slot],
     /// How many slots, from the first, sample a token.
     samplers: usize,
@@ -40,66 +42,65 @@ impl Drop for Batch<'_, '_> {
 }
 
 impl<'a, 'b> Batch<'a, 'b> {
-    /// The runs' caches must have a row for each slot.
+    /// The caches must have a row for each slot.
     pub fn new(
-        engine: &'a Engine,
-        runs: &'a mut [&'b mut Run],
+        processor: &'a Processor,
+        caches: &'a mut [&'b mut Cache],
         slots: &'a [Slot],
         samplers: usize,
     ) -> Self {
-        let (isa, weights, live) = (engine.isa, engine.model.weights(), slots.len());
-        let grids = Grids::take(&engine.model, slots, samplers);
-        Self { isa, weights, pass: engine.begin_pass(live), runs, slots, samplers, live, grids }
+        let (isa, weights, live) = (processor.isa, processor.model.weights(), slots.len());
+        let grids = Grids::take(&processor.model, slots, samplers);
+        let pass = processor.begin_pass(live);
+        Self { isa, weights, pass, caches, slots, samplers, live, grids }
     }
 
     /// Takes every slot from its token to its keys and values, and to its logits if it samples.
     pub fn forward(&mut self) {
-        let (weights, layers) = (self.weights, self.weights.shape().layers);
-        self.embed();
-        for index in 0..layers {
-            let layer = weights.layer(index);
-            self.normalise(layer.attention_norm);
-            // Scratch is zero after a position, so all that lasts of one that samples nothing is
-            // its keys and values. The rest of its last layer would be dead work.
-            if index + 1 == layers {
-                self.live = self.samplers;
-            }
-            self.project_qkv(layer.qkv);
-            self.rotate_and_attend(index);
-            self.project_into_residual(layer.attention_output);
-
-            self.normalise(layer.feed_norm);
-            self.project(layer.gate_up);
-            self.activate();
-            self.project_into_residual(layer.down);
+        let weights = self.weights;
+        let mut ops = weights.ops();
+        loop {
+            let done = match ops {
+                [] | [Op::Sample, ..] => return,
+                // Scratch is zero after a position, so all that lasts of one that samples nothing is
+                // its keys and values. Whatever comes after the last of those would be dead work.
+                [Op::Project { matrix, into: Target::Product }, Op::Rotate { .. }, later @ ..]
+                    if !later.iter().any(|op| matches!(op, Op::Rotate { .. })) =>
+                {
+                    self.live = self.samplers;
+                    self.project_qkv(weights.matrix(matrix));
+                    1
+                }
+                [Op::Rotate { layer }, Op::Attend { layer: read }, ..] if read == layer => {
+                    self.rotate_and_attend(*layer);
+                    2
+                }
+                [op, ..] => {
+                    self.compute(op);
+                    1
+                }
+            };
+            ops = &ops[done..];
         }
-        self.normalise(weights.output_norm());
-        self.project_into_logits(weights.output());
     }
 
-    /// Applies one `node` to a batch of one slot, whose scratch is `scratch`.
-    pub fn apply(&mut self, node: Node, scratch: &mut Scratch) {
+    /// Does one node for a batch of one slot, whose scratch is `scratch`.
+    pub fn apply(&mut self, op: &Op, scratch: &mut Scratch) {
         self.grids.load(scratch);
-        self.compute(node);
+        self.compute(op);
         self.grids.store(scratch);
     }
 
-    fn compute(&mut self, node: Node) {
-        let (weights, layer) = (self.weights, self.weights.layer(node.layer));
-        match node.kind {
-            NodeKind::Embed => self.embed(),
-            NodeKind::AttentionNorm => self.normalise(layer.attention_norm),
-            NodeKind::Qkv => self.project(layer.qkv),
-            NodeKind::Rotate => self.rotate(node.layer),
-            NodeKind::Attend => self.attend(node.layer),
-            NodeKind::AttentionOutput => self.project_into_residual(layer.attention_output),
-            NodeKind::FeedNorm => self.normalise(layer.feed_norm),
-            NodeKind::GateUp => self.project(layer.gate_up),
-            NodeKind::Activate => self.activate(),
-            NodeKind::Down => self.project_into_residual(layer.down),
-            NodeKind::OutputNorm => self.normalise(weights.output_norm()),
-            NodeKind::Logits => self.project_into_logits(weights.output()),
-            NodeKind::Sample | NodeKind::Finish => unreachable!("{node} needs no batch"),
+    fn compute(&mut self, op: &Op) {
+        let weights = self.weights;
+        match op {
+            Op::Embed(matrix) => self.embed(weights.matrix(matrix)),
+            Op::Normalise { gains } => self.normalise(weights.numbers(gains)),
+            Op::Project { matrix, into } => self.project(weights.matrix(matrix), *into),
+            Op::Rotate { layer } => self.rotate(*layer),
+            Op::Attend { layer } => self.attend(*layer),
+            Op::Activate => self.activate(),
+            Op::Sample | Op::Finish => unreachable!("{op:?} needs no batch"),
         }
     }
 
@@ -109,12 +110,11 @@ impl<'a, 'b> Batch<'a, 'b> {
     }
 
     /// The token of each slot that samples.
-    pub fn sample(&self) -> Vec<Token> {
+    pub fn sample(&self, samplers: &[Sampler]) -> Vec<Token> {
         let mut tokens = vec![0; self.samplers];
         let cycles = self.samplers * self.weights.shape().vocabulary;
         self.pass.for_each(cycles, tokens.iter_mut().enumerate(), |(index, token)| {
-            let Slot { run, position, .. } = self.slots[index];
-            *token = self.runs[run].sampler(position).sample(self.isa, self.logits(index));
+            *token = samplers[index].sample(self.isa, self.logits(index));
         });
         tokens
     }

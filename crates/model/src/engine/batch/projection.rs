@@ -8,6 +8,7 @@ use crate::engine::elementwise::{self, Effect};
 use crate::engine::grid::{Block, Grid, cut};
 use crate::kernels::{Isa, Vectors, product_cycles, vectorised};
 use crate::spec::layout::PANEL_ROWS;
+use crate::spec::ops::Target;
 use crate::weights::Matrix;
 
 /// The positions that share one reading of the weights: enough to hide memory behind arithmetic,
@@ -17,32 +18,17 @@ pub const BAND: usize = 96;
 /// Blocks for each thread. With many, the last to finish keeps the others waiting less.
 const BLOCKS_PER_THREAD: usize = 8;
 
-/// The grid that a product goes to.
-#[derive(Clone, Copy)]
-enum Target {
-    Product,
-    Residual,
-    Logits,
-}
-
 impl Batch<'_, '_> {
-    pub(super) fn project(&mut self, matrix: Matrix) {
-        self.multiply(matrix, 0..matrix.rows(), self.live, Target::Product);
-    }
-
-    pub(super) fn project_into_residual(&mut self, matrix: Matrix) {
-        self.multiply(matrix, 0..matrix.rows(), self.live, Target::Residual);
-    }
-
-    pub(super) fn project_into_logits(&mut self, matrix: Matrix) {
-        self.multiply(matrix, 0..matrix.rows(), self.live, Target::Logits);
+    pub(super) fn project(&mut self, matrix: Matrix, into: Target) {
+        let slots = if into == Target::Logits { self.samplers } else { self.live };
+        self.multiply(matrix, 0..matrix.rows(), slots, into);
     }
 
     /// Only live slots need queries, but the cache needs every slot's keys and values.
     pub(super) fn project_qkv(&mut self, qkv: Matrix) {
         let (queries, all) = (self.weights.shape().query_width(), self.slots.len());
         if self.live == all {
-            return self.project(qkv);
+            return self.project(qkv, Target::Product);
         }
         self.multiply(qkv, 0..queries, self.live, Target::Product);
         self.multiply(qkv, queries..qkv.rows(), all, Target::Product);

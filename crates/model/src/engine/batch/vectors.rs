@@ -4,13 +4,15 @@ use super::{Batch, Grids};
 use crate::engine::elementwise;
 use crate::kernels::vectorised;
 use crate::spec::tables::Tables;
+use crate::weights::Matrix;
 
 impl Batch<'_, '_> {
-    pub(super) fn embed(&mut self) {
+    pub(super) fn embed(&mut self, embedding: Matrix) {
         let cycles = self.live * self.weights.shape().width * 4;
         let rows = self.slots.iter().zip(self.grids.residual.rows_mut(0..self.live));
         self.pass.for_each(cycles, rows, |(slot, residual)| {
-            vectorised!(self.isa, elementwise::embed(self.weights, slot.token, residual));
+            let row = self.weights.shape().embedding_row(slot.token);
+            vectorised!(self.isa, elementwise::embed(embedding, row, residual));
         });
     }
 

@@ -6,6 +6,7 @@
 
 mod exchange;
 mod input;
+mod plan;
 
 use std::cell::Cell;
 use std::sync::{Mutex, PoisonError};
@@ -14,44 +15,48 @@ use tollgate_vm::Token;
 
 use self::exchange::{Exchange, Member};
 use self::input::Input;
+pub use self::plan::Plan;
+use self::plan::Step;
 use super::attention::Newest;
-use super::cache::Head;
+use super::cache::{Cache, Head};
 use super::elementwise::{self, Effect};
 use super::grid::Grid;
 use super::threads::Pass;
-use super::{Engine, Run, Slot};
+use super::{Processor, Slot};
+use crate::backend::Sampler;
 use crate::kernels::{Isa, vectorised};
 use crate::spec::layout::PANEL_ROWS;
-use crate::spec::shape::Shape;
-use crate::weights::{Layer, Matrix, Weights};
+use crate::spec::ops::Target;
+use crate::weights::{Matrix, Weights};
 
 /// Takes `slot` from its token to the one that it samples.
-pub fn decode(engine: &Engine, pass: &Pass, run: &mut Run, slot: Slot) -> Token {
+pub fn decode(
+    processor: &Processor,
+    plan: &Plan,
+    pass: &Pass,
+    cache: &mut Cache,
+    slot: Slot,
+    sampler: Sampler,
+) -> Token {
     thread_local!(static EXCHANGE: Cell<Exchange> = Cell::default());
     thread_local!(static ROWS: Cell<Rows> = Cell::default());
-    let (isa, weights, sampler) = (engine.isa, engine.model.weights(), run.sampler(slot.position));
-    let heads: Vec<_> = run.cache.heads_mut().iter_mut().map(Mutex::new).collect();
+    let (isa, weights) = (processor.isa, processor.model.weights());
+    let heads: Vec<_> = cache.heads_mut().iter_mut().map(Mutex::new).collect();
     let mut exchange = EXCHANGE.take();
-    exchange.reset(pass.threads(), shared_steps(weights.shape()));
+    exchange.reset(pass.threads(), plan.shared_results(weights.shape()));
 
     let token = pass.on_each_thread(pass.threads(), |thread| {
         let (member, rows) = (exchange.enter(thread), ROWS.take());
         let mut walk = Walk { isa, weights, slot, member, rows };
         // Only the caller's thread needs the logits.
-        let logits = walk.forward(&heads).filter(|()| thread == 0).and_then(|()| walk.logits());
+        let logits =
+            walk.forward(plan, &heads).filter(|()| thread == 0).and_then(|()| walk.logits());
         let token = logits.map(|logits| sampler.sample(isa, logits));
         ROWS.set(walk.rows);
         token
     });
     EXCHANGE.set(exchange);
     token.expect("only the caller ends a pass")
-}
-
-/// How many results each step has that [`Walk::forward`] shares.
-fn shared_steps(shape: &Shape) -> impl Iterator<Item = usize> {
-    let (width, hidden) = (shape.padded_width(), shape.padded_hidden());
-    let layer = [shape.qkv_width(), shape.query_width(), width, hidden, width];
-    std::iter::repeat_n(layer, shape.layers).flatten().chain([shape.padded_vocabulary()])
 }
 
 /// One thread's scratch: grids of one row.
@@ -77,32 +82,29 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    fn forward(&mut self, heads: &[Mutex<&mut Head>]) -> Option<()> {
-        let (weights, shape) = (self.weights, self.weights.shape());
-        self.embed();
-        for (index, heads) in heads.chunks(shape.kv_heads).enumerate() {
-            let Layer { attention_norm, qkv, attention_output, feed_norm, gate_up, down } =
-                weights.layer(index);
-            let (gate, up) = halves(gate_up);
-            let is_last = index + 1 == shape.layers;
-            let next = if is_last { weights.output() } else { weights.layer(index + 1).qkv };
-            let after_qkv = [attention_output, gate, up, down, next];
-
-            self.normalise(attention_norm);
-            self.project(qkv, &after_qkv)?;
-            self.rotate_and_attend(heads, &after_qkv)?;
-            self.project_into_residual(attention_output, &[gate, up, down, next])?;
-
-            self.normalise(feed_norm);
-            self.project_and_activate(gate, up, &[down, next])?;
-            self.project_into_residual(down, &[next])?;
+    fn forward(&mut self, plan: &Plan, heads: &[Mutex<&mut Head>]) -> Option<()> {
+        let kv_heads = self.weights.shape().kv_heads;
+        for (step, ahead) in plan.steps() {
+            match step {
+                Step::Embed(embedding) => self.embed(embedding),
+                Step::Normalise(gains) => self.normalise(gains),
+                Step::Project(matrix, Target::Product) => self.project(matrix, ahead)?,
+                Step::Project(matrix, Target::Residual) => {
+                    self.project_into_residual(matrix, ahead)?;
+                }
+                Step::Project(matrix, Target::Logits) => self.project_into_logits(matrix),
+                Step::RotateAndAttend { layer } => {
+                    self.rotate_and_attend(&heads[layer * kv_heads..][..kv_heads], ahead)?;
+                }
+                Step::ProjectAndActivate { gate, up } => {
+                    self.project_and_activate(gate, up, ahead)?;
+                }
+            }
         }
-        self.normalise(weights.output_norm());
-        self.project_into_logits(weights.output());
         Some(())
     }
 
-    fn embed(&mut self) {
+    fn embed(&mut self, embedding: Matrix) {
         let (weights, shape, rows) = (self.weights, self.weights.shape(), &mut self.rows);
         let longest = shape.qkv_width().max(shape.padded_width()).max(shape.padded_hidden());
         rows.residual.reshape(1, shape.padded_width());
@@ -110,7 +112,11 @@ impl Walk<'_> {
         rows.logits.reshape(1, shape.padded_vocabulary());
         rows.rotations.reshape(1, shape.padded_head());
         elementwise::rotations(weights, self.slot.position, rows.rotations.row_mut(0));
-        elementwise::embed(weights, self.slot.token, rows.residual.row_mut(0));
+        elementwise::embed(
+            embedding,
+            shape.embedding_row(self.slot.token),
+            rows.residual.row_mut(0),
+        );
     }
 
     fn normalise(&mut self, gains: &[i32]) {
@@ -170,9 +176,4 @@ impl Walk<'_> {
         input.set(isa, activations);
         Some(())
     }
-}
-
-fn halves(matrix: Matrix) -> (Matrix, Matrix) {
-    let half = matrix.rows() / 2;
-    (matrix.slice(0..half), matrix.slice(half..matrix.rows()))
 }

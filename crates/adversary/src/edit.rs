@@ -1,13 +1,9 @@
 //! One wrong word in an otherwise right run: what any lie about a run comes down to.
 
-use std::cell::OnceCell;
 use std::ops::Range;
 
-use tollgate_merkle::Leaf;
-use tollgate_vm::{NodeIndex, Ram, Segment, StepIndex, Token};
-
-use crate::Model;
-use crate::spec::graph::NodeKind;
+use tollgate_model::{Model, Op, Target};
+use tollgate_vm::{Machine, NodeIndex, Prover, Ram, Rom, Segment, StepIndex, Token};
 
 const WORD_BYTES: usize = size_of::<u32>();
 
@@ -35,18 +31,12 @@ pub struct Edit {
     pub xor: u32,
 }
 
-/// An edit, and once it has been made, the leaves that it leaves otherwise than its node would.
-pub(super) struct Tampering {
-    pub edit: Edit,
-    pub effect: OnceCell<Vec<(Segment, usize, Leaf)>>,
-}
-
 impl Edit {
     /// The [`Edit::step`] of a change to a node's result.
     pub const END: StepIndex = StepIndex(u32::MAX);
 
     /// The word's segment and its offset in a [`Ram`], if the position writes such a word.
-    pub(super) fn locate(&self, model: &Model, prompt_len: usize) -> Option<(Segment, usize)> {
+    pub(crate) fn locate(&self, model: &Model, prompt_len: usize) -> Option<(Segment, usize)> {
         let (segment, word, bytes) = match self.word {
             Word::Scratch(word) => (Segment::Scratch, word, model.scratch_layout().work.start),
             Word::Cache(word) => (Segment::Cache, word, model.cache_layout().row_bytes),
@@ -58,43 +48,61 @@ impl Edit {
         };
         (word < bytes / WORD_BYTES).then(|| (segment, word * WORD_BYTES))
     }
+}
 
-    pub(super) fn apply(&self, model: &Model, prompt_len: usize, ram: &mut Ram) {
-        let (segment, offset) = self.locate(model, prompt_len).expect("checked when it was given");
+/// An edit, and where in a [`Ram`] its word lies.
+#[derive(Clone, Copy)]
+pub(crate) struct Patch {
+    pub edit: Edit,
+    pub place: (Segment, usize),
+}
+
+impl Patch {
+    pub fn apply(&self, ram: &mut Ram) {
+        let (segment, offset) = self.place;
         let bytes = ram.get_mut(segment)[offset..].iter_mut();
-        bytes.zip(self.xor.to_le_bytes()).for_each(|(byte, flips)| *byte ^= flips);
+        bytes.zip(self.edit.xor.to_le_bytes()).for_each(|(byte, flips)| *byte ^= flips);
+    }
+
+    /// Takes `prover` through `steps` of `node`, and makes the edit if it falls among them.
+    pub fn run(&self, rom: Rom<'_>, node: NodeIndex, prover: &mut Prover, steps: Range<u32>) {
+        let (step, mut left) = (self.edit.step.0, steps.end - steps.start);
+        if node == self.edit.node && step >= steps.start && prover.machine != Machine::HALTED {
+            left -= prover.run(rom, left.min((step - steps.start).saturating_add(1)));
+            if step < steps.end || prover.machine == Machine::HALTED {
+                self.apply(&mut prover.ram);
+            }
+        }
+        prover.run(rom, left);
     }
 }
 
-impl Model {
+impl Word {
     /// The words that hold the result of `node` and that the rest of its run depends on, in a run
     /// whose prompt has `prompt_len` tokens. A node that has no such result, because it does nothing
     /// within the prompt or only tidies up, gives the position's row of the cache.
-    pub fn results(&self, node: NodeIndex, prompt_len: usize) -> Vec<Word> {
-        let (shape, scratch, cache) = (self.shape(), self.scratch_layout(), self.cache_layout());
-        let node = shape.node(node);
+    pub fn results(model: &Model, node: NodeIndex, prompt_len: usize) -> Vec<Self> {
+        let (shape, scratch, cache) = (model.shape(), model.scratch_layout(), model.cache_layout());
+        let (op, node) = (model.weights().op(node), shape.node(node));
         let words = |start: usize, bytes: usize| start / WORD_BYTES..(start + bytes) / WORD_BYTES;
         let within = |region: &Range<usize>, bytes| words(region.start, bytes).map(Word::Scratch);
         let wide = |region, len: usize| within(region, len * size_of::<i32>()).collect();
         let input = |len: usize| within(&scratch.input, len * size_of::<i16>()).collect();
         let cached = |start, bytes| words(start, bytes).map(Word::Cache).collect();
-        let samples = node.position + 1 >= prompt_len;
-        match node.kind {
-            NodeKind::Embed | NodeKind::AttentionOutput | NodeKind::Down => {
+        let is_idle = node.kind.serves_sampling() && node.position + 1 < prompt_len;
+        match op {
+            _ if is_idle => cached(0, cache.row_bytes),
+            Op::Embed(_) | Op::Project { into: Target::Residual, .. } => {
                 wide(&scratch.residual, shape.width)
             }
-            NodeKind::AttentionNorm | NodeKind::FeedNorm => input(shape.width),
-            NodeKind::Qkv => wide(&scratch.product, shape.qkv_width()),
-            NodeKind::Rotate => cached(node.layer * cache.layer_bytes, cache.layer_bytes),
-            NodeKind::Attend => input(shape.query_width()),
-            NodeKind::GateUp => wide(&scratch.product, 2 * shape.padded_hidden()),
-            NodeKind::Activate => input(shape.hidden),
-            NodeKind::OutputNorm if samples => input(shape.width),
-            NodeKind::Logits if samples => wide(&scratch.logits, shape.vocabulary),
-            NodeKind::Sample if samples => vec![Word::Token],
-            NodeKind::OutputNorm | NodeKind::Logits | NodeKind::Sample | NodeKind::Finish => {
-                cached(0, cache.row_bytes)
-            }
+            Op::Normalise { .. } => input(shape.width),
+            Op::Project { matrix, into: Target::Product } => wide(&scratch.product, matrix.rows),
+            Op::Project { into: Target::Logits, .. } => wide(&scratch.logits, shape.vocabulary),
+            Op::Rotate { layer } => cached(layer * cache.layer_bytes, cache.layer_bytes),
+            Op::Attend { .. } => input(shape.query_width()),
+            Op::Activate => input(shape.hidden),
+            Op::Sample => vec![Word::Token],
+            Op::Finish => cached(0, cache.row_bytes),
         }
     }
 }

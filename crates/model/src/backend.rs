@@ -1,0 +1,121 @@
+//! The seam between the graph and whatever runs it.
+//!
+//! A backend owns a copy of the weights, the caches of its runs, and whatever lies between two nodes. It
+//! is told which positions to compute, and it reads what to do at each from [`Weights::ops`]. It knows
+//! nothing of tasks, stop rules, prefixes or games: the [`Engine`](crate::Engine) builds those on top.
+//!
+//! A backend may fuse, batch and reorder as it likes, if it leaves the bytes that the
+//! [reference](crate::spec::reference) leaves. It may also fail at any call. A cache follows from tokens,
+//! so the engine then makes it again on the processor.
+//!
+//! [`Weights::ops`]: crate::Weights::ops
+
+use std::any::Any;
+use std::ops::Range;
+
+use tollgate_merkle::Root;
+use tollgate_vm::{Sampling, Token};
+
+use crate::spec::memory::Scratch;
+use crate::spec::ops::Op;
+
+/// Something that runs one model. Many threads may call it at once, each with caches of its own.
+pub trait Backend: Send + Sync {
+    /// What people call it.
+    fn name(&self) -> String;
+
+    /// The size of batch beyond which a position gets no cheaper.
+    fn batch_positions(&self) -> usize;
+
+    /// The memory that it has for caches, unless they are in the host's.
+    fn cache_bytes(&self) -> Option<usize>;
+
+    /// A cache with room for no rows.
+    fn new_cache(&self) -> Box<dyn Cache>;
+
+    /// Writes each slot's row of its cache, and returns the token of each slot that samples.
+    fn forward(&self, batch: Batch<'_, '_>) -> Result<Vec<Token>, DeviceError>;
+
+    /// Does one node of `slot`, and leaves every byte of `scratch` as the reference would. The node is
+    /// never [`Op::Sample`] or [`Op::Finish`]. Unless it [uses the cache](Op::cache_layer), that may be empty.
+    fn apply(
+        &self,
+        op: &Op,
+        slot: Slot,
+        cache: &mut dyn Cache,
+        scratch: &mut Scratch,
+    ) -> Result<(), DeviceError>;
+
+    /// The root of each of `rows`, padded with zeros to the
+    /// [`row_stride`](crate::spec::layout::CacheLayout::row_stride).
+    fn row_roots(&self, cache: &dyn Cache, rows: Range<usize>) -> Result<Vec<Root>, DeviceError>;
+}
+
+/// One run's keys and values, wherever and however its backend keeps them. A backend is given only
+/// caches that it made, and gets its own type back through [`Any`].
+///
+/// The engine counts the rows. It never asks for one that has not been written, so those may hold
+/// anything, and it may have a row written again.
+pub trait Cache: Any + Send + Sync {
+    /// Says that rows below `rows` are about to be written. If it fails, nothing has changed.
+    fn reserve(&mut self, rows: usize) -> Result<(), DeviceError>;
+
+    /// For each of `rows`, and within it each of `layers`, all keys and then all values.
+    fn read(&self, rows: Range<usize>, layers: Range<usize>) -> Result<Vec<i16>, DeviceError>;
+
+    /// Sets one layer's `part` of a row, given as [`Self::read`] gives it.
+    fn write(&mut self, position: usize, layer: usize, part: &[i16]) -> Result<(), DeviceError>;
+
+    /// Another cache that starts with the same first `rows`. Writing to either leaves the other alone.
+    fn fork(&self, rows: usize) -> Result<Box<dyn Cache>, DeviceError>;
+
+    /// The memory that it holds.
+    fn bytes(&self) -> usize;
+}
+
+/// Positions of many runs, to go through the graph together.
+///
+/// A run's slots are consecutive positions, and every row before its first has been written. Those
+/// that sample come first in the batch, so a run may have two stretches of slots, the later one first.
+pub struct Batch<'a, 'b> {
+    /// A cache for each run, with room reserved for its slots. Each has at least one.
+    pub caches: &'a mut [&'b mut dyn Cache],
+    /// The positions.
+    pub slots: &'a [Slot],
+    /// One for each of the first slots. All that lasts of the others is their rows of the cache, so they
+    /// need no node after the last [`Op::Rotate`].
+    pub samplers: &'a [Sampler],
+}
+
+/// One position in a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot {
+    /// An index into the batch's caches.
+    pub run: usize,
+    /// Its place in that run.
+    pub position: usize,
+    /// The token there. It may lie outside the vocabulary; see
+    /// [`embedding_row`](crate::Shape::embedding_row).
+    pub token: Token,
+}
+
+/// All that one token of the output depends on, besides its logits: the arguments of
+/// [`sample`](crate::spec::sampling::sample).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sampler {
+    /// What the order asks for.
+    pub sampling: Sampling,
+    /// The token's place in the output.
+    pub index: usize,
+}
+
+/// Why a backend did not do as it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DeviceError {
+    /// It has no room for this, but is still of use.
+    #[error("it is out of memory")]
+    OutOfMemory,
+    /// Nothing that it holds or says can be trusted any more.
+    #[error("{0}")]
+    Failed(String),
+}

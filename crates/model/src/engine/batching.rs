@@ -1,0 +1,109 @@
+//! Taking runs further, many positions at a time.
+//!
+//! Reading a prompt, checking a claimed output, decoding, and making a lost cache again are all the
+//! same work: writing the next rows of a cache from tokens that are known or expected.
+
+use super::{Engine, Run};
+use crate::backend::{Batch, DeviceError, Slot};
+
+/// A run, and how many rows its cache should come to have.
+pub(super) type Goal<'a> = (&'a mut Run, usize);
+
+/// A run's part in a batch.
+struct Share<'a> {
+    run: &'a mut Run,
+    slots: Vec<Slot>,
+}
+
+impl Engine {
+    /// Does one batch: a position of each unfinished run, and then, first come first served and
+    /// up to `max_positions` in all, further positions whose tokens are known or expected.
+    ///
+    /// To abandon a run, drop it.
+    pub fn advance(&self, runs: &mut [&mut Run], max_positions: usize) {
+        let unfinished = runs.iter_mut().filter(|run| !run.is_finished());
+        self.run_batch(unfinished.map(|run| (&mut **run, usize::MAX)).collect(), max_positions);
+    }
+
+    /// Advances `run` until the stop rule fires.
+    pub fn finish(&self, run: &mut Run) {
+        while !run.is_finished() {
+            self.advance(&mut [run], self.batch_positions());
+        }
+    }
+
+    /// Takes the cache of `run` one batch further toward so many `rows`. Positions that the run has done
+    /// before sample nothing, so they are as quick as a prompt.
+    pub(crate) fn extend(&self, run: &mut Run, rows: usize) {
+        self.run_batch(vec![(run, rows)], self.batch_positions());
+    }
+
+    fn run_batch(&self, goals: Vec<Goal>, max_positions: usize) {
+        let mut spare = max_positions.saturating_sub(goals.len());
+        let (mut on_device, mut on_processor) = (Vec::new(), Vec::new());
+        for (run, rows) in goals {
+            match self.plan(run, rows, spare.saturating_add(1)) {
+                Ok(slots) if slots.is_empty() => {}
+                Ok(slots) => {
+                    spare -= slots.len() - 1;
+                    let is_on_device = run.cache.as_ref().is_some_and(|it| it.device.is_some());
+                    let shares = if is_on_device { &mut on_device } else { &mut on_processor };
+                    shares.push(Share { run, slots });
+                }
+                Err(error) => self.evacuate(run, &error),
+            }
+        }
+        for mut shares in [on_device, on_processor].into_iter().filter(|it| !it.is_empty()) {
+            if let Err(error) = self.forward(&mut shares) {
+                shares.iter_mut().for_each(|share| self.evacuate(share.run, &error));
+            }
+        }
+    }
+
+    /// Chooses at `most` so many slots that take `run` toward `rows`, and makes room for them.
+    fn plan(&self, run: &mut Run, rows: usize, most: usize) -> Result<Vec<Slot>, DeviceError> {
+        self.place(run);
+        run.restore_given_rows(self.model().cache_layout())?;
+        let positions = run.cache_rows()..rows.min(run.next_given_row());
+        let slot = |(position, token)| Slot { run: 0, position, token };
+        let slots: Vec<_> = positions.zip(run.upcoming()).take(most).map(slot).collect();
+        if let (Some(last), Some(placed)) = (slots.last(), &mut run.cache) {
+            placed.cache.reserve(last.position + 1)?;
+        }
+        Ok(slots)
+    }
+
+    /// Takes `shares`, which are all on one backend, through the graph. No run changes if it fails.
+    fn forward(&self, shares: &mut [Share]) -> Result<(), DeviceError> {
+        let (mut slots, mut others, mut samplers) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, share) in shares.iter().enumerate() {
+            for slot in &share.slots {
+                let is_new = slot.position >= share.run.position();
+                let sampler = share.run.sampler(slot.position).filter(|_| is_new);
+                let list = if sampler.is_some() { &mut slots } else { &mut others };
+                list.push(Slot { run: index, ..*slot });
+                samplers.extend(sampler);
+            }
+        }
+        slots.append(&mut others);
+
+        let device = shares[0].run.cache.as_ref().and_then(|placed| placed.device.clone());
+        let placed = shares.iter_mut().filter_map(|share| share.run.cache.as_mut());
+        let caches = &mut placed.map(|placed| &mut *placed.cache).collect::<Vec<_>>();
+        let batch = Batch { caches, slots: &slots, samplers: &samplers };
+        let tokens = self.backend(device.as_ref()).forward(batch)?;
+
+        for slot in &slots[samplers.len()..] {
+            shares[slot.run].run.finish_position(slot.position, None);
+        }
+        for (slot, token) in slots.iter().zip(tokens) {
+            let run = &mut shares[slot.run].run;
+            // After a wrong guess, or the end, the run's remaining slots were work for nothing.
+            let is_next = run.position() == slot.position && !run.is_finished();
+            if is_next && run.token(slot.position) == slot.token {
+                run.finish_position(slot.position, Some(token));
+            }
+        }
+        Ok(())
+    }
+}

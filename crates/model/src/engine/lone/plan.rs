@@ -1,0 +1,77 @@
+//! A position's nodes, fused into the steps after which the threads meet.
+
+use crate::spec::ops::{Op, Target};
+use crate::spec::shape::Shape;
+use crate::weights::{Matrix, Weights};
+
+/// One node or two.
+#[derive(Clone, Copy)]
+pub enum Step<'a> {
+    Embed(Matrix<'a>),
+    Normalise(&'a [i32]),
+    Project(Matrix<'a>, Target),
+    RotateAndAttend { layer: usize },
+    ProjectAndActivate { gate: Matrix<'a>, up: Matrix<'a> },
+}
+
+/// The steps up to the logits.
+#[derive(Default)]
+pub struct Plan<'a> {
+    /// Each with the number of matrices that have been read by its end.
+    steps: Vec<(Step<'a>, usize)>,
+    matrices: Vec<Matrix<'a>>,
+}
+
+impl<'a> Plan<'a> {
+    /// There is none if some node fits no step.
+    pub fn new(weights: &'a Weights) -> Option<Self> {
+        let mut plan = Self::default();
+        let mut ops = weights.ops();
+        while *ops.first()? != Op::Sample {
+            let (step, nodes) = Step::first_of(weights, ops)?;
+            match step {
+                Step::Project(matrix, _) => plan.matrices.push(matrix),
+                Step::ProjectAndActivate { gate, up } => plan.matrices.extend([gate, up]),
+                Step::Embed(_) | Step::Normalise(_) | Step::RotateAndAttend { .. } => {}
+            }
+            plan.steps.push((step, plan.matrices.len()));
+            ops = &ops[nodes..];
+        }
+        Some(plan)
+    }
+
+    /// Each step, and the matrices that come after it.
+    pub fn steps(&self) -> impl Iterator<Item = (Step<'a>, &[Matrix<'a>])> {
+        self.steps.iter().map(|&(step, read)| (step, &self.matrices[read..]))
+    }
+
+    /// How many results each step has that the threads share.
+    pub fn shared_results(&self, shape: &Shape) -> impl Iterator<Item = usize> {
+        self.steps().filter_map(|(step, _)| match step {
+            Step::Embed(_) | Step::Normalise(_) => None,
+            Step::Project(matrix, _) => Some(matrix.rows()),
+            Step::RotateAndAttend { .. } => Some(shape.query_width()),
+            Step::ProjectAndActivate { gate, .. } => Some(gate.rows()),
+        })
+    }
+}
+
+impl<'a> Step<'a> {
+    /// The step that `ops` begin with, and how many of them it covers.
+    fn first_of(weights: &'a Weights, ops: &[Op]) -> Option<(Self, usize)> {
+        Some(match ops {
+            [Op::Embed(matrix), ..] => (Self::Embed(weights.matrix(matrix)), 1),
+            [Op::Normalise { gains }, ..] => (Self::Normalise(weights.numbers(gains)), 1),
+            [Op::Project { matrix, into: Target::Product }, Op::Activate, ..] => {
+                let (both, half) = (weights.matrix(matrix), matrix.rows / 2);
+                let (gate, up) = (both.slice(0..half), both.slice(half..matrix.rows));
+                (Self::ProjectAndActivate { gate, up }, 2)
+            }
+            [Op::Project { matrix, into }, ..] => (Self::Project(weights.matrix(matrix), *into), 1),
+            [Op::Rotate { layer }, Op::Attend { layer: read }, ..] if read == layer => {
+                (Self::RotateAndAttend { layer: *layer }, 2)
+            }
+            _ => return None,
+        })
+    }
+}
