@@ -164,7 +164,7 @@ mod tests {
     #[test]
     fn a_replay_can_be_left_after_the_batch_that_deadlines_allow_for() {
         let engine = Engine::new(narrow(), Kernels::best(), 1);
-        assert!(engine.batch_positions() <= FloorSpeed::BATCH_POSITIONS as usize);
+        assert!(engine.replay_positions() <= FloorSpeed::BATCH_POSITIONS as usize);
     }
 
     /// A clock by which each trial takes `trial`.

@@ -35,7 +35,7 @@ impl Engine {
     /// Takes the cache of `run` one batch further toward so many `rows`. Positions that the run has done
     /// before sample nothing, so they are as quick as a prompt.
     pub(crate) fn extend(&self, run: &mut Run, rows: usize) {
-        self.run_batch(vec![(run, rows)], self.batch_positions());
+        self.run_batch(vec![(run, rows)], self.replay_positions());
     }
 
     fn run_batch(&self, goals: Vec<Goal>, max_positions: usize) {

@@ -35,6 +35,9 @@ use crate::backend::{Backend, Slot};
 use crate::kernels::Kernels;
 use crate::model::Model;
 
+/// The positions that one thread replays at a time. Deadlines allow for no more.
+const REPLAY_BAND: usize = 96;
+
 /// A model and what runs it. Clones share the threads and the device.
 #[derive(Clone)]
 pub struct Engine {
@@ -67,6 +70,15 @@ impl Engine {
     /// The size of batch beyond which a position gets no cheaper.
     pub fn batch_positions(&self) -> usize {
         self.backend(self.working_device()).batch_positions()
+    }
+
+    /// The size of a replay's batch. A replay must soon be free to give way to a more urgent one, so on
+    /// the processor this does not grow with what the kernels would like.
+    pub fn replay_positions(&self) -> usize {
+        match self.working_device() {
+            Some(_) => self.batch_positions(),
+            None => REPLAY_BAND * self.processor.bands(),
+        }
     }
 
     /// What the import had to clamp of the weights.

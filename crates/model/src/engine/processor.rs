@@ -15,7 +15,7 @@ use bytemuck::{Zeroable, cast_slice};
 use tollgate_merkle::{Root, Tree};
 use tollgate_vm::Token;
 
-use super::batch::{BAND, Batch};
+use super::batch::Batch;
 use super::cache::Cache;
 use super::grid::cut;
 use super::lone::{self, Plan};
@@ -49,6 +49,11 @@ impl Processor {
     pub fn new(model: Arc<Model>, kernels: Kernels, threads: usize) -> Self {
         let isa = Isa::detect(kernels).unwrap_or(Isa::Scalar);
         Self { model, isa, threads: Threads::new(threads) }
+    }
+
+    /// How many bands of positions keep its threads busy.
+    pub(super) fn bands(&self) -> usize {
+        self.threads.count().div_ceil(2).min(4)
     }
 
     /// Begins to take so many `slots` through the graph.
@@ -96,7 +101,7 @@ impl Backend for Processor {
     }
 
     fn batch_positions(&self) -> usize {
-        BAND * self.threads.count().div_ceil(2).min(4)
+        self.isa.blocking().vectors * self.bands()
     }
 
     fn cache_bytes(&self) -> Option<usize> {

@@ -106,4 +106,9 @@ impl Register for __m256i {
     unsafe fn store(self, sums: *mut i32) {
         _mm256_storeu_si256(sums.cast(), self);
     }
+
+    #[inline(always)]
+    unsafe fn prefetch(line: *const i8) {
+        _mm_prefetch::<_MM_HINT_T0>(line);
+    }
 }

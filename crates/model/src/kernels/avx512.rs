@@ -114,4 +114,9 @@ impl Register for __m512i {
     unsafe fn store(self, sums: *mut i32) {
         _mm512_storeu_si512(sums.cast(), self);
     }
+
+    #[inline(always)]
+    unsafe fn prefetch(line: *const i8) {
+        _mm_prefetch::<_MM_HINT_T0>(line);
+    }
 }

@@ -3,12 +3,16 @@
 //! Projections, attention scores and attention's weighted sums are all the same product, of panels
 //! and `i16` vectors. Its sums wrap, so every order of addition gives the same bits.
 
+#[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+mod amx;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(target_arch = "aarch64")]
+mod neon;
 mod scalar;
-#[cfg(target_arch = "x86_64")]
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
 mod tile;
 
 #[cfg(test)]
@@ -42,6 +46,16 @@ pub struct Vectors<'a> {
     pub columns: usize,
 }
 
+/// The size of product at which a set of kernels is fastest.
+#[derive(Clone, Copy)]
+pub struct Blocking {
+    /// The vectors that share one reading of the panels: enough to hide memory behind arithmetic,
+    /// and few enough to stay in the second-level cache.
+    pub vectors: usize,
+    /// The panels that go with so many vectors, few enough for their sums to stay in cache too.
+    pub panels: usize,
+}
+
 /// About how long a product takes. Fetching a weight costs as much as using it for eight vectors.
 pub fn product_cycles(weights: usize, vectors: usize) -> usize {
     weights * (vectors + 8) / 64
@@ -69,12 +83,23 @@ pub enum Kernels {
     Avx2,
     /// For x86-64 with AVX-512 and VNNI.
     Avx512,
+    /// For x86-64 with AMX, on a Linux that lets this process use it.
+    Amx,
+    /// For any 64-bit ARM processor.
+    Neon,
+    /// For one with the dot-product instructions, such as Apple's M1 or Graviton 2.
+    NeonDot,
+    /// For one that multiplies matrices of bytes, such as Apple's M2 or Graviton 3.
+    NeonI8mm,
 }
 
 impl Kernels {
     /// The sets that this processor can run, slowest first.
     pub fn available() -> impl Iterator<Item = Self> {
-        [Self::Scalar, Self::Avx2, Self::Avx512].into_iter().filter(|set| set.is_available())
+        use Kernels::*;
+        [Scalar, Avx2, Avx512, Amx, Neon, NeonDot, NeonI8mm]
+            .into_iter()
+            .filter(|set| set.is_available())
     }
 
     /// The fastest set that this processor can run.
@@ -94,6 +119,10 @@ impl fmt::Display for Kernels {
             Self::Scalar => "scalar",
             Self::Avx2 => "avx2",
             Self::Avx512 => "avx512",
+            Self::Amx => "amx",
+            Self::Neon => "neon",
+            Self::NeonDot => "neon-dot",
+            Self::NeonI8mm => "neon-i8mm",
         })
     }
 }
@@ -106,6 +135,14 @@ pub enum Isa {
     Avx2(avx2::Avx2),
     #[cfg(target_arch = "x86_64")]
     Avx512(avx512::Avx512),
+    #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+    Amx(amx::Amx),
+    #[cfg(target_arch = "aarch64")]
+    Neon(neon::Neon),
+    #[cfg(target_arch = "aarch64")]
+    NeonDot(neon::Dot),
+    #[cfg(target_arch = "aarch64")]
+    NeonI8mm(neon::I8mm),
 }
 
 impl Isa {
@@ -116,8 +153,25 @@ impl Isa {
             Kernels::Avx2 => avx2::Avx2::detect().map(Self::Avx2),
             #[cfg(target_arch = "x86_64")]
             Kernels::Avx512 => avx512::Avx512::detect().map(Self::Avx512),
-            #[cfg(not(target_arch = "x86_64"))]
-            Kernels::Avx2 | Kernels::Avx512 => None,
+            #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+            Kernels::Amx => amx::Amx::detect().map(Self::Amx),
+            #[cfg(target_arch = "aarch64")]
+            Kernels::Neon => neon::Neon::detect().map(Self::Neon),
+            #[cfg(target_arch = "aarch64")]
+            Kernels::NeonDot => neon::Dot::detect().map(Self::NeonDot),
+            #[cfg(target_arch = "aarch64")]
+            Kernels::NeonI8mm => neon::I8mm::detect().map(Self::NeonI8mm),
+            _ => None,
+        }
+    }
+
+    pub fn blocking(self) -> Blocking {
+        match self {
+            #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+            Self::Amx(_) => amx::BLOCKING,
+            #[cfg(target_arch = "aarch64")]
+            Self::NeonDot(_) | Self::NeonI8mm(_) => neon::BLOCKING,
+            _ => Blocking { vectors: 96, panels: 1 },
         }
     }
 
@@ -145,6 +199,14 @@ impl Isa {
             Self::Avx2(isa) => isa.multiply(product),
             #[cfg(target_arch = "x86_64")]
             Self::Avx512(isa) => isa.multiply(product),
+            #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+            Self::Amx(isa) => isa.multiply(product),
+            #[cfg(target_arch = "aarch64")]
+            Self::Neon(isa) => isa.multiply(product),
+            #[cfg(target_arch = "aarch64")]
+            Self::NeonDot(isa) => isa.multiply(product),
+            #[cfg(target_arch = "aarch64")]
+            Self::NeonI8mm(isa) => isa.multiply(product),
         }
     }
 
@@ -167,6 +229,12 @@ impl Isa {
             Self::Avx2(isa) => isa.multiply_twins(twins),
             #[cfg(target_arch = "x86_64")]
             Self::Avx512(isa) => isa.multiply_twins(twins),
+            #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+            Self::Amx(isa) => isa.avx512.multiply_twins(twins),
+            #[cfg(target_arch = "aarch64")]
+            Self::Neon(isa) | Self::NeonDot(neon::Dot(isa)) | Self::NeonI8mm(neon::I8mm(isa)) => {
+                isa.multiply_twins(twins)
+            }
         }
     }
 
@@ -179,6 +247,11 @@ impl Isa {
             Self::Avx2(isa) => isa.enable(work),
             #[cfg(target_arch = "x86_64")]
             Self::Avx512(isa) => isa.enable(work),
+            #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+            Self::Amx(isa) => isa.avx512.enable(work),
+            // All code for this architecture is compiled with NEON.
+            #[cfg(target_arch = "aarch64")]
+            Self::Neon(_) | Self::NeonDot(_) | Self::NeonI8mm(_) => work(),
         }
     }
 }

@@ -5,14 +5,14 @@ use crate::spec::layout::{PANEL_ROWS, panel_index};
 use crate::spec::sampling::random;
 
 /// Numbers of which half are the extremes where SIMD instructions saturate or wrap.
-fn hostile(seed: u64, count: usize) -> impl Iterator<Item = i16> {
+pub fn hostile(seed: u64, count: usize) -> impl Iterator<Item = i16> {
     (0..count as u64).map(move |index| match random(seed, index) {
         bits if bits >> 63 == 0 => bits as i16,
         bits => [i16::MIN, i16::MIN, i16::MAX, -1][bits as usize % 4],
     })
 }
 
-fn check<W: Element>(weights: &[W], vectors: Vectors) {
+pub fn check<W: Element>(weights: &[W], vectors: Vectors) {
     let rows = weights.len() / vectors.columns;
     let exact = |index: usize| {
         let term = |column| {
@@ -29,10 +29,20 @@ fn check<W: Element>(weights: &[W], vectors: Vectors) {
     }
 }
 
+/// The largest sums of either sign pass 32 bits in each half of a number, as well as in the whole.
+#[test]
+fn every_kernel_wraps_over_the_longest_rows() {
+    let (columns, extremes) = (1 << 17, [i16::MIN, i16::MAX, -1, 0, 255, -256, 128]);
+    let values: Vec<_> = extremes.iter().flat_map(|&value| vec![value; columns]).collect();
+    let vectors = Vectors { values: &values, stride: columns, count: extremes.len(), columns };
+    check(&[i8::MIN, i8::MIN, i8::MAX, i8::MAX].repeat(PANEL_ROWS * columns / 4), vectors);
+}
+
 proptest! {
     #[test]
     fn every_kernel_gives_the_low_bits_of_the_exact_product(
-        seed: u64, panels in 1_usize..6, steps in 1_usize..20, gap in 0_usize..3,
+        seed: u64, panels in 1_usize..6, gap in 0_usize..3,
+        steps in prop_oneof![4 => 1_usize..20, 1 => 60_usize..200],
         count in prop_oneof![1 => Just(1), 4 => 2_usize..40],
     ) {
         let (columns, stride) = (steps * COLUMN_STEP, steps * COLUMN_STEP + gap);

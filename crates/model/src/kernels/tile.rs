@@ -3,8 +3,6 @@
 //! A tile is some of a panel's rows times a few vectors, with all its sums held in registers.
 #![allow(unsafe_code)]
 
-use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-
 use super::{COLUMN_STEP, Checked, ColumnPair, Element, Twins};
 use crate::spec::layout::PANEL_ROWS;
 
@@ -35,6 +33,8 @@ pub trait Register: Copy {
     unsafe fn add_products(self, a: Self, b: Self) -> Self;
     unsafe fn add(self, other: Self) -> Self;
     unsafe fn store(self, sums: *mut i32);
+    /// Starts to fetch a line into the first-level cache. Any address will do.
+    unsafe fn prefetch(line: *const i8);
 }
 
 /// One panel and `count` vectors, all within the bounds of a [`Checked`].
@@ -188,8 +188,7 @@ impl<W: Element> Tile<W> {
             let columns = self.panel.add(pair).cast::<W>().add(2 * row);
             let ahead = if COUNT == 1 { LONE_PREFETCH_BYTES } else { PREFETCH_BYTES };
             for line in 0..(2 * ACROSS * R::LANES * size_of::<W>()).div_ceil(LINE_BYTES) {
-                let line = columns.cast::<i8>().wrapping_add(ahead + line * LINE_BYTES);
-                _mm_prefetch::<_MM_HINT_T0>(line);
+                R::prefetch(columns.cast::<i8>().wrapping_add(ahead + line * LINE_BYTES));
             }
             let mut weights = [R::splat(0); ACROSS];
             for register in 0..ACROSS {

@@ -14,7 +14,7 @@ use crate::cases::{engine, finished, prompt, task};
 fn tiny_has_its_golden_roots() {
     let (model, prompt) = (Arc::new(Model::tiny()), prompt(0, 200, 256));
     let task = task(&prompt, Sampling { temperature_q16: 52_429, top_p_q16: 58_982, seed: 1 }, 40);
-    for (kernels, threads) in Kernels::available().zip([2, 1, 3]) {
+    for (kernels, threads) in Kernels::available().zip([2, 1, 3].into_iter().cycle()) {
         let engine = Engine::new(model.clone(), kernels, threads);
         let commitment = engine.commit(&finished(&engine, &task, &prompt));
         let roots = [model.weights().root(), commitment.cache_root, commitment.root];

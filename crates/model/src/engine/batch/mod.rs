@@ -10,7 +10,6 @@ mod vectors;
 
 use tollgate_vm::Token;
 
-pub use self::projection::BAND;
 use self::scratch::Grids;
 use super::cache::Cache;
 use super::threads::Pass;

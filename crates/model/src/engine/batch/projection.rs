@@ -11,9 +11,12 @@ use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Target;
 use crate::weights::Matrix;
 
-/// The positions that share one reading of the weights: enough to hide memory behind arithmetic,
-/// and few enough for their inputs to stay in the second-level cache.
-pub const BAND: usize = 96;
+/// A band is the positions that share one reading of the weights. If every thread can have one this
+/// large, it does: their vectors then stay in its cache from node to node.
+const MIN_OWN_BAND: usize = 48;
+
+/// A band is a multiple of this, which fills the kernels' tiles.
+const BAND_STEP: usize = 16;
 
 /// Blocks for each thread. With many, the last to finish keeps the others waiting less.
 const BLOCKS_PER_THREAD: usize = 8;
@@ -46,13 +49,22 @@ impl Batch<'_, '_> {
             Target::Logits => (logits, Effect::Replace),
         };
         let cycles = product_cycles(rows.len() * matrix.columns, slots);
-        let bands = slots.div_ceil(BAND);
-        let blocks_across = match self.pass.threads_for(cycles) {
-            1 => 1,
-            threads => (threads * BLOCKS_PER_THREAD).div_ceil(bands),
+        let (threads, best) = (self.pass.threads_for(cycles), self.isa.blocking());
+        let bands = match slots.div_ceil(best.vectors) {
+            bands if slots >= threads * MIN_OWN_BAND => bands.next_multiple_of(threads),
+            bands => bands,
         };
-        let across = rows.len().div_ceil(blocks_across).next_multiple_of(PANEL_ROWS);
-        let mut blocks = results.blocks(cut(0..slots, slots.div_ceil(bands)), rows, across);
+        let across = match threads {
+            1 => rows.len(),
+            // Smaller blocks than the kernels like are made only to give every thread two.
+            _ => {
+                let across = |each: usize| rows.len().div_ceil((threads * each).div_ceil(bands));
+                (best.panels * PANEL_ROWS).clamp(across(BLOCKS_PER_THREAD), across(2))
+            }
+        };
+        let across = across.next_multiple_of(PANEL_ROWS);
+        let band = slots.div_ceil(bands).next_multiple_of(BAND_STEP);
+        let mut blocks = results.blocks(cut(0..slots, band), rows, across);
         let projection = Projection { isa: self.isa, matrix, input, input_shift, effect };
         self.pass.for_each(cycles, &mut blocks, |block| projection.fill(block));
     }
@@ -79,8 +91,10 @@ impl Projection<'_> {
             columns: self.matrix.columns,
         };
         let shifts = &self.input_shift[block.rows.clone()];
-        // A band's worth of sums at a time, so that they are scaled before they leave the cache.
-        for rows in cut(block.columns.clone(), BAND / vectors.count * PANEL_ROWS) {
+        // So few sums at a time that they are scaled before they leave the cache.
+        let (best, panels) = (self.isa.blocking(), block.columns.len() / PANEL_ROWS);
+        let pieces = panels.div_ceil(best.panels * best.vectors / vectors.count);
+        for rows in cut(block.columns.clone(), panels.div_ceil(pieces) * PANEL_ROWS) {
             let (start, matrix) = (rows.start - block.columns.start, self.matrix.slice(rows));
             sums.reshape(1, vectors.count * matrix.rows());
             self.isa.multiply(matrix.panels.as_chunks().0, vectors, sums.row_mut(0));
