@@ -15,7 +15,7 @@ use crate::report::Finding;
 
 type Check = fn(&Evidence, &mut Finding);
 
-pub const ALL: [(&str, Check); 26] = [
+pub const ALL: [(&str, Check); 27] = [
     ("receipts-agree", durability::receipts_agree),
     ("claims-survive", durability::claims_survive),
     ("moves-survive", durability::moves_survive),
@@ -41,5 +41,6 @@ pub const ALL: [(&str, Check); 26] = [
     ("feed", feed::gap_free),
     ("delivery", money::delivery),
     ("conservation", money::conservation),
+    ("collateral", money::collateral),
     ("refunds", money::refunds),
 ];

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::dossier::Dossier;
 use crate::evidence::Evidence;
-use crate::line::{Account, By, Deed, Overview, Role, Sale, Status, View};
+use crate::line::{Account, By, Deed, Overview, Role, Sale, Side, Status, View};
 use crate::report::{Finding, require};
 
 /// The tokens that were delivered are the ones that can be challenged.
@@ -45,6 +45,58 @@ pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
+/// What the judge shows as an answer's collateral is at least the terms' multiple of its price. It is
+/// what the server has locked while the answer is pending, and what it has lost if the answer fell.
+pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
+    let (multiple, end_us) =
+        (evidence.history.run.genesis.terms.collateral_multiple, evidence.history.end_us);
+    let mut sales = BTreeMap::<_, Vec<_>>::new();
+    for (answer, dossier) in &evidence.answers {
+        let Some(view) = dossier.last_views(end_us).last() else { continue };
+        let Some(collateral) = view.collateral else { return };
+        let least = u128::from(view.receipt.price) * u128::from(multiple);
+        let is_steady = dossier.views.iter().all(|(_, it)| it.collateral == view.collateral);
+        let holds = is_steady && u128::from(collateral) >= least;
+        require!(finding, holds, "answer {answer}'s collateral changed, or is under {least}");
+        let has_won = dossier.games().any(|game| game.winner == Some(Side::Server));
+        sales.entry(view.server).or_default().push((view, has_won));
+    }
+    // Accounts can be held only against all their answers, with no window closing meanwhile.
+    let count =
+        |status| sales.values().flatten().filter(|(it, _)| it.status == status).count() as u64;
+    let read = [Status::Pending, Status::Final, Status::Overturned].map(count);
+    let is_all = |it: &&Overview| {
+        (it.claimed, it.paid, it.overturned) == (read.iter().sum(), read[1], read[2])
+    };
+    if still_totals(evidence).filter(is_all).is_none() {
+        return;
+    }
+    for account @ Account { key, locked, .. } in &evidence.log.accounts {
+        let Some(sales) = sales.get(key) else { continue };
+        let sum = |status, part: fn(&View) -> u64| -> i128 {
+            sales
+                .iter()
+                .filter(|(it, _)| it.status == status)
+                .map(|(it, _)| i128::from(part(it)))
+                .sum()
+        };
+        let at_risk = sum(Status::Pending, |it| it.collateral.unwrap_or(0));
+        require!(
+            finding,
+            i128::from(*locked) == at_risk,
+            "{key} has {locked} locked, and not {at_risk}"
+        );
+        let earned = sum(Status::Final, |it| it.receipt.price)
+            - sum(Status::Overturned, |it| it.collateral.unwrap_or(0));
+        let held: i128 = [account.balance, account.stake, *locked].map(i128::from).iter().sum();
+        let gained = held - i128::from(account.total_issued);
+        // A challenger that loses pays the server too.
+        let holds =
+            gained == earned || (gained > earned && sales.iter().any(|(_, has_won)| *has_won));
+        require!(finding, holds, "{key} gained {gained}, and its answers come to {earned}");
+    }
+}
+
 /// A user is charged once for each answer that stands, unless a challenger has bought it, and for no
 /// other. One who contradicts an answer with no game in play gets what is not burned of its collateral.
 pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
@@ -53,7 +105,7 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
     let (mut owed, mut read) = (BTreeMap::<_, i128>::new(), BTreeSet::new());
     for dossier in evidence.answers.values() {
         let Some(view) = dossier.last_views(evidence.history.end_us).last() else { continue };
-        let collateral = i128::from(view.collateral);
+        let collateral = i128::from(view.collateral.unwrap_or(0));
         let burned = collateral * i128::from(run.genesis.terms.burn_percent) / 100;
         let games =
             || dossier.last_games(evidence.history.end_us).unwrap_or_default().into_values();

@@ -28,6 +28,7 @@ pub struct Genesis {
 #[derive(Deserialize)]
 pub struct Terms {
     pub burn_percent: u8,
+    pub collateral_multiple: u32,
 }
 
 #[derive(Clone, Copy, Deserialize)]

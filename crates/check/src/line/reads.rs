@@ -32,8 +32,8 @@ pub struct View {
     pub server: Name,
     pub status: Status,
     pub by: Option<By>,
-    #[serde(default)]
-    pub collateral: u64,
+    /// Older histories lack it.
+    pub collateral: Option<u64>,
     pub refunded_by: Option<Name>,
     pub log_time_ms: LogTime,
     pub games: Box<[Game]>,

@@ -1,7 +1,8 @@
 //! A real history passes, and each check fails on one that has been doctored to break its promise.
 //!
 //! The history is of 21 answers, five of them wrong, with silent parties on both sides and a pause of
-//! all five replicas. Most of the driver's routine reads have been thinned out of it.
+//! all five replicas. Most of the driver's routine reads have been thinned out of it. It is from before
+//! reads showed collateral.
 
 mod doctor;
 mod games;
@@ -22,7 +23,7 @@ fn a_real_history_passes_in_any_order_and_puts_the_checks_to_the_test() {
     let report = history.report();
     assert!(report.violations.is_empty(), "{report}");
     let idle = report.checks.iter().filter(|it| it.cases == 0).map(|it| it.name);
-    assert_eq!(Vec::from_iter(idle), ["refusals-hold"]);
+    assert_eq!(Vec::from_iter(idle), ["refusals-hold", "collateral"]);
 }
 
 #[test]

@@ -18,6 +18,22 @@ fn a_missing_credit_or_refund_is_caught() {
 }
 
 #[test]
+fn collateral_that_is_too_small_or_was_never_at_risk_is_caught() {
+    let with_collateral = |multiple: u64| {
+        let mut history = History::real();
+        for read in history.0.iter_mut().filter(|line| line["result"] == "found") {
+            read["collateral"] = json!(read["receipt"]["price"].as_u64().unwrap() * multiple);
+        }
+        history
+    };
+    assert!(with_collateral(110).keeps("collateral"));
+    with_collateral(99).breaks("collateral");
+    let server = json!({ "kind": "account", "key": field(read("overturned"), "/server") });
+    with_collateral(110).change(server.clone(), json!({ "locked": 1 })).breaks("collateral");
+    with_collateral(110).change(server, json!({ "stake": 0 })).breaks("collateral");
+}
+
+#[test]
 fn an_overcharge_is_caught_though_the_backlog_was_only_sampled() {
     let claimed = field(kind("overview"), "/claimed").as_u64().unwrap();
     let sampled = || {
