@@ -151,6 +151,15 @@ fn the_shipped_roles_keep_every_promise_through_a_restart_of_the_judge_and_of_a_
 }
 
 #[test]
+fn a_backlog_takes_none_of_the_room_under_a_horizon() {
+    let mut workload = smoke_with(json!({
+        "backlog": 3000, "horizon_s": 1, "faults": [], "rate": [[1, 20]], "challenge_window_s": 60,
+    }));
+    workload["storms"][0]["challenge_s"] = json!([0, 2]);
+    Bench::new().pass(&workload);
+}
+
+#[test]
 fn a_transfer_moves_the_lead_and_is_no_fault_that_could_excuse_anything() {
     let bench = Bench::new();
     let faults = json!([{ "at_s": 4.5, "do": "transfer", "on": "leader" }]);

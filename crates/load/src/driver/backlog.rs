@@ -37,7 +37,7 @@ pub struct Backlog {
 impl Run {
     pub(super) async fn load_backlog(self: &Arc<Self>, client: &Client) -> Result<Backlog> {
         let total = self.plan.workload.backlog;
-        let party = |server| client.party(self.cast.identity(Member::Server(server)));
+        let party = |server| client.party(self.cast.identity(self.plan.backlog_seller(server)));
         let servers: Arc<[Party]> = (0..self.plan.workload.servers).map(party).collect();
         let group = |first: u64| {
             tokio::spawn(self.clone().claim_group(first..total.min(first + GROUP), servers.clone()))

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tollgate_client::Client;
-use tollgate_protocol::{Course, Credits, Identity, Lengths, PartyKey, Tariff};
+use tollgate_protocol::{Course, Credits, Identity, Lengths, PartyKey, Speed, Tariff};
 use tollgate_rules::default_tariff;
 
 use super::Run;
@@ -36,7 +36,11 @@ impl Run {
             if let Some(standby) = self.standby_key(member) {
                 party.name_standby(Some(standby)).await?;
             }
-            party.stake(STAKE).await
+            party.stake(STAKE).await?;
+            if let Member::Retired(_) = member {
+                party.declare(Speed::new(u64::MAX)).await?;
+            }
+            Ok(())
         };
         let members = stream::iter(self.members());
         let funded = members.map(Ok).try_for_each_concurrent(FUNDED_AT_ONCE, fund).await;
@@ -45,7 +49,12 @@ impl Run {
     }
 
     fn members(&self) -> impl Iterator<Item = Member> + use<> {
-        self.plan.shares(self.split).into_values().flatten().chain(self.plan.users())
+        self.plan
+            .shares(self.split)
+            .into_values()
+            .flatten()
+            .chain(self.plan.retired())
+            .chain(self.plan.users())
     }
 
     fn standby_key(&self, member: Member) -> Option<PartyKey> {
@@ -75,17 +84,19 @@ impl Run {
     }
 
     fn record_parties(&self) {
-        for (share, members) in self.plan.shares(self.split) {
+        let shares = self.plan.shares(self.split).into_iter();
+        let hosts = shares.map(|(share, members)| (share.to_string(), members));
+        for (client, members) in hosts.chain([("driver".to_owned(), self.plan.retired())]) {
             for member in members {
                 let role = match member {
                     Member::User(_) => "user",
-                    Member::Server(_) => "server",
+                    Member::Server(_) | Member::Retired(_) => "server",
                     Member::Standby(_) => "standby",
                     Member::Watcher(_) => "watcher",
                     Member::Gateway(_) => "gateway",
                     Member::FalseChallenger { .. } => "false_challenger",
                 };
-                let (key, client) = (self.cast.identity(member).key(), share.to_string());
+                let key = self.cast.identity(member).key();
                 let line = json!({
                     "kind": "party", "key": key, "role": role, "client": client,
                     "standby": self.standby_key(member),

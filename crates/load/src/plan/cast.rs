@@ -14,6 +14,8 @@ pub const STAKE: Credits = Credits(1 << 42);
 pub enum Member {
     User(u32),
     Server(u32),
+    /// Files the backlog in place of the server with this number, whose horizon it would fill.
+    Retired(u32),
     /// That of the server with this number.
     Standby(u32),
     Watcher(u32),
@@ -55,6 +57,21 @@ impl Cast {
 impl Plan {
     pub fn users(&self) -> impl Iterator<Item = Member> + use<> {
         (0..self.workload.users).map(Member::User)
+    }
+
+    /// Who files the part of the backlog that falls to `server`.
+    pub fn backlog_seller(&self, server: u32) -> Member {
+        if self.workload.horizon_s.is_some() {
+            Member::Retired(server)
+        } else {
+            Member::Server(server)
+        }
+    }
+
+    /// Those who file the backlog, and have no other part.
+    pub fn retired(&self) -> Vec<Member> {
+        let sellers = (0..self.workload.servers).map(|server| self.backlog_seller(server));
+        sellers.filter(|it| self.workload.backlog > 0 && matches!(it, Member::Retired(_))).collect()
     }
 
     /// Everyone who can have a part in a game.

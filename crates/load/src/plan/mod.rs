@@ -116,6 +116,7 @@ impl Plan {
                 faults.filter(|(_, fault)| hits(fault)).map(|(index, _)| index).collect()
             }
             Member::User(_)
+            | Member::Retired(_)
             | Member::Gateway(_)
             | Member::Standby(_)
             | Member::FalseChallenger { .. } => vec![],

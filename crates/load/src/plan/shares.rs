@@ -107,7 +107,7 @@ impl Plan {
         let mut watcher_groups = BTreeMap::new();
         for member in self.bonded() {
             let share = match member {
-                Member::User(_) | Member::Gateway(_) => continue,
+                Member::User(_) | Member::Retired(_) | Member::Gateway(_) => continue,
                 Member::Server(server) if split.shipped => {
                     match in_storms.iter().position(|it| *it == server) {
                         Some(place) => Share::StormServer(place as u32),

@@ -6,9 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::join_all;
+use tokio::task::block_in_place;
 use tollgate_adversary::Mob;
-use tollgate_advocate::{Advocate, PartyNo, Prosecution};
-use tollgate_protocol::Transcript;
+use tollgate_advocate::{Advocate, PartyNo, Prosecution, Speeds};
+use tollgate_protocol::{Side, Transcript};
 use tollgate_watcher::{Config, Watcher, secret_share};
 
 use super::targets::Targets;
@@ -20,6 +22,9 @@ pub async fn start_watchers(stage: &Arc<Stage>) -> Troupe {
     let places: BTreeMap<_, _> = stage.members.iter().copied().zip((0..).map(PartyNo)).collect();
     let targets = honest_targets(stage);
     let advocate = targets.prosecute(stage.honest_setup());
+    if stage.is_capped() {
+        declare_speeds(stage, &advocate).await;
+    }
     let accuse = {
         let (targets, advocate) = (targets.clone(), advocate.clone());
         move |transcript: Arc<Transcript>| {
@@ -32,6 +37,14 @@ pub async fn start_watchers(stage: &Arc<Stage>) -> Troupe {
     let is_in_share = secret_share(&identity, stage.briefing.conduct.checked_share);
     let config = config(stage, move |transcript| is_in_share(transcript.id), accuse);
     watch(stage, advocate, on_schedule(&targets, config)).await
+}
+
+/// The watchers share their replays, so each opens at what `tollgate watcher` would on this machine.
+async fn declare_speeds(stage: &Stage, advocate: &Advocate<Prosecution>) {
+    let speeds =
+        block_in_place(|| Speeds::measure(&stage.model, advocate.setup(), Side::Challenger));
+    // After a restart the judge may refuse to lower a speed, and the old one then stands.
+    join_all(stage.parties().iter().map(|party| advocate.declare(party, speeds.opening))).await;
 }
 
 /// The answers that the share's watchers are to challenge.

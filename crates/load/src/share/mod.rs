@@ -26,7 +26,7 @@ use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Party};
 use tollgate_model::Model;
 use tollgate_player::Honest;
-use tollgate_protocol::{AnswerId, Manifest};
+use tollgate_protocol::{AnswerId, Manifest, Settings};
 
 use self::link::Link;
 pub use self::solo::Solo;
@@ -147,6 +147,10 @@ impl Stage {
             // The driver has gone, and `play` is about to return.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    fn is_capped(&self) -> bool {
+        self.client.genesis().settings.horizon_ms < Settings::NO_HORIZON_MS
     }
 
     fn parties(&self) -> Vec<Party> {

@@ -9,7 +9,7 @@ use tollgate_adversary::Forger;
 use tollgate_advocate::{Advocate, Setup, Speeds};
 use tollgate_listener::Listener;
 use tollgate_player::{Honest, Vouching};
-use tollgate_protocol::{Credits, Settings, Side, Speed};
+use tollgate_protocol::{Credits, Side, Speed};
 use tollgate_server::{Batcher, Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
 
 use super::dam::Dam;
@@ -17,7 +17,7 @@ use super::{ShareOptions, Stage, Troupe};
 use crate::clock::Clock;
 use crate::control::{Briefing, Filed, Note, Stub};
 use crate::history::Scribe;
-use crate::plan::{Member, Share};
+use crate::plan::Member;
 
 /// One port takes the orders of all the share's servers.
 const ROOM_BYTES: usize = 2 << 30;
@@ -29,7 +29,7 @@ pub async fn start(stage: &Stage, options: &ShareOptions, storm: Option<u32>) ->
     let endpoint = endpoint(&stage.briefing, stage.host, orders.local_addr()?);
 
     let mut setup = stage.honest_setup();
-    let measure = measurer(stage, options.share, &setup);
+    let measure = measurer(stage, storm, &setup);
     let speeds = measure.as_ref().map_or_else(Speeds::least_admitted, |measure| measure());
     let batcher = Batcher::new(&stage.model, stage.manifest.floor, setup.workers.count());
     let mut runner: Arc<dyn Runner> = Arc::new(batcher);
@@ -100,17 +100,23 @@ pub fn start_standbys(stage: &Stage) -> Troupe {
     Box::new(move || advocate.stats().replays)
 }
 
-/// How honest servers learn what they may declare. Others, and any with no horizon, have no limit.
+/// How honest servers learn what they may declare. Cheaters have no limit, nor has anyone who can
+/// stay at the floor speed.
 fn measurer(
     stage: &Stage,
-    share: Share,
+    storm: Option<u32>,
     setup: &Setup,
 ) -> Option<impl Fn() -> Speeds + Clone + use<>> {
-    let cheats = matches!(share, Share::Storm(storm) if stage.plan.has_lies(storm));
-    let is_capped = stage.client.genesis().settings.horizon_ms < Settings::NO_HORIZON_MS;
+    let cheats = storm.is_some_and(|storm| stage.plan.has_lies(storm));
+    // A standby takes over only at a deadline, which at the floor speed is minutes away in a siege.
+    let has_standby = stage.plan.standby_of(stage.members[0]).is_some();
+    let servers = stage.members.len() as u64;
     let (model, setup) = (stage.model.clone(), setup.clone());
-    // They share the process, so each declares no more than its load calls for.
-    let measure =
-        move || Speeds { opening: Speed::FLOOR, ..Speeds::measure(&model, &setup, Side::Server) };
-    (is_capped && !cheats).then_some(measure)
+    let measure = move || {
+        let speeds = Speeds::measure(&model, &setup, Side::Server);
+        // They share the process, so the others declare no more than their load calls for.
+        let opening = if has_standby { speeds.opening.floors() / servers } else { 1 };
+        Speeds { opening: Speed::new(opening), ..speeds }
+    };
+    ((stage.is_capped() || has_standby) && !cheats).then_some(measure)
 }

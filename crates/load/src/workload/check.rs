@@ -28,11 +28,6 @@ impl Workload {
             longest <= CONTEXT,
             "the longest prompt and output exceed the context of {CONTEXT}"
         );
-        let is_capped = self.horizon_s.is_some();
-        ensure!(
-            !is_capped || self.backlog == 0,
-            "a `backlog` cannot be kept outside a `horizon_s`"
-        );
 
         let storm_servers: u64 = self.storms.iter().map(|storm| u64::from(storm.servers)).sum();
         ensure!(
