@@ -42,6 +42,7 @@ fn botched(due: &Act) -> Act {
         Act::Prove { proof, .. } => *proof = proof.iter().map(|byte| byte ^ 1).collect(),
         Act::Claim(_)
         | Act::Challenge { .. }
+        | Act::ChallengeMany { .. }
         | Act::Contradict(_)
         | Act::Stake { .. }
         | Act::Unstake { .. }

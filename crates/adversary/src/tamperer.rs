@@ -84,6 +84,7 @@ fn holds_up(duty: &Duty, act: &Act) -> bool {
         Act::Prove { .. } | Act::Contradict(_) => duty.turn == Turn::Prove,
         Act::Claim(_)
         | Act::Challenge { .. }
+        | Act::ChallengeMany { .. }
         | Act::Stake { .. }
         | Act::Unstake { .. }
         | Act::Declare { .. }

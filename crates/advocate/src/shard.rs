@@ -108,6 +108,7 @@ impl<D: Docket + 'static> Shard<D> {
                         self.notify(Notice::Dismissed(answer, challenger, by));
                     }
                 }
+                self.docket.handle_feed_time(now);
                 self.docket.handle_time(now);
             }
         }

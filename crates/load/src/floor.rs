@@ -110,6 +110,7 @@ fn play(course: Course<'_>, lengths: Lengths, sides: &mut [Box<dyn Trace>; 2]) -
             deadline: None,
             sequence: None,
             is_lodged: false,
+            is_following: false,
         };
         respond(course, trace, &duty).inspect(|act| bytes += encoded_len(act))
     };

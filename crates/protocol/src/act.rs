@@ -9,8 +9,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerNo, Batch, ClusterId, Contradiction, Credits, Interval, Manifest, NodeIndex, PartyKey,
-    Piece, Refusal, Root, Speed, StepIndex, Tariff, Terms,
+    AnswerNo, Answers, Batch, ClusterId, Contradiction, Credits, Interval, Manifest, NodeIndex,
+    PartyKey, Piece, Refusal, Root, Speed, StepIndex, Tariff, Terms,
 };
 
 /// The most that one act, and so any one check, may take up.
@@ -112,6 +112,14 @@ pub enum Act {
         /// None to do without.
         standby: Option<PartyKey>,
     },
+    /// A [`Challenge`](Self::Challenge) of each of some answers in turn. Each is a check of its own,
+    /// and is done or refused by itself: see [`Done::Each`](crate::Done::Each).
+    ChallengeMany {
+        /// The answers.
+        answers: Answers,
+        /// The same for them all.
+        refunds: bool,
+    },
 }
 
 /// As Borsh would, but in one copy and not one for each root: they are most of a storm's bytes.
@@ -183,7 +191,9 @@ impl Act {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Dissect { .. } | Self::Pick { .. } | Self::Prove { .. } => Lane::Moves,
-            Self::Challenge { .. } | Self::Contradict(_) => Lane::Challenges,
+            Self::Challenge { .. } | Self::ChallengeMany { .. } | Self::Contradict(_) => {
+                Lane::Challenges
+            }
             Self::Claim(_) => Lane::Claims,
             Self::Stake { .. }
             | Self::Unstake { .. }
@@ -201,6 +211,7 @@ impl Act {
         match self {
             Self::Claim(_) | Self::Contradict(_) => 1,
             Self::Challenge { .. }
+            | Self::ChallengeMany { .. }
             | Self::Dissect { .. }
             | Self::Pick { .. }
             | Self::Prove { .. }
@@ -215,7 +226,18 @@ impl Act {
         }
     }
 
-    /// The answer that it disputes or defends.
+    /// How many checks the rules make of it.
+    pub fn checks(&self) -> usize {
+        if let Self::ChallengeMany { answers, .. } = self { answers.count() } else { 1 }
+    }
+
+    /// The single challenges that it stands for, if it is a challenge of many answers.
+    pub fn parts(&self) -> Option<impl Iterator<Item = Self>> {
+        let &Self::ChallengeMany { ref answers, refunds } = self else { return None };
+        Some(answers.iter().map(move |answer| Self::Challenge { answer, refunds }))
+    }
+
+    /// The one answer that it disputes or defends.
     pub fn answer(&self) -> Option<AnswerNo> {
         match self {
             Self::Challenge { answer, .. }
@@ -224,6 +246,7 @@ impl Act {
             | Self::Prove { answer, .. } => Some(*answer),
             Self::Contradict(contradiction) => Some(contradiction.answer),
             Self::Claim(_)
+            | Self::ChallengeMany { .. }
             | Self::Stake { .. }
             | Self::Unstake { .. }
             | Self::Declare { .. }
@@ -255,6 +278,7 @@ impl Act {
             Self::Register(manifest) => manifest.check(),
             Self::Amend { terms, .. } => terms.check(),
             Self::Challenge { .. }
+            | Self::ChallengeMany { .. }
             | Self::Dissect { .. }
             | Self::Pick { .. }
             | Self::Prove { .. }

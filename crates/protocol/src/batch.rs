@@ -45,11 +45,19 @@ impl Batch {
         bytes.max(1024) as u64
     }
 
+    /// The room that `act` takes. Each answer of a challenge of many counts as a quarter of a pick.
+    pub fn room_of(act: &Act) -> usize {
+        Self::room_for(encoded_len(act)).max(act.checks() * Self::room_for(0) / 4)
+    }
+
     /// The judge's work on this batch, in units of roughly 5 ns. Credit, fair shares and the
     /// guaranteed rate are all counted in it.
     pub fn cost(&self) -> u64 {
-        let cost =
-            |act: &Act| Self::cost_for(encoded_len(act)) + act.signatures() * Self::SIGNATURE_COST;
+        let cost = |act: &Act| {
+            let for_checks = act.checks() as u64 * Self::cost_for(0) / 4;
+            let for_signatures = act.signatures() * Self::SIGNATURE_COST;
+            Self::cost_for(encoded_len(act)).max(for_checks) + for_signatures
+        };
         Self::SIGNATURE_COST + self.acts.iter().map(cost).sum::<u64>()
     }
 
@@ -73,9 +81,9 @@ impl Batch {
 
     fn is_oversized(&self) -> bool {
         let mut taken = 0;
-        self.acts.iter().map(encoded_len).any(|bytes| {
-            taken += Self::room_for(bytes);
-            bytes > MAX_ACT_BYTES || taken > Self::ROOM
+        self.acts.iter().map(Self::room_of).any(|room| {
+            taken += room;
+            room > MAX_ACT_BYTES || taken > Self::ROOM
         })
     }
 

@@ -45,6 +45,14 @@ pub enum Event {
         /// that comes later is told its own in [`Done::Arrived`](crate::Done::Arrived).
         sequence: SequenceNo,
     },
+    /// The first challenger has lost, or is slow. Each of its [followers](crate::Done::Following)
+    /// now owes its pick in round 0.
+    Called {
+        /// The answer.
+        answer: AnswerNo,
+        /// Where those picks stand among the moves that are owed.
+        sequence: SequenceNo,
+    },
     /// A challenger has bought the purchase, so the user's balance holds the price again.
     Refunded {
         /// The answer, which is still pending.
@@ -90,6 +98,7 @@ impl Event {
             Self::Claimed(ref transcript) => transcript.answer,
             Self::Demanded { answer, .. }
             | Self::Dissected { answer, .. }
+            | Self::Called { answer, .. }
             | Self::Refunded { answer, .. }
             | Self::Dismissed { answer, .. }
             | Self::Cleared { answer, .. }
@@ -133,7 +142,7 @@ impl Transcript {
 pub struct Topics {
     /// Every claim, with its tokens.
     pub claims: bool,
-    /// What a challenger needs: every demand, dissection, dismissal, clearing and overturning.
+    /// What a challenger needs: every demand, dissection, call, dismissal, clearing and overturning.
     pub games: bool,
     /// Every answer that is settled, either way.
     pub settlements: bool,
@@ -154,7 +163,7 @@ impl Topics {
             Event::Dissected { server, .. } => {
                 self.games || (self.dissections && self.servers.contains(server))
             }
-            Event::Dismissed { .. } => self.games,
+            Event::Called { .. } | Event::Dismissed { .. } => self.games,
             Event::Refunded { .. } => self.refunds,
             Event::Cleared { server, .. } => self.games || self.servers.contains(server),
             Event::Settled { server, status, .. } => {

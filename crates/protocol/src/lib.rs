@@ -9,6 +9,7 @@
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod act;
+mod answers;
 mod batch;
 mod claim;
 mod course;
@@ -26,6 +27,7 @@ mod tokens;
 mod units;
 
 pub use act::{Act, Lane, MAX_ACT_BYTES, Offer};
+pub use answers::Answers;
 pub use batch::Batch;
 pub use claim::{Claim, Contradiction, Excerpt, Piece, Receipt};
 pub use course::{Course, Interval};

@@ -31,6 +31,14 @@ pub enum Done<R: Clone = Receipt> {
     },
     /// The standby's dissection is held. It counts only if the server misses the deadline.
     Lodged,
+    /// The challenger is a *follower*. Its bond is locked, and it wins if the answer falls. It owes no
+    /// move until it makes a pick of its own accord, or is [called](crate::Event::Called).
+    Following {
+        /// How many challenges came first.
+        ahead: u32,
+    },
+    /// What became of each part of a [`ChallengeMany`](crate::Act::ChallengeMany).
+    Each(#[borsh(bound(serialize = "", deserialize = ""))] Vec<Result<Self, Refusal>>),
 }
 
 impl Done {
@@ -42,6 +50,11 @@ impl Done {
             Self::Lodged => Done::Lodged,
             Self::Claimed(receipt) => Done::Claimed(Box::new(judge.sign(cluster, *receipt))),
             Self::Arrived { ahead, sequence } => Done::Arrived { ahead, sequence },
+            Self::Following { ahead } => Done::Following { ahead },
+            Self::Each(parts) => {
+                let seal = |part: Result<Self, _>| part.map(|done| done.seal(cluster, judge));
+                Done::Each(parts.into_iter().map(seal).collect())
+            }
         }
     }
 }

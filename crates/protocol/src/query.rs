@@ -310,6 +310,8 @@ pub struct Duty {
     pub sequence: Option<SequenceNo>,
     /// Whether it is a dissection that the server's present standby has lodged.
     pub is_lodged: bool,
+    /// Whether the party is a [follower](crate::Done::Following), which may move but need not.
+    pub is_following: bool,
 }
 
 /// The next move.

@@ -12,6 +12,7 @@ use tollgate_protocol::{By, Credits, LogTime, Refusal, SequenceNo, Status};
 use crate::answer::Answer;
 use crate::clock::{Allowance, Debt};
 use crate::few::Few;
+use crate::followers::Followers;
 use crate::ledger::AccountNo;
 use crate::paging::{Dissections, Item, Roll};
 use crate::spot::{Queue, Spot, SpotNo};
@@ -27,8 +28,10 @@ pub(crate) struct Dispute {
     pub spots: Roll<Spot>,
     /// Lost games stay, so that a replayed challenge cannot start one again.
     pub games: Roll<Game>,
+    pub followers: Followers,
     #[borsh(skip)]
     pub dissections: Dissections,
+    /// A follower counts as one.
     pub open_games: u32,
     /// The sum of [`fees_of`](Self::fees_of) over the games that have not been lost.
     pub fees_advanced: Credits,
@@ -65,6 +68,8 @@ pub(crate) struct Game {
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Standing {
+    /// It is not in the roll, and stands for one of the dispute's followers.
+    Following,
     Playing,
     /// In a spot's queue. It may move before it is told to, but joins no other until then.
     Queued,
@@ -81,10 +86,34 @@ pub(crate) struct Wager {
 }
 
 impl Game {
+    /// What a follower comes to: a game at the top, with its first fee paid.
+    pub fn following(challenger: AccountNo, earlier_games: u32, is_over_cap: bool) -> Self {
+        Self {
+            challenger,
+            spot: SpotNo::TOP,
+            deadline: None,
+            own_sequence: None,
+            standing: Standing::Following,
+            behind: AccountNo::default(),
+            wager: 0,
+            is_over_cap,
+            fees_paid: 1,
+            earlier_games,
+        }
+    }
+
+    pub fn is_leader(self) -> bool {
+        self.earlier_games == 0
+    }
+
+    pub fn has_first_wager(self) -> bool {
+        self.wager == 0
+    }
+
     pub fn lost(self) -> Option<By> {
         match self.standing {
             Standing::Lost(by) => Some(by),
-            Standing::Playing | Standing::Queued => None,
+            Standing::Following | Standing::Playing | Standing::Queued => None,
         }
     }
 
@@ -117,6 +146,7 @@ impl Dispute {
             cover: Cover::Unused,
             spots: Roll::new(answer.no),
             games: Roll::new(answer.no),
+            followers: Followers::default(),
             dissections: Dissections::default(),
             answer,
             open_games: 0,
@@ -148,12 +178,18 @@ impl Dispute {
 
     /// Whether a challenger may know of a move that it has to make, and have no clock running for it.
     pub fn is_stirred(&self) -> bool {
-        !self.stirred.is_empty() && self.unwinding.is_none()
+        (!self.stirred.is_empty() || self.followers.are_called()) && self.unwinding.is_none()
     }
 
-    /// A challenger's game, having fetched its spot too.
+    /// A challenger's game, or what stands for it while it follows.
+    pub fn find_game(&self, challenger: AccountNo) -> Result<Option<Game>, Refusal> {
+        let game = self.games.find(challenger.0)?.copied();
+        Ok(game.or_else(|| self.followers.find(challenger)))
+    }
+
+    /// The same, having fetched its spot too.
     pub fn game(&self, challenger: AccountNo) -> Result<Game, Refusal> {
-        let game = *self.games.fetch(challenger.0)?;
+        let game = self.find_game(challenger)?.ok_or(Refusal::OutOfTurn)?;
         self.spots.fetch(game.spot.0).map(|_| game)
     }
 
@@ -171,17 +207,11 @@ impl Dispute {
         }
         self.open_games += 1;
         self.fees_advanced += wager.fee;
+        let earlier_games = self.games.len() + self.followers.len();
         Game {
-            challenger,
-            spot: SpotNo::TOP,
-            deadline: None,
-            own_sequence: None,
             standing: Standing::Playing,
-            behind: AccountNo::default(),
             wager: (self.wagers.len() - 1) as u16,
-            is_over_cap,
-            fees_paid: 1,
-            earlier_games: self.games.len(),
+            ..Game::following(challenger, earlier_games, is_over_cap)
         }
     }
 
@@ -206,6 +236,9 @@ impl Dispute {
     pub fn sequence(&self, game: Game) -> Option<SequenceNo> {
         let spot = &self[game.spot];
         let own = game.own_sequence.map(|own| SequenceNo(own.get()));
+        if game.standing == Standing::Following {
+            return own;
+        }
         spot.state.is_challengers_turn().then(|| own.unwrap_or(spot.sequence))
     }
 

@@ -56,7 +56,7 @@ impl Court {
         refunds: bool,
     ) -> Result<Done, Refusal> {
         if let Some(signer) = signer
-            && let Some(game) = dispute.games.find(signer.0)?
+            && let Some(game) = dispute.find_game(signer)?
         {
             return Err(if game.lost().is_some() { Refusal::GameOver } else { Refusal::Repeated });
         }
@@ -95,6 +95,10 @@ impl Court {
         self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
         self.head.counts.games += 1;
         self.head.counts.open_games += 1;
+        if dispute.followers.enrol(game) {
+            return Ok(Done::Following { ahead: game.earlier_games });
+        }
+        dispute[SpotNo::TOP].arrivals = game.earlier_games;
         Ok(self.arrive(dispute, game))
     }
 
@@ -196,6 +200,9 @@ impl Court {
         };
         if let Some(debt) = dispute.leave(&mut game) {
             self.ledger[challenger].clock.discharge(&self.genesis.settings, self.head.now, debt);
+        }
+        if game.standing == Standing::Following {
+            dispute.followers.remove(challenger);
         }
         game.spot = to;
         Ok(self.arrive(dispute, game))
@@ -323,7 +330,9 @@ impl Court {
         game.set_own_sequence(sequence);
         match game.standing {
             Standing::Queued => dispute.games.put(game),
-            Standing::Playing | Standing::Lost(_) => self.prompt(dispute, game),
+            Standing::Following | Standing::Playing | Standing::Lost(_) => {
+                self.prompt(dispute, game)
+            }
         }
         Done::Arrived { ahead, sequence }
     }
@@ -332,6 +341,7 @@ impl Court {
     pub fn prompt(&mut self, dispute: &mut Dispute, mut game: Game) {
         let Spot { state, effort, .. } = dispute[game.spot];
         game.standing = Standing::Playing;
+        self.pace_leader(dispute, game, state.is_challengers_turn().then_some(effort));
         if matches!(state, SpotState::Demanded(_) | SpotState::Unproven) {
             dispute.enqueue(&mut game);
         }

@@ -3,7 +3,7 @@
 //! It has no clock, socket, thread or randomness, and knows nothing of transformers: to it a model
 //! is a [`Manifest`](tollgate_protocol::Manifest), and a run is a sequence of roots.
 //!
-//! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `verdict` (it is
+//! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `followers` (by many), `verdict` (it is
 //! settled), `unwinding` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`,
 //! `tariff` and `ledger` the money, and `standby` what saves a server that is lost.
 //! `paging` keeps all that in a store, and decides nothing. No rule can reach the store: one that
@@ -29,6 +29,7 @@ mod dispute;
 mod drafts;
 mod effort;
 mod few;
+mod followers;
 mod game;
 mod ledger;
 mod news;
@@ -117,6 +118,18 @@ impl<S: Store> Rules<S> {
             Act::Challenge { answer, refunds } => {
                 return self
                     .play(*answer, observer, |court, d| court.challenge(d, party, *refunds));
+            }
+            Act::ChallengeMany { answers, refunds } => {
+                let mut outcomes = Vec::with_capacity(answers.count());
+                for answer in answers.iter() {
+                    if !outcomes.is_empty() {
+                        observer.checked();
+                    }
+                    outcomes.push(
+                        self.play(answer, observer, |court, d| court.challenge(d, party, *refunds)),
+                    );
+                }
+                return Ok(Done::Each(outcomes));
             }
             Act::Pick { answer, round, segment } => {
                 return self

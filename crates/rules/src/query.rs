@@ -2,12 +2,13 @@
 
 use std::iter;
 
+use itertools::Itertools;
 use tollgate_protocol::{
     AccountView, AnswerNo, AnswerRef, AnswerView, Duty, GameView, Overview, Page, PartyKey, Query,
     Reply, Scope, Side, Status, Story, StoryRound, Transcript, Turn, Verdict,
 };
 
-use crate::dispute::{Dispute, Game};
+use crate::dispute::{Dispute, Game, Standing};
 use crate::ledger::AccountNo;
 use crate::paging::Item;
 use crate::spot::{Spot, SpotNo, SpotState};
@@ -88,8 +89,12 @@ impl<S: Store> Rules<S> {
             AnswerRef::Purchase(id) => self.read(&(), || court.purchased(id))??,
         };
         let disputed = self.shelf.read(&self.store, answer.no, |dispute| {
-            let games = dispute.games.iter_from(&self.store, account_from(games_from).0);
-            let games = games.map(|&game| (game.challenger.0.into(), game));
+            let from = account_from(games_from);
+            let games = dispute.games.iter_from(&self.store, from.0).copied();
+            let games = games.merge_by(dispute.followers.iter_from(from), |game, follower| {
+                game.challenger < follower.challenger
+            });
+            let games = games.map(|game| (game.challenger.0.into(), game));
             let games = page(games, |game| (1, self.game(dispute, game)));
             (dispute.status(self.now()), dispute.answer.refunded_by, games)
         });
@@ -182,6 +187,7 @@ impl<S: Store> Rules<S> {
         let is_standby = |by: AccountNo| ledger[party].standby == Some(ledger[by].key);
         let duty = |&Spot { interval, round, lodged_by, .. }, turn, deadline, sequence| Duty {
             is_lodged: turn == Turn::Dissect && lodged_by.is_some_and(is_standby),
+            is_following: false,
             answer: dispute.answer.no,
             interval,
             round,
@@ -210,7 +216,10 @@ impl<S: Store> Rules<S> {
                 }
                 SpotState::Unproven => Turn::Prove,
             };
-            duties.push(duty(&dispute[game.spot], turn, game.deadline(), dispute.sequence(game)));
+            let sequence = dispute.sequence(game);
+            let is_following = game.standing == Standing::Following && sequence.is_none();
+            let duty = duty(&dispute[game.spot], turn, game.deadline(), sequence);
+            duties.push(Duty { is_following, ..duty });
         }
         (passed_over, duties)
     }

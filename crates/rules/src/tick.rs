@@ -16,6 +16,10 @@ enum Chore {
     Unwind,
     /// Tell a game that this spot has changed under it.
     Tell(SpotNo),
+    /// Call the followers of a leader that is slow.
+    Call,
+    /// Give a follower that has been called its game.
+    Start,
     /// Pay for the answer, which has become final.
     Pay,
     /// End the game in which this side's move is longest overdue, unless a standby has lodged it.
@@ -154,10 +158,13 @@ impl Court {
         let now = self.head.now;
         let next = match dispute.open_games {
             _ if dispute.is_closed() => None,
-            _ if !dispute.stirred.is_empty() => Some(now),
+            _ if dispute.is_stirred() => Some(now),
             0 if dispute.status(now) != Status::Pending => Some(now),
             0 => None,
-            _ => Some(dispute.earliest().after(1).max(now)),
+            _ => {
+                let calls_at = dispute.followers.due_at().unwrap_or(LogTime(u64::MAX));
+                Some(dispute.earliest().min(calls_at).after(1).max(now))
+            }
         };
         // An alarm that rings early does no harm, so most moves leave the agenda alone.
         if next.zip(dispute.alarm).is_none_or(|(next, alarm)| next < alarm) {
@@ -174,6 +181,10 @@ impl Court {
             Some(Chore::Unwind)
         } else if let Some(&spot) = dispute.stirred.last() {
             Some(Chore::Tell(spot))
+        } else if dispute.followers.are_called() {
+            Some(Chore::Start)
+        } else if dispute.followers.due_at().is_some_and(|due_at| due_at < now) {
+            Some(Chore::Call)
         } else if dispute.status(now) == Status::Final {
             Some(Chore::Pay)
         } else if dispute.earliest() < now {
@@ -188,7 +199,9 @@ impl Court {
     fn do_chore(&mut self, dispute: &mut Dispute, chore: Chore) -> Result<u32, Refusal> {
         charge(Unit::Step, 1);
         match chore {
-            Chore::Unwind => self.unwind_one(dispute)?,
+            Chore::Unwind => return self.unwind_one(dispute),
+            Chore::Call => self.call_followers(dispute),
+            Chore::Start => self.start_follower(dispute)?,
             Chore::Tell(spot) => {
                 let game = dispute.dequeue(spot)?;
                 if game.lost().is_none() {

@@ -9,12 +9,16 @@
 //! repaid loses nothing, so it could otherwise leave every finder empty-handed for free.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{Credits, Refusal, Side};
 
 use crate::court::Court;
 use crate::dispute::{Dispute, Game, Wager};
 use crate::ledger::AccountNo;
 use crate::spot::{SpotNo, SpotState};
+
+/// They need no rows, so one chore can release several.
+const FOLLOWERS_A_CHORE: u32 = 32;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Unwinding {
@@ -26,7 +30,9 @@ pub(crate) struct Unwinding {
     repaid: Credits,
     /// The finder among the games released so far, after its number of earlier games.
     finder: Option<(u32, AccountNo)>,
-    /// Every challenger before this one has had its bond back.
+    /// How many followers have had their bonds back. They come first.
+    followers_done: u32,
+    /// Every game's challenger before this one has had its bond back.
     games_from: AccountNo,
     /// How many spots have been cleared away. They come after the games.
     spots_done: u32,
@@ -37,8 +43,11 @@ impl Unwinding {
     /// too little, all get the same fraction: the judge cannot tell an honest game that has not
     /// ended from an accomplice's.
     fn repayment(&self, fees: Credits, total: Credits) -> Credits {
-        let product = u128::from(self.for_fees.min(total).0) * u128::from(fees.0);
-        Credits(product.checked_div(total.0.into()).unwrap_or(0) as u64)
+        if self.for_fees >= total {
+            return fees;
+        }
+        let product = u128::from(self.for_fees.0) * u128::from(fees.0);
+        Credits((product / u128::from(total.0)) as u64)
     }
 }
 
@@ -65,18 +74,27 @@ impl Court {
         dispute.unwinding = Some(Unwinding { reward, for_fees, ..Unwinding::default() });
     }
 
-    /// Does the next chore of a dispute that is closing: first its games, then its spots.
-    pub fn unwind_one(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {
+    /// Does the next chore of a dispute that is closing: first its followers, then its games, then its
+    /// spots. Gives its cost.
+    pub fn unwind_one(&mut self, dispute: &mut Dispute) -> Result<u32, Refusal> {
+        let done = dispute.left().followers_done;
+        if let count @ 1.. = (dispute.followers.len() - done).min(FOLLOWERS_A_CHORE) {
+            charge(Unit::Step, count as usize);
+            dispute.left().followers_done += count;
+            (done..done + count)
+                .for_each(|place| self.repay(dispute, dispute.followers.get(place)));
+            return Ok(count);
+        }
         let games_from = dispute.left().games_from;
         match dispute.games.first_from(games_from.0)?.copied() {
-            Some(game) => self.release(dispute, game),
-            None => self.clear_spot(dispute),
+            Some(game) => self.release(dispute, game)?,
+            None => self.clear_spot(dispute)?,
         }
+        Ok(1)
     }
 
-    /// Gives a challenger that was still in play what it had at risk, and its fees.
     fn release(&mut self, dispute: &mut Dispute, game: Game) -> Result<(), Refusal> {
-        let (server, challenger) = (dispute.answer.server, game.challenger);
+        let challenger = game.challenger;
         dispute.spots.fetch(game.spot.0)?;
         dispute.left().games_from = AccountNo(challenger.0 + 1);
         if game.lost().is_some() {
@@ -85,6 +103,13 @@ impl Court {
         if let Some(debt) = dispute.debt(game) {
             self.ledger[challenger].clock.waive(debt);
         }
+        self.repay(dispute, game);
+        Ok(())
+    }
+
+    /// Gives a challenger that was still in play what it had at risk, and its fees.
+    fn repay(&mut self, dispute: &mut Dispute, game: Game) {
+        let challenger = game.challenger;
         let Wager { bond, reserve, .. } = dispute.wager(game);
         self.ledger.unlock(challenger, bond + reserve);
         self.ledger[challenger].record.challenges_won += 1;
@@ -95,8 +120,7 @@ impl Court {
         left.repaid += repaid;
         let rank = (game.earlier_games, challenger);
         left.finder = Some(left.finder.map_or(rank, |finder| finder.min(rank)));
-        self.ledger.reward(server, challenger, repaid);
-        Ok(())
+        self.ledger.reward(dispute.answer.server, challenger, repaid);
     }
 
     fn clear_spot(&mut self, dispute: &mut Dispute) -> Result<(), Refusal> {

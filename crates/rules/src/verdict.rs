@@ -71,6 +71,9 @@ impl Court {
         dispute.open_games -= 1;
         self.head.counts.open_games -= 1;
         self.events.push(Event::Dismissed { answer, challenger: self.ledger[challenger].key, by });
+        if game.is_leader() {
+            self.call_followers(dispute);
+        }
         if dispute.open_games == 0 {
             self.ledger[server].recent.clear(answer);
             self.events.push(Event::Cleared { answer, server: self.ledger[server].key });

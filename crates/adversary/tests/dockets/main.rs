@@ -61,7 +61,7 @@ fn in_fair_weather_the_first_challenger_plays_for_all_and_nobody_asks_the_judge(
 
     assert_overturned_with_no_forfeit(&world, 4, &watchers);
     let count = |kind: fn(&Act) -> bool| watchers.sent.iter().filter(|act| kind(act)).count();
-    assert_eq!(count(|act| matches!(act, Act::Challenge { .. })), 4 * 20);
+    assert_eq!(count(|act| act.checks() == 4), 20, "one challenge of all four answers each");
     assert!(count(|act| matches!(act, Act::Pick { .. })) <= 2 * server.sent.len());
     assert_eq!(count(|act| matches!(act, Act::Prove { .. })), 4);
     assert_eq!(watchers.rereads, 20, "once each, at the start");
@@ -81,13 +81,18 @@ fn the_other_challenges_are_played_even_if_the_first_is_never_answered() {
     assert!((WINDOW_MS / 10..WINDOW_MS / 4).contains(&world.now().0), "{}", world.now());
 }
 
-#[test]
-fn followers_in_a_long_game_pick_just_often_enough_to_keep_their_deadlines() {
+/// Twenty watchers play a game of over a window, whose rounds are too short to seem stalled.
+fn long_game(may_follow: bool) -> (World, Side<Defence>, Side<Prosecution>) {
     let mut world = World::with_arity(2, 0, 1, 0);
     let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 20));
+    let transcript = world.transcripts[0].clone();
+    watchers.docket.challenge(transcript.answer, transcript.lengths(), &[PartyNo(0)]);
+    watchers.step(&mut world, &[]);
+    if !may_follow {
+        world.stop_following();
+    }
     watchers.challenge(&world.transcripts);
     while watchers.docket.open_answers() > 0 {
-        // A round takes a twelfth of the window, so the game never seems to have stalled for long.
         step(&mut world, &mut server, &mut [&mut watchers]);
         while !world.now().0.is_multiple_of(840) {
             let events = world.tick();
@@ -96,7 +101,20 @@ fn followers_in_a_long_game_pick_just_often_enough_to_keep_their_deadlines() {
         }
     }
     assert_overturned_with_no_forfeit(&world, 1, &watchers);
-    assert!(world.now().0 > WINDOW_MS * 6 / 5, "one who never picked would have forfeited");
+    assert!(world.now().0 > WINDOW_MS * 6 / 5, "a game that never picked would have forfeited");
+    (world, server, watchers)
+}
+
+#[test]
+fn followers_make_no_move_however_long_the_game_is() {
+    let (_, server, watchers) = long_game(true);
+    let picks = watchers.sent.iter().filter(|act| matches!(act, Act::Pick { .. }));
+    assert_eq!(picks.count(), server.sent.len(), "the leader's, one for each dissection");
+}
+
+#[test]
+fn games_behind_the_first_pick_just_often_enough_to_keep_their_deadlines() {
+    let (world, server, watchers) = long_game(false);
     let games = world.view(0).games.items;
     let mut picks: Vec<_> = games.iter().map(|game| u64::from(game.rounds)).collect();
     let sent = watchers.sent.iter().filter(|act| matches!(act, Act::Pick { .. })).count();

@@ -8,7 +8,7 @@ use tollgate_protocol::{
     SequenceNo,
 };
 
-use crate::world::{Side, TINY, World};
+use crate::world::{Side, TINY, WINDOW_MS, World};
 use crate::{step, watchers};
 
 /// The server's first move, with roots that mean nothing.
@@ -88,6 +88,7 @@ fn a_latecomers_pick_is_counted_from_its_challenge_in_whatever_order_the_news_co
         watcher.step(&mut world, &[]);
         let (accomplice, answer) = (world.arena.enlist("accomplice"), AnswerNo(0));
         world.arena.act(&accomplice, Act::challenge(answer)).unwrap();
+        world.stop_following();
         dissect(&mut world, 0);
         dissect(&mut world, 2);
         watcher.challenge(&world.transcripts[..1]);
@@ -117,6 +118,7 @@ fn a_pick_that_is_worked_out_ahead_of_its_game_has_no_number_until_the_game_gets
     while server.sent.len() < 3 {
         step(&mut world, &mut server, &mut [&mut leader, &mut late]);
     }
+    world.stop_following();
     late.challenge(&world.transcripts);
     late.step(&mut world, &[]);
     let is_owed = |request: &Request| match request {
@@ -125,6 +127,43 @@ fn a_pick_that_is_worked_out_ahead_of_its_game_has_no_number_until_the_game_gets
     };
     let asked: Vec<_> = late.served.iter().filter_map(is_owed).collect();
     assert_eq!(asked[..2], [true, false]);
+}
+
+#[test]
+fn a_followers_pick_has_no_number_until_it_is_called_in_whatever_order_the_news_comes() {
+    for is_acknowledged_first in [true, false] {
+        let mut world = World::new(0, 1, 0);
+        let (accomplice, answer) = (world.arena.enlist("accomplice"), AnswerNo(0));
+        world.arena.act(&accomplice, Act::challenge(answer)).unwrap();
+        let mut watcher = watchers(&mut world, 1);
+        requests(&world, &mut watcher);
+        watcher.challenge(&world.transcripts);
+        let (party, mut acts) = watcher.docket.poll_acts().unwrap();
+        let outcome = world.arena.rules.act(watcher.parties[0].key(), &acts[0]);
+        let outcome = outcome.map(|done| done.seal(world.arena.genesis.cluster, &accomplice));
+        let mut acknowledgement = Some((acts.remove(0), outcome));
+        dissect(&mut world, 0);
+        watcher.hear(&world.tick());
+        if let Some((act, outcome)) = acknowledgement.take_if(|_| is_acknowledged_first) {
+            watcher.docket.handle_outcome(party, act, outcome);
+            let asked = requests(&world, &mut watcher);
+            assert!(matches!(&asked[..], [Request::Respond(_, duty)] if duty.sequence.is_none()));
+        }
+
+        while world.now().0 < WINDOW_MS * 11 / 10 {
+            watcher.hear(&world.tick());
+        }
+        if let Some((act, outcome)) = acknowledgement {
+            watcher.docket.handle_outcome(party, act, outcome);
+        }
+        let counted = duties(&world, &watcher.parties[0], &Scope::From(answer))[0].sequence;
+        let told = match requests(&world, &mut watcher).pop() {
+            Some(Request::Promote(.., sequence)) => Some(sequence),
+            Some(Request::Respond(_, duty)) => duty.sequence,
+            _ => None,
+        };
+        assert!(told.is_some() && told == counted);
+    }
 }
 
 #[test]

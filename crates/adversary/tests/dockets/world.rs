@@ -108,6 +108,12 @@ impl World {
         Side::new(docket, parties, strategy, self.now())
     }
 
+    /// Whoever joins a dispute after this has a game from the start, and does not follow.
+    pub fn stop_following(&mut self) {
+        let amend = Act::Amend { version: 1, terms: self.arena.genesis.terms.into() };
+        self.arena.rules.act(self.arena.genesis.operator, &amend).unwrap();
+    }
+
     pub fn now(&self) -> LogTime {
         self.arena.rules.now()
     }
@@ -176,6 +182,9 @@ impl<D: Docket + 'static> Side<D> {
         self.feed_until = self.feed_until.max(self.arrival(world));
         self.at(self.feed_until, world, move |side, _| {
             events.iter().for_each(|event| side.docket.handle_event(event));
+            if lost == 0 {
+                side.docket.handle_feed_time(now);
+            }
             side.docket.handle_time(now);
         });
         loop {

@@ -75,6 +75,7 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
         deadline,
         sequence,
         is_lodged: false,
+        is_following: false,
     };
     if scheduler.add(Line::default(), duty) {
         scheduler.supply(transcript(answer));
@@ -85,6 +86,7 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
 fn expect_pick(scheduler: &mut Scheduler, answer: u64, sequence: Option<u64>) {
     let duty = Duty {
         is_lodged: false,
+        is_following: false,
         answer: AnswerNo(answer),
         interval: PICKED_AT,
         round: 0,

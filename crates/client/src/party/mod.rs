@@ -5,7 +5,7 @@ mod errands;
 
 use std::sync::{Arc, Mutex};
 
-use tollgate_protocol::{Act, Batch, Identity, Outcome, PartyKey, encoded_len};
+use tollgate_protocol::{Act, Batch, Identity, Outcome, PartyKey};
 
 use crate::queues::{Queued, Queues};
 use crate::{Client, lock};
@@ -85,5 +85,5 @@ impl Party {
 }
 
 fn queued(letter: Letter) -> Queued<Letter> {
-    Queued { room: Batch::room_for(encoded_len(&letter.0)), item: letter }
+    Queued { room: Batch::room_of(&letter.0), item: letter }
 }

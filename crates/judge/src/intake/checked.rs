@@ -12,6 +12,7 @@ pub(crate) struct Checked {
     pub flow: Flow,
     /// That of the batch as it was sent.
     pub cost: u64,
+    /// Four answers of a challenge of many count as one.
     pub acts: usize,
     pub command: Vec<u8>,
 }

@@ -59,7 +59,7 @@ pub fn check(
     let rest = (!acts.is_empty()).then(|| Checked {
         flow,
         cost,
-        acts: acts.len(),
+        acts: acts.iter().map(|act| act.checks().div_ceil(4)).sum(),
         command: encode(&Command::Rules(Entry::Acts { signer, acts })),
     });
     Ok(Screened { refusals: Refusals(refusals), rest })
@@ -78,7 +78,8 @@ fn sift(machine: &Machine, batch: &Signed<Batch>) -> Result<Vec<(usize, Refusal)
         let refusal = hints.moot(act).or_else(|| act.check(genesis.cluster, batch.signer).err());
         refusals.extend(refusal.map(|refusal| (place, refusal)));
         // Moves have nothing to check here, and reading the clock would be all their cost.
-        let is_trivial = matches!(act, Act::Challenge { .. }) || act.lane() == Lane::Moves;
+        let is_trivial = matches!(act, Act::Challenge { .. } | Act::ChallengeMany { .. })
+            || act.lane() == Lane::Moves;
         if !is_trivial || place + 1 == batch.body.acts.len() {
             stopwatch.lap();
         }

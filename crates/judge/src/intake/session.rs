@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, Fuse};
 use futures::{Stream, StreamExt};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use tollgate_protocol::{Batch, Lane, Signed};
+use tollgate_protocol::{Act, Batch, Lane, Signed};
 use tollgate_wire::{Ack, Response, Submission};
 
 use super::credit::Credit;
@@ -106,7 +106,8 @@ impl Session {
         }
         let (length, batch) = (batch.len(), Batch::decode(&batch).map_err(Response::Refused)?);
         // Its task, its acts as they came and as they go to the log, and a place and an outcome each.
-        let bytes = 2048 + 2 * length + 112 * batch.body.acts.len();
+        let bytes =
+            2048 + 2 * length + 112 * batch.body.acts.iter().map(Act::checks).sum::<usize>();
         let charge = Charge { id, lane: batch.body.lane(), cost: batch.body.cost(), bytes };
         Ok(Job { batch, term, charge })
     }

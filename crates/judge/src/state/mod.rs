@@ -204,7 +204,7 @@ impl Machine {
             Entry::Acts { signer, acts } => {
                 let largest_bytes = acts.iter().map(encoded_len).max().unwrap_or(0);
                 self.meters.largest_check_bytes.raise(largest_bytes as u64);
-                self.meters.acts.add(acts.len() as u64);
+                self.meters.acts.add(acts.iter().map(|act| act.checks() as u64).sum());
                 let mut effects = Vec::with_capacity(acts.len());
                 let mut stopwatch = self.stopwatch("an act");
                 for act in acts {

@@ -51,7 +51,7 @@ pub fn read_disk<T>(read: impl FnOnce() -> T) -> T {
 pub fn subject(act: &Act) -> &'static str {
     match act {
         Act::Claim(_) => "a piece of a claim",
-        Act::Challenge { .. } => "a challenge",
+        Act::Challenge { .. } | Act::ChallengeMany { .. } => "a challenge",
         Act::Dissect { .. } => "a dissection",
         Act::Pick { .. } => "a pick",
         Act::Prove { .. } => "a step proof",

@@ -29,15 +29,22 @@ pub fn merge(mut object: Value, more: Value) -> Value {
 
 pub fn batch(cluster: ClusterId, sent: Moment, bytes: &[u8], fate: &Fate) -> Value {
     let batch = Batch::decode(bytes).ok();
-    let acts = batch.iter().flat_map(|batch| &batch.body.acts).map(|it| act(cluster, it));
-    let mut acts: Vec<_> = acts.collect();
-    let response = match fate {
-        Fate::Answered(Response::Outcomes(outcomes)) => {
-            for (act, it) in acts.iter_mut().zip(outcomes) {
-                *act = merge(act.take(), outcome(it));
-            }
-            json!({ "response": "outcomes" })
+    let mut outcomes = match fate {
+        Fate::Answered(Response::Outcomes(outcomes)) => outcomes.iter(),
+        _ => [].iter(),
+    };
+    let mut acts = Vec::new();
+    for whole in batch.iter().flat_map(|batch| &batch.body.acts) {
+        let got = outcomes.next();
+        // The history has a challenge of many answers as the single challenges that it stands for.
+        let parts = whole.parts().map_or_else(|| vec![whole.clone()], Vec::from_iter);
+        for (place, part) in parts.iter().enumerate() {
+            let got = if let Some(Ok(Done::Each(each))) = got { each.get(place) } else { got };
+            acts.push(merge(act(cluster, part), got.map_or(Value::Null, outcome)));
         }
+    }
+    let response = match fate {
+        Fate::Answered(Response::Outcomes(_)) => json!({ "response": "outcomes" }),
         Fate::Answered(Response::Refused(why)) => {
             merge(json!({ "response": "refused" }), refusal(why))
         }
@@ -72,7 +79,8 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
             json!({ "act": "prove", "answer": answer, "node": node.0, "step": step.0 })
         }
         Act::Contradict(evidence) => json!({ "act": "contradict", "answer": evidence.answer }),
-        Act::Stake { .. }
+        Act::ChallengeMany { .. }
+        | Act::Stake { .. }
         | Act::Unstake { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
@@ -86,11 +94,13 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
 
 fn outcome(outcome: &Outcome) -> Value {
     match outcome {
-        Ok(Done::Accepted) => json!({ "outcome": "accepted" }),
+        Ok(Done::Accepted | Done::Each(_)) => json!({ "outcome": "accepted" }),
         Ok(Done::Partial) => json!({ "outcome": "partial" }),
         Ok(Done::Lodged) => json!({ "outcome": "lodged" }),
         Ok(Done::Claimed(it)) => json!({ "outcome": "claimed", "receipt": receipt(&it.body) }),
-        Ok(Done::Arrived { ahead, .. }) => json!({ "outcome": "arrived", "ahead": ahead }),
+        Ok(Done::Arrived { ahead, .. } | Done::Following { ahead }) => {
+            json!({ "outcome": "arrived", "ahead": ahead })
+        }
         Err(why) => merge(json!({ "outcome": "refused" }), refusal(why)),
     }
 }
@@ -231,6 +241,7 @@ fn event(event: &Event) -> Value {
         Event::Refunded { answer, challenger, .. } => {
             json!({ "event": "refunded", "answer": answer, "challenger": challenger })
         }
+        Event::Called { answer, .. } => json!({ "event": "called", "answer": answer }),
         Event::Cleared { answer, .. } => json!({ "event": "cleared", "answer": answer }),
         Event::Settled { answer, status: it, .. } => {
             merge(json!({ "event": "settled", "answer": answer }), status(*it))

@@ -121,6 +121,7 @@ impl Docket for Defence {
                         deadline: Some(deadline),
                         sequence: Some(sequence),
                         is_lodged: false,
+                        is_following: false,
                     };
                     self.owe(server, duty);
                 }

@@ -60,6 +60,9 @@ pub trait Docket: Send {
     /// Log time has reached `now`.
     fn handle_time(&mut self, now: LogTime);
 
+    /// The feed has brought every event from its last gap up to `now`.
+    fn handle_feed_time(&mut self, _now: LogTime) {}
+
     /// The next event of the feed.
     fn handle_event(&mut self, event: &Event);
 

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::mem;
 
-use tollgate_protocol::{Act, LogTime};
+use tollgate_protocol::LogTime;
 
 use crate::PartyNo;
 
@@ -61,7 +61,7 @@ impl<Key: Copy + Ord> Outbox<Key> {
     }
 
     /// The next party's acts. `write` appends those that a key now stands for.
-    pub fn poll(
+    pub fn poll<Act>(
         &mut self,
         mut write: impl FnMut(PartyNo, Key, &mut Vec<Act>),
     ) -> Option<(PartyNo, Vec<Act>)> {

@@ -86,7 +86,10 @@ impl Docket for Standby {
                     self.defence.handle_event(event);
                 }
             }
-            Event::Claimed(_) | Event::Refunded { .. } | Event::Dismissed { .. } => {}
+            Event::Claimed(_)
+            | Event::Called { .. }
+            | Event::Refunded { .. }
+            | Event::Dismissed { .. } => {}
         }
     }
 
@@ -146,6 +149,7 @@ mod tests {
             deadline: Some(LogTime(100_000)),
             sequence: Some(SequenceNo(answer)),
             is_lodged: false,
+            is_following: false,
         }
     }
 

@@ -57,7 +57,7 @@ impl Dispute {
     fn row_bytes(&self) -> usize {
         let lists = size_of_val(&self.wagers[..]) + size_of_val(&self.stirred[..]);
         let rolls: usize = self.rolls().iter().map(|roll| roll.listed_bytes()).sum();
-        size_of::<Self>() + lists + rolls
+        size_of::<Self>() + lists + rolls + self.followers.bytes()
     }
 }
 
@@ -73,8 +73,8 @@ impl Paged for Dispute {
 
 impl Held {
     fn weight(&self) -> Weight {
-        let held_bytes =
-            size_of::<Self>() + ROW_OVERHEAD_BYTES + self.dispute.dissections.unsaved_bytes();
+        let lists = self.dispute.dissections.unsaved_bytes() + self.dispute.followers.bytes();
+        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES + lists;
         let own =
             Weight { held_bytes, unsaved_bytes: if self.is_unsaved { held_bytes } else { 0 } };
         self.dispute.rolls().iter().fold(own, |weight, roll| weight + roll.weight())

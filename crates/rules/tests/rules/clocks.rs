@@ -189,6 +189,7 @@ fn a_watcher_at_floor_speed_has_time_for_the_picks_that_a_crowd_keeps_off_its_cl
     let answers = [(); 100].map(|()| room.sell(&lie));
     let [decoys @ .., _] = answers;
     answers.iter().for_each(|&answer| room.challenge(WATCHER, answer));
+    room.stop_following();
     for accomplice in (RIVAL.0..200).map(Party) {
         decoys.iter().for_each(|&answer| room.challenge(accomplice, answer));
     }

@@ -130,6 +130,11 @@ impl<S: Store> Courtroom<S> {
         self.must(OPERATOR, Act::Amend { version: terms_version + 1, terms: Box::new(terms) });
     }
 
+    /// Whoever joins a dispute after this has a game from the start, and does not follow.
+    pub fn stop_following(&mut self) {
+        self.amend(|_| ());
+    }
+
     pub fn course(&self) -> Course<'static> {
         Course::new(&TOY.manifest.graph, self.genesis.settings.arity)
     }

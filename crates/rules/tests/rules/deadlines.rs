@@ -130,7 +130,9 @@ fn while_a_crowds_clocks_are_still_to_start_a_challenger_is_given_the_longest_pr
     let mut room = room_at(FLOOR);
     let lie = Run::lying(6, 9);
     let [crowded, lone] = [(); 2].map(|()| room.sell(&lie));
-    (RIVAL.0..200).for_each(|party| room.challenge(Party(party), crowded));
+    room.challenge(RIVAL, crowded);
+    room.stop_following();
+    (RIVAL.0 + 1..200).for_each(|party| room.challenge(Party(party), crowded));
     room.challenge(WATCHER, lone);
     room.make_move(SERVER, crowded, &lie);
     room.make_move(SERVER, lone, &lie);

@@ -49,6 +49,8 @@ struct Riot {
     cases: Vec<Case>,
     /// How many moves the judge has been heard to count.
     counted: u64,
+    /// When the chores were last all done.
+    rested_on: Option<Day>,
 }
 
 proptest! {
@@ -81,6 +83,7 @@ impl Riot {
             honest: Run::honest(),
             cases: vec![],
             counted: 0,
+            rested_on: None,
         };
         for party in [WATCHER, RIVAL] {
             let keep_for_refunds = Act::Unstake { total: PRICE.times(1000) };
@@ -128,6 +131,7 @@ impl Riot {
             now,
             quote,
             burn_percent: self.steady.overview().terms.burn_percent,
+            terms_version: self.steady.overview().terms_version,
             next_sequence: SequenceNo(self.counted + 1),
         }
     }
@@ -265,7 +269,10 @@ impl Riot {
         let (day, events) = (self.day(), self.steady.rules.events());
         assert_eq!(events, self.forgetful.rules.events());
         for event in &events {
-            if let Event::Demanded { sequence, .. } | Event::Dissected { sequence, .. } = event {
+            if let Event::Demanded { sequence, .. }
+            | Event::Dissected { sequence, .. }
+            | Event::Called { sequence, .. } = event
+            {
                 self.counted += 1;
                 assert_eq!(sequence.0, self.counted);
             }
@@ -297,12 +304,13 @@ impl Riot {
         self.hear();
     }
 
-    /// Once the chores are done, no game is forgotten: each has a clock running, or waits for one.
+    /// Once the chores are done, no game is forgotten: each has a clock running, or waits for one, or follows.
     fn rest(&mut self) {
         while self.steady.rules.has_chores() {
             self.tick(0);
         }
-        let now = self.steady.rules.now();
+        let day @ Day { now, .. } = self.day();
+        let earlier = self.rested_on.replace(day).unwrap_or(day);
         for (no, Case { reference, .. }) in (0..).map(AnswerNo).zip(&self.cases) {
             assert_eq!(self.steady.status(no), reference.status(now));
             for &party in self.crowd.iter().filter(|_| reference.status(now) == Status::Pending) {
@@ -310,7 +318,11 @@ impl Riot {
                 let (spot, duty) =
                     (&reference.spots[&game.at], self.steady.duties(party, no).pop());
                 let deadline = spot.demand.map(|(due, _)| due).or(duty.and_then(|it| it.deadline));
-                assert!(game.is_lost || (!spot.is_upheld && deadline >= Some(now)));
+                if game.is_following {
+                    assert!(reference.is_lead_brisk(earlier, day));
+                } else {
+                    assert!(game.is_lost || (!spot.is_upheld && deadline >= Some(now)));
+                }
             }
         }
     }

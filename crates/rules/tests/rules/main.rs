@@ -11,6 +11,7 @@ mod crowds;
 mod damage;
 mod deadlines;
 mod extremes;
+mod followers;
 mod games;
 mod hostile;
 mod instants;

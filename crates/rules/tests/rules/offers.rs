@@ -79,8 +79,9 @@ fn a_challenged_answer_counts_once_and_only_while_a_game_on_it_is_open() {
     room.play_out(wrong, &[(SERVER, &lie), (WATCHER, &honest)]);
     assert_eq!(recent(&room), (2, 1));
     room.make_move(SERVER, right, &honest);
-    room.wait(0);
-    room.wait_until(room.deadline(WATCHER, right).max(room.deadline(RIVAL, right)).after(1));
+    room.wait_until(room.deadline(WATCHER, right).after(1));
+    assert_eq!(recent(&room), (2, 1));
+    room.wait_until(room.deadline(RIVAL, right).after(1));
     assert_eq!(recent(&room), (2, 0));
 }
 

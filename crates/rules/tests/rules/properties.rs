@@ -89,7 +89,8 @@ struct Past {
 }
 
 impl Past {
-    fn check(&mut self, room: &Courtroom, answer: AnswerNo) {
+    /// It was last called at `before`. A follower's clock can have started at any time since.
+    fn check(&mut self, room: &Courtroom, answer: AnswerNo, before: LogTime) {
         let view = room.answer(answer);
         if view.status != Status::Pending || self.settled.contains_key(&answer) {
             assert_eq!(*self.settled.entry(answer).or_insert(view.status), view.status);
@@ -104,7 +105,10 @@ impl Past {
                 let key =
                     (party, answer, duty.interval, duty.turn == tollgate_protocol::Turn::Dissect);
                 let first = self.deadlines.entry(key).or_insert_with(|| {
-                    assert!(deadline.since(view.now) >= SETTINGS.response_window_ms);
+                    let is_first_pick =
+                        duty.round == 0 && duty.turn != tollgate_protocol::Turn::Dissect;
+                    let set_at = if is_first_pick { before } else { view.now };
+                    assert!(deadline.since(set_at) >= SETTINGS.response_window_ms);
                     deadline
                 });
                 assert_eq!(*first, deadline, "a deadline moved");
@@ -120,12 +124,13 @@ proptest! {
     fn credits_are_conserved_status_moves_forward_and_deadlines_stay(steps in vec(step(), 0..250)) {
         let (mut world, mut past) = (World::new(), Past::default());
         for step in &steps {
+            let before = world.room.rules.now();
             world.take(step);
             world.room.assert_conserved();
-            world.answers().for_each(|answer| past.check(&world.room, answer));
+            world.answers().for_each(|answer| past.check(&world.room, answer, before));
         }
         world.room.wait(2 * SETTINGS.challenge_window_ms);
-        world.answers().for_each(|answer| past.check(&world.room, answer));
+        world.answers().for_each(|answer| past.check(&world.room, answer, world.room.rules.now()));
         prop_assert_eq!(past.settled.len(), world.sold.len());
         world.room.assert_at_rest();
     }

@@ -21,6 +21,7 @@ pub struct Day {
     pub now: LogTime,
     pub quote: Quote,
     pub burn_percent: u8,
+    pub terms_version: u64,
     /// That of the next move to be counted.
     pub next_sequence: SequenceNo,
 }
@@ -40,6 +41,8 @@ pub struct Reference {
     fees: BTreeMap<PartyKey, Credits>,
     /// In the order in which they came.
     challengers: Vec<PartyKey>,
+    /// The version of the terms under which a challenger can follow, if one can.
+    leaders_terms: Option<u64>,
     /// Whose escrow holds the price.
     payer: PartyKey,
 }
@@ -59,6 +62,7 @@ pub struct Game {
     arrived_at: LogTime,
     quote: Quote,
     pub is_lost: bool,
+    pub is_following: bool,
 }
 
 impl Reference {
@@ -76,6 +80,7 @@ impl Reference {
             gains: BTreeMap::new(),
             fees: BTreeMap::new(),
             challengers: vec![],
+            leaders_terms: None,
             payer: USER.key(),
         }
     }
@@ -123,7 +128,15 @@ impl Reference {
                 if refunds && self.payer == USER.key() {
                     self.payer = by;
                 }
-                Ok(self.arrive(day, by, day.quote, self.course.whole(LENGTHS), vec![]))
+                let arrived = self.arrive(day, by, day.quote, self.course.whole(LENGTHS), vec![]);
+                let ahead = self.challengers.len() as u32 - 1;
+                if ahead == 0 {
+                    self.leaders_terms = Some(day.terms_version);
+                } else if ahead < 512 && self.leaders_terms == Some(day.terms_version) {
+                    self.games.get_mut(&by).unwrap().is_following = true;
+                    return Ok(Done::Following { ahead });
+                }
+                Ok(arrived)
             }
         }
     }
@@ -184,7 +197,10 @@ impl Reference {
         at: Interval,
         picks: Vec<u8>,
     ) -> Done {
-        self.games.insert(by, Game { at, arrived_at: day.now, quote, is_lost: false });
+        self.games.insert(
+            by,
+            Game { at, arrived_at: day.now, quote, is_lost: false, is_following: false },
+        );
         let open_since = at.lone_step().map(|_| day.now);
         let new = Spot { picks, arrivals: 0, demand: None, open_since, is_upheld: false };
         let spot = self.spots.entry(at).or_insert(new);
@@ -200,6 +216,14 @@ impl Reference {
                 assert!(deadline.since(day.now) >= self.response_window_ms);
                 let demand = Some((deadline, self.spots.len()));
                 self.spots.get_mut(&interval).unwrap().demand = demand;
+            }
+            Event::Called { .. } => {
+                assert!(self.leaders_terms.take().is_some(), "followers are called once");
+                let leader = &self.games[&self.challengers[0]];
+                assert!(leader.is_lost || self.owed_ms(day, leader) > self.response_window_ms);
+                for game in self.games.values_mut().filter(|game| game.is_following) {
+                    (game.is_following, game.arrived_at) = (false, day.now);
+                }
             }
             Event::Dismissed { challenger, by, .. } => self.dismiss(day, challenger, by),
             Event::Settled { status, .. } => {
@@ -218,11 +242,25 @@ impl Reference {
         }
     }
 
+    /// For how long a game has had a move to make.
+    fn owed_ms(&self, day: Day, game: &Game) -> u64 {
+        self.spots[&game.at].open_since.map_or(0, |since| day.now.since(since.max(game.arrived_at)))
+    }
+
+    /// Whether anyone may still be following, if all clocks had been started on the `earlier` day.
+    pub fn is_lead_brisk(&self, earlier: Day, day: Day) -> bool {
+        let leader = &self.games[&self.challengers[0]];
+        // A move on the toy model takes far less than the tenth.
+        let is_long_ago = day.now.since(earlier.now) > self.response_window_ms / 10 * 11;
+        !leader.is_lost && (!is_long_ago || self.owed_ms(earlier, leader) == 0)
+    }
+
     fn dismiss(&mut self, day: Day, challenger: PartyKey, by: By) {
+        assert!(!self.games[&challenger].is_following, "a follower cannot lose");
+        let owed_ms = self.owed_ms(day, &self.games[&challenger]);
         let game = self.games.get_mut(&challenger).unwrap();
         assert!(self.settled == Status::Pending && !std::mem::replace(&mut game.is_lost, true));
         let (spot, bond) = (&self.spots[&game.at], game.quote.bond);
-        let owed_ms = day.now.since(spot.open_since.unwrap().max(game.arrived_at));
         assert!(if by == By::Step { spot.is_upheld } else { owed_ms > self.response_window_ms });
         self.lose(challenger, bond);
         self.fees.remove(&challenger);

@@ -133,6 +133,12 @@ impl History {
 
     /// The judge accepts a move once and calls any copy a repeat, unless it has forgotten the first.
     pub(super) fn handle_outcome(&mut self, sent: Horizon, by: PartyKey, act: &Act, got: &Outcome) {
+        if let (Some(parts), Ok(Done::Each(outcomes))) = (act.parts(), got) {
+            require!(self.story, Response, outcomes.len() == act.checks(), "{got:?} for {act:?}");
+            return parts
+                .zip(outcomes)
+                .for_each(|(it, got)| self.handle_outcome(sent, by, &it, got));
+        }
         let no = match (got, act.answer()) {
             (Ok(Done::Claimed(receipt)), _) => return self.learn_receipt(&receipt.body),
             (Ok(Done::Partial), _) => return self.story.count("claims in pieces"),
@@ -149,6 +155,7 @@ impl History {
                 answer.dissections.insert(interval, (roots.clone(), moment)).is_none()
             }
             Act::Claim(_)
+            | Act::ChallengeMany { .. }
             | Act::Prove { .. }
             | Act::Contradict(_)
             | Act::Stake { .. }
@@ -245,6 +252,7 @@ impl History {
                     self.learn_number(claim.id, no);
                 }
                 Event::Settled { answer, status, .. } => self.learn_status(answer, status),
+                Event::Called { .. } => self.story.count("calls of followers heard"),
                 _ => {}
             }
         }

@@ -57,6 +57,7 @@ macro_rules! events {
 events! {
     Demanded { answer, server, interval, deadline, standby_at, sequence }
     Dissected { answer, server, interval, roots, sequence }
+    Called { answer, sequence }
     Refunded { answer, id, challenger }
     Dismissed { answer, challenger, by }
     Cleared { answer, server }

@@ -9,6 +9,7 @@ use crate::{Ack, Response, Submission, proto};
 const DETAILED: u64 = 0;
 const ACCEPTED: u64 = 1;
 const ARRIVED: u64 = 2;
+const FOLLOWING: u64 = 3;
 const NO_SEQUENCE: u64 = 0;
 
 messages! {
@@ -43,8 +44,10 @@ impl Convert<proto::Outcomes> for Vec<Outcome> {
                 Ok(Done::Accepted) => return ACCEPTED,
                 Ok(Done::Arrived { ahead, sequence }) => {
                     sequences.push(sequence.map_or(NO_SEQUENCE, |sequence| sequence.0));
-                    return ARRIVED + u64::from(*ahead);
+                    return ARRIVED + 2 * u64::from(*ahead);
                 }
+                Ok(Done::Following { ahead }) => return FOLLOWING + 2 * u64::from(*ahead),
+                Ok(Done::Each(parts)) => detail::Kind::Each(parts.to_proto()),
                 Ok(Done::Partial) => detail::Kind::Partial(Nothing {}),
                 Ok(Done::Lodged) => detail::Kind::Lodged(Nothing {}),
                 Ok(Done::Claimed(receipt)) => detail::Kind::Receipt(encode(receipt).into()),
@@ -66,6 +69,7 @@ impl Convert<proto::Outcomes> for Vec<Outcome> {
             outcomes.push(match code {
                 DETAILED => detailed(details.next().and_then(|detail| detail.kind))?,
                 ACCEPTED => Ok(Done::Accepted),
+                _ if code % 2 == FOLLOWING % 2 => Ok(Done::Following { ahead: ahead(code) }),
                 _ => Ok(arrived(code, sequences.next())?),
             });
         }
@@ -73,10 +77,14 @@ impl Convert<proto::Outcomes> for Vec<Outcome> {
     }
 }
 
+fn ahead(code: u64) -> u32 {
+    ((code - ARRIVED) / 2).try_into().unwrap_or(u32::MAX)
+}
+
 fn arrived<R: Clone>(code: u64, sequence: Option<u64>) -> Converted<Done<R>> {
     let sequence = sequence.ok_or(BadMessage("an arrival has no sequence number"))?;
     Ok(Done::Arrived {
-        ahead: (code - ARRIVED).try_into().unwrap_or(u32::MAX),
+        ahead: ahead(code),
         sequence: (sequence != NO_SEQUENCE).then_some(SequenceNo(sequence)),
     })
 }
@@ -85,6 +93,7 @@ fn detailed(detail: Option<detail::Kind>) -> Converted<Outcome> {
     Ok(match detail.ok_or(UNKNOWN_CASE)? {
         detail::Kind::Partial(_) => Ok(Done::Partial),
         detail::Kind::Lodged(_) => Ok(Done::Lodged),
+        detail::Kind::Each(parts) => Ok(Done::Each(get(parts)?)),
         detail::Kind::Receipt(bytes) => Ok(Done::Claimed(
             borsh::from_slice(&bytes).map_err(|_| BadMessage("a receipt does not decode"))?,
         )),

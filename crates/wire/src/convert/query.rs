@@ -53,7 +53,7 @@ messages! {
     Verdict => Verdict { winner, by }
     Story => Story { game, rounds, proof }
     StoryRound => StoryRound { interval, agreed, disputed }
-    Duty => Duty { answer, interval, round, turn, deadline, sequence, is_lodged }
+    Duty => Duty { answer, interval, round, turn, deadline, sequence, is_lodged, is_following }
 
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }

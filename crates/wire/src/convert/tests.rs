@@ -38,6 +38,8 @@ fn outcomes_keep_their_order_whether_packed_or_detailed() {
     let judge = Identity::from_secret([3; 32]);
     survives::<proto::Ack, _>(ack(vec![
         Ok(Done::Arrived { ahead: u32::MAX, sequence: None }),
+        Ok(Done::Following { ahead: u32::MAX }),
+        Ok(Done::Each(vec![Ok(Done::Following { ahead: 1 }), Err(Refusal::Late)])),
         Err(Refusal::Unfunded { fund: Fund::Stake, needed: Credits(2), available: Credits(1) }),
         Ok(Done::Accepted),
         Ok(Done::Claimed(Box::new(receipt)).seal(ClusterId([0; 32]), &judge)),
@@ -87,6 +89,7 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     let deadline = Some(LogTime(0));
     let duty = Duty {
         is_lodged: true,
+        is_following: true,
         answer: AnswerNo(0),
         interval: STEPS,
         round: 0,

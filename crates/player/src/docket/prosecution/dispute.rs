@@ -18,6 +18,8 @@ pub(super) struct Dispute {
     pub games: Vec<Game>,
     /// Whether the judge has accepted one of our challenges.
     pub has_begun: bool,
+    /// The sequence number of its followers' picks, once they have been called.
+    pub called: Option<SequenceNo>,
     /// When its latest move was worked out.
     pub decided_at: LogTime,
     /// The latest interval that the server was heard to owe a dissection of.
@@ -79,6 +81,8 @@ pub(super) struct Game {
     /// How many games had got to the place before this one.
     pub ahead: u32,
     pub state: GameState,
+    /// Whether the judge holds it as a follower, which owes nothing until it moves or is called.
+    pub is_follower: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,7 +92,7 @@ pub(super) enum GameState {
     /// It has no move to make.
     Waiting,
     /// It has had a move to make since then, and is letting others go first.
-    Following(LogTime),
+    Holding(LogTime),
     /// Its next move is in the outbox.
     Queued,
     /// It has sent the moves that lead to this place.
@@ -178,17 +182,21 @@ impl Dispute {
             place = *next;
         }
         self.games[index].state = GameState::Moving(place);
+        self.games[index].is_follower = false;
     }
 
     /// Whose duties would show whatever the dispute has missed: each game that is astray, and one of
-    /// those at each interval whose dissection has not come, or whose move may be needless.
-    pub fn parties_to_ask(&self) -> impl Iterator<Item = PartyNo> {
+    /// those at each interval whose dissection has not come, or whose move may be needless. If the feed
+    /// `is_stale`, a follower's move may be owed by now.
+    pub fn parties_to_ask(&self, is_stale: bool) -> impl Iterator<Item = PartyNo> {
         let mut is_covered = vec![false; self.places.len()];
         let is_unsure =
             |place: &Place| self.is_in_doubt || matches!(place.next_move, NextMove::Undissected);
         let doubts = move |game: &&Game| match game.state {
             GameState::Astray => true,
-            GameState::Waiting if is_unsure(&self[game.place]) => {
+            GameState::Waiting
+                if is_unsure(&self[game.place]) || (is_stale && game.is_follower) =>
+            {
                 !mem::replace(&mut is_covered[game.place.0 as usize], true)
             }
             _ => false,

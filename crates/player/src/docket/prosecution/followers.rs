@@ -1,8 +1,10 @@
 //! When a challenger who follows others makes its own moves.
 //!
-//! It stays where it is for as long as the others move on without it, or wait for the server. If that
-//! uses up two fifths of its response window, it makes one pick, which starts a new one. Nearly all
-//! of a storm's games do nothing else, so the timers are one for each answer and not for each game.
+//! It stays where it is for as long as the others move on without it, or wait for the server. Nearly
+//! all of a storm's challengers do nothing else, so the timers are one for each answer.
+//!
+//! A follower has no deadline until it is called, which the feed would say. A game has one. When two
+//! fifths of a response window have gone by since its clock can have started, either makes one pick.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,6 +17,8 @@ use crate::Strategy;
 pub(super) struct Followers {
     strategy: Arc<dyn Strategy>,
     window_ms: u64,
+    /// Every call up to then has been heard.
+    pub heard_at: LogTime,
     /// It mirrors the disputes' alarms, and keeps those of closed disputes until they ring.
     alarms: BTreeSet<(LogTime, AnswerNo)>,
 }
@@ -31,14 +35,15 @@ pub(super) enum Advice {
 
 impl Followers {
     pub fn new(strategy: Arc<dyn Strategy>, window_ms: u64) -> Self {
-        Self { strategy, window_ms, alarms: BTreeSet::new() }
+        Self { strategy, window_ms, heard_at: LogTime(0), alarms: BTreeSet::new() }
     }
 
     /// For a game that has had a move to make `since` then.
     pub fn advise(&self, dispute: &Dispute, game: Game, since: LogTime, now: LogTime) -> Advice {
         let stagger_ms = self.strategy.stagger_ms(game.ahead, self.window_ms);
         let stalls_at = dispute.decided_at.after(stagger_ms);
-        let limit = since.after(self.window_ms / 5 * 2);
+        let owed_since = if game.is_follower { since.max(self.heard_at) } else { since };
+        let limit = owed_since.after(self.window_ms / 5 * 2);
         if now < stalls_at.min(limit) {
             Advice::Stay(stalls_at.min(limit))
         } else if now < since.after(self.window_ms / 10) && dispute.would_shut_out(game.place) {

@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tollgate_protocol::{
-    Act, AnswerNo, Duty, Event, Interval, Lengths, LogTime, Outcome, PartyKey, Refusal, Scope,
+    Act, AnswerNo, Answers, Duty, Event, Interval, Lengths, LogTime, Outcome, PartyKey, Scope,
     Settings, Status, Topics,
 };
 use tollgate_vm::Graph;
@@ -95,8 +95,9 @@ impl Prosecution {
         let Err(index) = dispute.game_of(party) else { return false };
         let line = self.planner.strategy.line(self.keys[party.index()], answer);
         let place = self.planner.reach(dispute, line, interval, round);
-        dispute.games.insert(index, Game { party, place, ahead: 0, state });
+        dispute.games.insert(index, Game { party, place, ahead: 0, state, is_follower: false });
         if dispute.games.len() == 1 {
+            dispute.called = self.planner.overheard.call(answer);
             dispute.review_at = self.planner.now.after(self.planner.patience_ms());
         }
         true
@@ -130,6 +131,8 @@ impl Docket for Prosecution {
             // What the server owed, it may have paid in the gap.
             (dispute.review_at, dispute.demanded) = (now, None);
             dispute.is_in_doubt = true;
+            // So may followers have been called. They act as if they had been.
+            dispute.games.iter_mut().for_each(|game| game.is_follower = false);
             self.planner.followers.set_alarm(dispute, now);
         }
         self.handle_time(now);
@@ -152,6 +155,10 @@ impl Docket for Prosecution {
         self.review_if_due();
     }
 
+    fn handle_feed_time(&mut self, now: LogTime) {
+        self.planner.followers.heard_at = now;
+    }
+
     fn handle_event(&mut self, event: &Event) {
         match *event {
             Event::Dissected { answer, interval, ref roots, sequence, .. } => {
@@ -165,6 +172,10 @@ impl Docket for Prosecution {
                     self.planner.overheard.insert(answer, interval, dissection);
                 }
             }
+            Event::Called { answer, sequence } => match self.disputes.get_mut(&answer) {
+                Some(dispute) => self.planner.called(dispute, sequence),
+                None => self.planner.overheard.insert_call(answer, sequence),
+            },
             Event::Dismissed { answer, challenger, .. } => {
                 if let Some(&party) = self.parties.get(&challenger) {
                     self.leave(party, answer);
@@ -193,19 +204,14 @@ impl Docket for Prosecution {
     }
 
     fn handle_outcome(&mut self, party: PartyNo, act: Act, outcome: Outcome) {
-        let Some(answer) = act.answer() else { return };
-        let is_challenge = matches!(act, Act::Challenge { .. });
-        if is_challenge {
-            self.challenges.handle_return(party);
-        } else {
-            self.planner.moves.handle_return(party);
-        }
-        match outcome {
-            Err(Refusal::Settled(status)) if self.disputes.contains_key(&answer) => {
-                self.close(answer, Some(status));
+        match act {
+            Act::ChallengeMany { answers, .. } => {
+                self.handle_challenged_many(party, &answers, outcome);
             }
-            _ if is_challenge => self.handle_challenged(party, answer, outcome),
-            _ => self.handle_moved(party, answer, &act, outcome),
+            Act::Pick { answer, .. } | Act::Prove { answer, .. } => {
+                self.handle_moved(party, answer, &act, outcome);
+            }
+            _ => {}
         }
     }
 
@@ -215,11 +221,11 @@ impl Docket for Prosecution {
 
     fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)> {
         self.planner.poll_moves(&mut self.disputes).or_else(|| {
-            self.challenges.poll(|_, answer, acts| {
-                if self.disputes.contains_key(&answer) {
-                    acts.push(Act::Challenge { answer, refunds: true });
-                }
-            })
+            let (party, answers) = self.challenges.poll(|_, answer, answers| {
+                answers.extend(self.disputes.contains_key(&answer).then_some(answer));
+            })?;
+            let challenge = |answers| Act::ChallengeMany { answers, refunds: true };
+            Some((party, Answers::pack(answers).into_iter().map(challenge).collect()))
         })
     }
 

@@ -1,16 +1,37 @@
 //! What the judge's outcome for an act says about where its game is.
 
-use tollgate_protocol::{Act, AnswerNo, Done, Outcome, Refusal};
+use std::iter;
+
+use tollgate_protocol::{Act, AnswerNo, Answers, Done, Outcome, Refusal};
 
 use super::Prosecution;
 use super::dispute::{Game, GameState};
 use crate::PartyNo;
 
 impl Prosecution {
-    pub(super) fn handle_challenged(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
+    pub(super) fn handle_challenged_many(
+        &mut self,
+        party: PartyNo,
+        answers: &Answers,
+        outcome: Outcome,
+    ) {
+        let outcomes = match outcome {
+            Ok(Done::Each(parts)) if parts.len() == answers.count() => parts,
+            whole => vec![whole; answers.count()],
+        };
+        for (answer, outcome) in iter::zip(answers.iter(), outcomes) {
+            self.handle_challenged(party, answer, outcome);
+        }
+    }
+
+    fn handle_challenged(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
+        self.challenges.handle_return(party);
         let (planner, Some(dispute)) = (&mut self.planner, self.disputes.get_mut(&answer)) else {
             return;
         };
+        if let Err(Refusal::Settled(status)) = outcome {
+            return self.close(answer, Some(status));
+        }
         let Ok(index) = dispute.game_of(party) else { return };
         let Game { place, state: GameState::Challenging, .. } = dispute.games[index] else {
             return;
@@ -20,6 +41,7 @@ impl Prosecution {
                 planner.counted(dispute, place, sequence);
                 planner.arrived(dispute, index, place, ahead);
             }
+            Ok(Done::Following { ahead }) => planner.enrolled(dispute, index, place, ahead),
             Ok(_) | Err(Refusal::Repeated) => {
                 (dispute.games[index].state, dispute.review_at) = (GameState::Astray, planner.now);
             }
@@ -45,9 +67,13 @@ impl Prosecution {
         act: &Act,
         outcome: Outcome,
     ) {
+        self.planner.moves.handle_return(party);
         let (planner, Some(dispute)) = (&mut self.planner, self.disputes.get_mut(&answer)) else {
             return;
         };
+        if let Err(Refusal::Settled(status)) = outcome {
+            return self.close(answer, Some(status));
+        }
         let Ok(index) = dispute.game_of(party) else { return };
         let Game { place, ahead, state: GameState::Moving(goal), .. } = dispute.games[index] else {
             return;

@@ -1,4 +1,4 @@
-//! Dissections that the feed brought before any of our games had got to them.
+//! Dissections and calls that the feed brought before any of our games had got to them.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -17,22 +17,38 @@ pub(super) struct Dissection {
 }
 
 #[derive(Default)]
-pub(super) struct Overheard(BTreeMap<(AnswerNo, Interval), Dissection>);
+pub(super) struct Overheard {
+    dissections: BTreeMap<(AnswerNo, Interval), Dissection>,
+    /// A reply that shows us a follower may be older than its call.
+    calls: BTreeMap<AnswerNo, SequenceNo>,
+}
 
 impl Overheard {
     pub fn insert(&mut self, answer: AnswerNo, interval: Interval, dissection: Dissection) {
-        self.0.insert((answer, interval), dissection);
-        if self.0.len() > CAPACITY {
-            self.0.pop_first();
+        self.dissections.insert((answer, interval), dissection);
+        if self.dissections.len() > CAPACITY {
+            self.dissections.pop_first();
         }
     }
 
     pub fn get(&self, answer: AnswerNo, interval: Interval) -> Option<Dissection> {
-        self.0.get(&(answer, interval)).cloned()
+        self.dissections.get(&(answer, interval)).cloned()
+    }
+
+    pub fn insert_call(&mut self, answer: AnswerNo, sequence: SequenceNo) {
+        self.calls.insert(answer, sequence);
+        if self.calls.len() > CAPACITY {
+            self.calls.pop_first();
+        }
+    }
+
+    pub fn call(&self, answer: AnswerNo) -> Option<SequenceNo> {
+        self.calls.get(&answer).copied()
     }
 
     pub fn forget(&mut self, answer: AnswerNo) {
-        self.0.extract_if(keys_of(answer), |_, _| true).for_each(drop);
+        self.calls.remove(&answer);
+        self.dissections.extract_if(keys_of(answer), |_, _| true).for_each(drop);
     }
 }
 

@@ -5,6 +5,7 @@
 //! ahead of our games has none until a game gets there.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -19,6 +20,16 @@ use super::overheard::{Dissection, Overheard};
 use crate::docket::outbox::Outbox;
 use crate::{Line, PartyNo, Request, Strategy};
 
+/// A game's place in the outbox. Moves that are owed go first: by when they fell due, and then as the
+/// judge counted them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Queued {
+    is_follower: bool,
+    since: LogTime,
+    sequence: Option<SequenceNo>,
+    answer: AnswerNo,
+}
+
 /// All that the disputes of one docket share.
 pub(super) struct Planner {
     graph: Graph,
@@ -26,8 +37,7 @@ pub(super) struct Planner {
     pub strategy: Arc<dyn Strategy>,
     pub overheard: Overheard,
     pub followers: Followers,
-    /// By when the move fell due, and then as the judge counted them.
-    pub moves: Outbox<(LogTime, Option<SequenceNo>, AnswerNo)>,
+    pub moves: Outbox<Queued>,
     pub requests: VecDeque<Request>,
     pub now: LogTime,
 }
@@ -138,7 +148,7 @@ impl Planner {
         dispute.decided_at = self.now;
         for game in &mut dispute.games {
             if (game.place, game.state) == (place, GameState::Waiting) {
-                game.state = GameState::Following(self.now);
+                game.state = GameState::Holding(self.now);
             }
         }
         self.reconsider(dispute);
@@ -150,28 +160,59 @@ impl Planner {
     }
 
     fn consider(&mut self, dispute: &mut Dispute, index: usize) {
-        let game @ Game { state: GameState::Following(since), .. } = dispute.games[index] else {
+        let game @ Game { state: GameState::Holding(since), .. } = dispute.games[index] else {
             return;
         };
         if let Advice::Stay(until) = self.followers.advise(dispute, game, since, self.now) {
             self.followers.set_alarm(dispute, until);
         } else {
             dispute.games[index].state = GameState::Queued;
-            self.moves.push(
-                game.party,
-                self.now,
-                (since, dispute[game.place].sequence(), dispute.answer),
-            );
+            let (sequence, answer) = (dispute[game.place].sequence(), dispute.answer);
+            let queued = Queued { is_follower: game.is_follower, since, sequence, answer };
+            self.moves.push(game.party, self.now, queued);
+        }
+    }
+
+    /// The judge has said that a challenger is a follower at `top`. The call may have overtaken that.
+    pub fn enrolled(&mut self, dispute: &mut Dispute, index: usize, top: PlaceNo, ahead: u32) {
+        if dispute.called.is_some() {
+            self.counted(dispute, top, dispute.called);
+        } else {
+            dispute.has_begun = true;
+            self.recall_dissection(dispute, top);
+        }
+        dispute.games[index].is_follower = dispute.called.is_none();
+        self.wait_at(dispute, index, top, ahead);
+    }
+
+    /// The judge has called the followers, who owe their picks under `sequence`.
+    pub fn called(&mut self, dispute: &mut Dispute, sequence: SequenceNo) {
+        dispute.called = Some(sequence);
+        for index in 0..dispute.games.len() {
+            let game = &mut dispute.games[index];
+            if mem::take(&mut game.is_follower) {
+                if let GameState::Holding(_) | GameState::Queued = game.state {
+                    game.state = GameState::Holding(self.followers.heard_at);
+                }
+                let top = game.place;
+                self.counted(dispute, top, Some(sequence));
+                self.consider(dispute, index);
+            }
         }
     }
 
     /// The judge has said that a game is at `place`.
     pub fn arrived(&mut self, dispute: &mut Dispute, index: usize, place: PlaceNo, ahead: u32) {
-        let party = dispute.games[index].party;
-        dispute.games[index] = Game { party, place, ahead, state: GameState::Waiting };
+        dispute.games[index].is_follower = false;
+        self.wait_at(dispute, index, place, ahead);
+    }
+
+    fn wait_at(&mut self, dispute: &mut Dispute, index: usize, place: PlaceNo, ahead: u32) {
+        let game = &mut dispute.games[index];
+        *game = Game { place, ahead, state: GameState::Waiting, ..*game };
         match dispute[place].next_move {
             NextMove::Pick(..) | NextMove::Proof(_) => {
-                dispute.games[index].state = GameState::Following(self.now);
+                dispute.games[index].state = GameState::Holding(self.now);
                 self.consider(dispute, index);
             }
             NextMove::Undissected if dispute.is_catching_up && ahead > 0 => {
@@ -186,7 +227,7 @@ impl Planner {
         &mut self,
         disputes: &mut FxHashMap<AnswerNo, Dispute>,
     ) -> Option<(PartyNo, Vec<Act>)> {
-        self.moves.poll(|party, (since, _, answer), acts| {
+        self.moves.poll(|party, Queued { since, answer, .. }, acts| {
             let Some(dispute) = disputes.get_mut(&answer) else { return };
             let is_queued = |&index: &usize| dispute.games[index].state == GameState::Queued;
             let Some(index) = dispute.game_of(party).ok().filter(is_queued) else { return };
@@ -195,7 +236,7 @@ impl Planner {
                 Advice::MakeAll => dispute.write_moves(index, usize::MAX, acts),
                 Advice::MakeOne => dispute.write_moves(index, 1, acts),
                 Advice::Stay(until) => {
-                    dispute.games[index].state = GameState::Following(since);
+                    dispute.games[index].state = GameState::Holding(since);
                     self.followers.set_alarm(dispute, until);
                 }
             }
@@ -207,7 +248,8 @@ impl Planner {
         // It has waited for the others once already.
         game.ahead = 0;
         game.state = GameState::Queued;
-        self.moves.push(game.party, self.now.after(delay_ms), (self.now, None, answer));
+        let queued = Queued { is_follower: false, since: self.now, sequence: None, answer };
+        self.moves.push(game.party, self.now.after(delay_ms), queued);
     }
 
     pub fn report(&mut self, party: PartyNo, answer: AnswerNo, refusal: Refusal) {
@@ -226,6 +268,7 @@ impl Planner {
             deadline: None,
             sequence,
             is_lodged: false,
+            is_following: false,
         };
         dispute[place].next_move = NextMove::Undecided;
         self.requests.push_back(Request::Respond(line, duty));

@@ -28,9 +28,10 @@ impl Prosecution {
 
     fn review(&mut self) {
         let (now, mut doubts) = (self.planner.now, BTreeMap::<_, Vec<_>>::new());
+        let is_stale = now.since(self.planner.followers.heard_at) > self.planner.patience_ms();
         for dispute in self.disputes.values_mut().filter(|dispute| dispute.review_at <= now) {
             dispute.review_at = now.after(self.planner.patience_ms());
-            for party in dispute.parties_to_ask() {
+            for party in dispute.parties_to_ask(is_stale) {
                 doubts.entry(party).or_default().push(dispute.answer);
             }
             dispute.is_in_doubt = false;
@@ -60,7 +61,7 @@ impl Prosecution {
     }
 
     fn handle_duty(&mut self, party: PartyNo, duty: Duty) {
-        let Duty { answer, interval, round, turn, sequence, .. } = duty;
+        let Duty { answer, interval, round, turn, sequence, is_following, .. } = duty;
         self.admit(party, answer, interval, round, GameState::Astray);
         let (planner, Some(dispute)) = (&mut self.planner, self.disputes.get_mut(&answer)) else {
             return;
@@ -75,13 +76,24 @@ impl Prosecution {
             let place = planner.reach(dispute, line, interval, round);
             // The judge does not say who was first, so our own games line up in order.
             dispute.is_catching_up = false;
-            planner.arrived(dispute, index, place, index as u32);
+            if is_following {
+                planner.enrolled(dispute, index, place, index as u32 + 1);
+            } else {
+                planner.arrived(dispute, index, place, index as u32);
+            }
         }
-        if let Some(place) = dispute.find_place(line, interval) {
-            planner.counted(dispute, place, sequence);
+        if !is_following {
+            // The acknowledgement that says that it follows may be still to come.
+            let may_follow = game.is_follower || game.state == GameState::Challenging;
+            if let Some(sequence) = sequence.filter(|_| may_follow && round == 0) {
+                planner.called(dispute, sequence);
+            }
+            if let Some(place) = dispute.find_place(line, interval) {
+                planner.counted(dispute, place, sequence);
+            }
         }
-        if let (Turn::Pick(roots), Some(sequence)) = (turn, sequence) {
-            let dissection = Dissection { roots, sequence };
+        if let Turn::Pick(roots) = turn {
+            let dissection = Dissection { roots, sequence: sequence.unwrap_or_default() };
             dispute.is_catching_up |= planner.dissected(dispute, interval, &dissection);
         }
     }

@@ -1,0 +1,225 @@
+//! Challengers behind the first: each has its own bond, and can always play for itself.
+
+use tollgate_protocol::{
+    Act, AnswerNo, Answers, By, Done, Event, LogTime, Refusal, Settings, Side, Status, Turn,
+    Verdict,
+};
+
+use crate::counting::Inspector;
+use crate::courtroom::*;
+use crate::toy::Run;
+
+const WINDOW_MS: u64 = SETTINGS.response_window_ms;
+
+/// What a leader does once it stops playing for the truth.
+#[derive(Clone, Copy, Debug)]
+enum Betrayal {
+    Silence,
+    /// It heads for a step that is right, and proves that.
+    Throw,
+    /// It does the same, but makes each move at its deadline.
+    SlowThrow,
+}
+
+/// Plays the leader's true moves for `rounds`, and then betrays. False if the game is shorter.
+fn lead_astray(
+    room: &mut Courtroom,
+    answer: AnswerNo,
+    lie: &Run,
+    rounds: u8,
+    how: Betrayal,
+) -> bool {
+    let honest = Run::honest();
+    for _ in 0..rounds {
+        room.make_move(SERVER, answer, lie);
+        match room.next_move(RIVAL, answer, &honest).unwrap() {
+            Act::Prove { .. } => return false,
+            pick => room.must(RIVAL, pick),
+        };
+    }
+    room.make_move(SERVER, answer, lie);
+    let truth = room.next_move(RIVAL, answer, &honest).unwrap();
+    match (how, truth) {
+        (Betrayal::Silence, _) => {}
+        (_, Act::Pick { round, segment, .. }) => {
+            room.must(RIVAL, Act::Pick { answer, round, segment: u8::from(segment == 0) });
+        }
+        _ => return false,
+    }
+    true
+}
+
+/// The watcher moves only when it owes a move, and then at its deadline.
+#[test]
+fn a_follower_wins_with_its_own_bond_in_whichever_round_the_leader_throws_the_game() {
+    let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+    for how in [Betrayal::Silence, Betrayal::Throw, Betrayal::SlowThrow] {
+        for rounds in 0.. {
+            let mut room = Courtroom::new();
+            let answer = room.sell(&lie);
+            let quote = room.quote();
+            // Nobody could challenge afresh.
+            room.wait(SETTINGS.challenge_window_ms - 1);
+            room.challenge(RIVAL, answer);
+            assert_eq!(room.must(WATCHER, Act::challenge(answer)), Done::Following { ahead: 1 });
+            let at_risk = room.account(WATCHER).funds.locked;
+            assert_eq!(at_risk, quote.bond + quote.reserve - quote.fee);
+            if !lead_astray(&mut room, answer, &lie, rounds, how) {
+                assert!(rounds > 4, "{how:?}");
+                break;
+            }
+
+            while room.status(answer) == Status::Pending {
+                let is_due = |room: &Courtroom, party| {
+                    let deadline = room.duties(party, answer).pop().and_then(|duty| duty.deadline);
+                    deadline.is_some_and(|deadline| deadline <= room.rules.now().after(40))
+                };
+                room.make_move(SERVER, answer, &lie);
+                match how {
+                    Betrayal::Throw => _ = room.make_move(RIVAL, answer, &lie),
+                    Betrayal::SlowThrow if is_due(&room, RIVAL) => {
+                        room.make_move(RIVAL, answer, &lie);
+                    }
+                    Betrayal::Silence | Betrayal::SlowThrow => {}
+                }
+                if is_due(&room, WATCHER) {
+                    room.make_move(WATCHER, answer, &honest);
+                }
+                room.wait(40);
+            }
+            let won = Verdict { winner: Side::Challenger, by: By::Step };
+            assert_eq!(room.verdict(WATCHER, answer), Some(won), "{how:?} after {rounds}");
+            assert!(room.gain(WATCHER) > 0 && room.gain(RIVAL) < 0, "{how:?} after {rounds}");
+            room.assert_at_rest();
+        }
+    }
+}
+
+#[test]
+fn a_follower_may_leave_the_leaders_path_in_any_round_without_waiting_to_be_called() {
+    let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+    for rounds in 0..5 {
+        let mut room = Courtroom::new();
+        let answer = room.sell(&lie);
+        [RIVAL, WATCHER].into_iter().for_each(|party| room.challenge(party, answer));
+        assert!(lead_astray(&mut room, answer, &lie, rounds, Betrayal::Throw));
+        room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
+        assert_eq!(room.status(answer), Status::Overturned(By::Step));
+        assert_eq!(room.rules.now(), LogTime(0));
+        room.assert_at_rest();
+    }
+}
+
+#[test]
+fn a_follower_owes_nothing_while_the_leader_is_brisk_however_slow_the_server_is() {
+    let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+    let mut room = Courtroom::new();
+    let answer = room.sell(&lie);
+    [WATCHER, RIVAL].into_iter().for_each(|party| room.challenge(party, answer));
+    while room.status(answer) == Status::Pending {
+        if let Some(duty) = room.duties(SERVER, answer).pop() {
+            room.wait_until(duty.deadline.unwrap());
+            room.make_move(SERVER, answer, &lie);
+        }
+        room.wait(WINDOW_MS);
+        let duty = room.duties(RIVAL, answer).remove(0);
+        assert!(duty.is_following && duty.sequence.is_none() && matches!(duty.turn, Turn::Pick(_)));
+        assert_eq!(room.account(RIVAL).owed_moves, 0);
+        room.make_move(WATCHER, answer, &honest);
+    }
+    assert_eq!((room.gain(RIVAL), room.account(RIVAL).record.challenges_won), (0, 1));
+    room.assert_at_rest();
+}
+
+/// Each keeps still until it must move, and then takes all the time that it has.
+#[test]
+fn followers_are_called_together_so_a_crowd_keeps_a_right_answer_open_no_longer_than_two_do() {
+    let honest = Run::honest();
+    let [by_two, by_many] = [2, 600].map(|crowd| {
+        let mut room = Courtroom::with(SETTINGS, 3 + crowd);
+        let answer = room.sell(&honest);
+        (3..3 + crowd).for_each(|party| room.challenge(Party(party), answer));
+        room.make_move(SERVER, answer, &honest);
+        room.wait(WINDOW_MS);
+        room.restart();
+        while room.overview().counts.open_games > 0 {
+            room.wait(40);
+        }
+        let calls = room.rules.events().into_iter().filter(|it| matches!(it, Event::Called { .. }));
+        assert_eq!(calls.count(), 1);
+        assert_eq!(room.gain(Party(4)), room.gain(Party(3)), "each loses its own bond");
+        room.rules.now().0
+    });
+    assert!(by_two < 2 * WINDOW_MS + SETTINGS.allowance_ms + 1000, "{by_two}");
+    assert!(by_many <= by_two + 40, "{by_many}");
+}
+
+#[test]
+fn the_first_follower_is_the_finder_once_the_leader_has_lost_whoever_plays_on() {
+    let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+    let (first, player) = (Party(5), WATCHER);
+    let mut room = Courtroom::with(SETTINGS, 6);
+    let answer = room.sell(&lie);
+    [RIVAL, first, player].into_iter().for_each(|party| room.challenge(party, answer));
+    room.play_out(answer, &[(SERVER, &lie), (RIVAL, &Run::lying(2, 2))]);
+    room.play_out(answer, &[(SERVER, &lie), (player, &honest)]);
+    assert!(room.gain(RIVAL) < 0 && room.gain(first) > 0);
+    assert!(room.gain(player) <= 0);
+    room.assert_at_rest();
+}
+
+#[test]
+fn a_challenge_of_many_answers_is_the_same_as_a_challenge_of_each_and_as_many_checks() {
+    let [mut each, mut many] = [(); 2].map(|()| {
+        let mut room = Courtroom::new();
+        (0..4).for_each(|_| _ = room.sell(&Run::honest()));
+        room.challenge(RIVAL, AnswerNo(1));
+        room.challenge(WATCHER, AnswerNo(2));
+        room
+    });
+    let answers = Answers::pack([0, 1, 2, 3, 3, 9].map(AnswerNo)).remove(0);
+    let act = Act::ChallengeMany { answers, refunds: true };
+    let outcomes = Vec::from_iter(act.parts().unwrap().map(|part| each.act(WATCHER, &part)));
+    assert_eq!(outcomes[4..], [Err(Refusal::Repeated), Err(Refusal::UnknownAnswer)]);
+
+    let mut inspector = Inspector::start();
+    let outcome = many.rules.act_observed(WATCHER.key(), &act, &mut inspector);
+    assert_eq!((outcome, inspector.costs_ns.len()), (Ok(Done::Each(outcomes)), 6));
+    assert!(each.rows() == many.rows() && each.rules.events() == many.rules.events());
+}
+
+/// The feed tells of a call at once, and the judge may get to a follower's clock later.
+#[test]
+fn a_follower_at_floor_speed_has_time_for_all_the_picks_that_it_is_called_to_at_once() {
+    let settings = Settings { response_window_ms: 400, allowance_ms: 0, ..SETTINGS };
+    let mut room = Courtroom::with(settings, 200);
+    let (honest, lie) = (Run::honest(), Run::lying(7, 7));
+    let answers = [(); 100].map(|()| room.sell(&lie));
+    for party in (RIVAL.0..200).map(Party).chain([WATCHER]) {
+        answers.iter().for_each(|&answer| room.challenge(party, answer));
+    }
+    answers.iter().for_each(|&answer| assert!(room.make_move(SERVER, answer, &lie)));
+    let each_us = room.account(RIVAL).owed_work.0 / 100;
+    room.rules.events();
+
+    let (mut free_at_us, mut calls) = (0, std::collections::VecDeque::new());
+    let mut picks = 0;
+    while picks < 100 {
+        room.rules.tick(1);
+        let now_us = room.rules.now().0 * 1000;
+        for event in room.rules.events() {
+            if let Event::Called { answer, .. } = event {
+                free_at_us = free_at_us.max(now_us) + each_us;
+                calls.push_back((free_at_us, answer));
+            }
+        }
+        while let Some((_, answer)) = calls.pop_front_if(|(done_at_us, _)| *done_at_us <= now_us) {
+            assert!(
+                room.make_move(WATCHER, answer, &honest),
+                "{:?}",
+                room.verdict(WATCHER, answer)
+            );
+            picks += 1;
+        }
+    }
+}
