@@ -1,0 +1,183 @@
+// A `libcuda.so` for tests, which runs the kernels' own source on the processor. So the whole backend, and
+// the shipped binary, can be tested with no GPU. It does not test the few instructions in `kernels/hardware`.
+//
+// Each device has a flaw of its own, or none; see `Flaw`.
+
+#include <unistd.h>
+
+#include <map>
+#include <mutex>
+#include <string>
+#include <utility>
+
+#include "../kernels/all.cu"
+
+enum Flaw {
+    NONE,
+    // It has 2 MiB of memory.
+    SMALL,
+    // Its compute capability is 7.5.
+    OLD,
+    // One bit of one weight flips.
+    WRONG,
+    // It fails as soon as the file exists that EMULATED_GPU_FAILS_AT names.
+    MORTAL,
+    // It has 40 multiprocessors and little shared memory, so work is shared out otherwise.
+    WIDE,
+    DEVICES
+};
+
+enum Status { SUCCESS = 0, INVALID_VALUE = 1, OUT_OF_MEMORY = 2, INVALID_DEVICE = 101, NOT_FOUND = 500, LAUNCH_FAILED = 719 };
+
+using Kernel = std::function<void(void**)>;
+
+template <class... Parameters, size_t... I>
+static void call(void (*kernel)(Parameters...), void** arguments, std::index_sequence<I...>) {
+    kernel(*(Parameters*)arguments[I]...);
+}
+
+template <class... Parameters> static Kernel callable(void (*kernel)(Parameters...)) {
+    return [kernel](void** arguments) { call(kernel, arguments, std::index_sequence_for<Parameters...>()); };
+}
+
+#define NAMED(kernel) {#kernel, callable(kernel)}
+static std::map<std::string, Kernel> kernels = {
+    NAMED(activate),       NAMED(attend_lone),     NAMED(attend_tile_32), NAMED(attend_tile_64),
+    NAMED(attend_tile_96), NAMED(attend_tile_128), NAMED(cut_tiles),      NAMED(embed),
+    NAMED(hash_leaves),    NAMED(hash_parents),    NAMED(narrow_means),   NAMED(normalise),
+    NAMED(project_8),      NAMED(project_16),      NAMED(project_32),     NAMED(project_64),
+    NAMED(project_96),     NAMED(project_128),     NAMED(read_rows),      NAMED(rotate),
+    NAMED(sample),         NAMED(settle),          NAMED(write_row),
+};
+
+// Each context has a device's memory to itself, so that tests can run side by side.
+struct Context {
+    Flaw flaw;
+    std::map<void*, size_t> allocations;
+    size_t used = 0;
+
+    size_t memory() const { return flaw == SMALL ? 2 << 20 : 4ull << 30; }
+    u32 shared_bytes() const { return flaw == WIDE ? 101376 : 232448; }
+
+    Status health() const {
+        const char* path = getenv("EMULATED_GPU_FAILS_AT");
+        return flaw == MORTAL && path && access(path, F_OK) == 0 ? LAUNCH_FAILED : SUCCESS;
+    }
+};
+
+static thread_local Context* current;
+static std::mutex allocating, launching;
+
+// Memory that nobody has written is not zero. The bytes after it show whether a kernel wrote too far.
+constexpr size_t FENCE_BYTES = 1024;
+constexpr u8 RUBBISH = 0xa5;
+
+static u8* fenced(size_t bytes) {
+    return (u8*)memset(aligned_alloc(256, (bytes + FENCE_BYTES + 255) / 256 * 256), RUBBISH, bytes + FENCE_BYTES);
+}
+
+static void release(u8* memory, size_t bytes) {
+    if (std::count(memory + bytes, memory + bytes + FENCE_BYTES, RUBBISH) != FENCE_BYTES) fault("a write went too far");
+    free(memory);
+}
+
+struct LaunchConfig {
+    Dim3 grid, block;
+    u32 shared_bytes;
+};
+
+static Status give(auto* place, auto value) {
+    *place = value;
+    return SUCCESS;
+}
+
+extern "C" {
+
+Status cuInit(u32) { return SUCCESS; }
+Status cuDriverGetVersion(int* version) { return give(version, 13000); }
+Status cuGetErrorString(Status, const char** text) { return give(text, "the emulated device refuses"); }
+Status cuDeviceGetCount(int* count) { return give(count, DEVICES); }
+Status cuDeviceGet(int* device, int ordinal) { return ordinal < DEVICES ? give(device, ordinal) : INVALID_DEVICE; }
+Status cuDevicePrimaryCtxRetain(Context** context, Flaw device) { return give(context, new Context{device}); }
+Status cuCtxSetCurrent(Context* context) { return give(&current, context); }
+Status cuStreamCreate(void** stream, u32) { return give(stream, current); }
+Status cuStreamQuery(void*) { return current->health(); }
+Status cuStreamDestroy_v2(void*) { return SUCCESS; }
+Status cuModuleLoadData(void** module, const void*) { return give(module, &kernels); }
+Status cuModuleUnload(void*) { return SUCCESS; }
+Status cuFuncGetAttribute(int* static_shared_bytes, int, Kernel*) { return give(static_shared_bytes, 0); }
+Status cuFuncSetAttribute(Kernel*, int, int) { return SUCCESS; }
+
+Status cuDeviceGetName(char* name, int length, int) {
+    snprintf(name, length, "emulated GPU");
+    return SUCCESS;
+}
+
+Status cuDeviceGetAttribute(int* value, int attribute, Flaw device) {
+    enum { MULTIPROCESSORS = 16, MAJOR = 75, MINOR = 76, SHARED_BYTES = 97 };
+    switch (attribute) {
+    case MULTIPROCESSORS: return give(value, device == WIDE ? 40 : 2);
+    case MAJOR: return give(value, device == OLD ? 7 : 9);
+    case MINOR: return give(value, device == OLD ? 5 : 0);
+    case SHARED_BYTES: return give(value, Context{device}.shared_bytes());
+    default: return INVALID_VALUE;
+    }
+}
+
+Status cuModuleGetFunction(Kernel** kernel, void*, const char* name) {
+    return kernels.count(name) ? give(kernel, &kernels.at(name)) : NOT_FOUND;
+}
+
+Status cuMemGetInfo_v2(size_t* free, size_t* total) {
+    std::lock_guard lock(allocating);
+    *total = current->memory();
+    return give(free, *total - current->used);
+}
+
+Status cuMemAlloc_v2(u8** memory, size_t bytes) {
+    std::lock_guard lock(allocating);
+    if (bytes == 0) return INVALID_VALUE;
+    if (current->used + bytes > current->memory()) return OUT_OF_MEMORY;
+    current->used += current->allocations[*memory = fenced(bytes)] = bytes;
+    return SUCCESS;
+}
+
+Status cuMemFree_v2(u8* memory) {
+    std::lock_guard lock(allocating);
+    const size_t bytes = current->allocations.extract(memory).mapped();
+    current->used -= bytes;
+    release(memory, bytes);
+    return SUCCESS;
+}
+
+Status cuMemcpyDtoDAsync_v2(void* to, const void* from, size_t bytes, void*) {
+    memcpy(to, from, bytes);
+    return current->health();
+}
+
+Status cuMemcpyHtoDAsync_v2(void* to, const void* from, size_t bytes, void* stream) {
+    return cuMemcpyDtoDAsync_v2(to, from, bytes, stream);
+}
+
+Status cuMemcpyDtoHAsync_v2(void* to, const void* from, size_t bytes, void* stream) {
+    return cuMemcpyDtoDAsync_v2(to, from, bytes, stream);
+}
+
+Status cuLaunchKernelEx(const LaunchConfig* config, Kernel* kernel, void** arguments, void**) {
+    std::lock_guard lock(launching);
+    gridDim = config->grid;
+    blockDim = config->block;
+    const bool fits = blockDim.x % 32 == 0 && blockDim.x <= fibres::MOST && gridDim.y < 1 << 16;
+    if (!fits || blockDim.x * gridDim.x * gridDim.y == 0 || config->shared_bytes > current->shared_bytes()) {
+        return INVALID_VALUE;
+    }
+    block_memory = fenced(config->shared_bytes);
+    fibres::kernel = [&] { (*kernel)(arguments); };
+    for (blockIdx.y = 0; blockIdx.y < gridDim.y; blockIdx.y++) {
+        for (blockIdx.x = 0; blockIdx.x < gridDim.x; blockIdx.x++) fibres::run_block();
+    }
+    release(block_memory, config->shared_bytes);
+    if (current->flaw == WRONG && kernel == &kernels.at("cut_tiles")) ((Matrix*)arguments[0])->tiles[0] ^= 1;
+    return current->health();
+}
+}

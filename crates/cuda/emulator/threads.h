@@ -1,0 +1,90 @@
+// Runs a block's threads as fibres, one block at a time. A fibre runs until it has to wait for another.
+#pragma once
+
+#include <setjmp.h>
+#include <ucontext.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <functional>
+
+struct Dim3 {
+    unsigned x, y, z;
+};
+
+static Dim3 threadIdx, blockIdx, blockDim, gridDim;
+
+[[noreturn]] static void fault(const char* what) {
+    fprintf(stderr, "emulated GPU: %s\n", what);
+    abort();
+}
+
+namespace fibres {
+
+constexpr unsigned MOST = 1024;
+constexpr unsigned STACK_BYTES = 64 << 10;
+
+// `swapcontext` makes a system call, so it only starts a fibre. Switches use `_longjmp`.
+static jmp_buf scheduler, paused[MOST];
+static bool is_running[MOST];
+static unsigned started;
+static std::function<void()> kernel;
+
+static void yield() {
+    if (!_setjmp(paused[threadIdx.x])) _longjmp(scheduler, 1);
+}
+
+static void serve() {
+    for (;;) {
+        yield();
+        kernel();
+        is_running[threadIdx.x] = false;
+    }
+}
+
+[[gnu::noinline]] static void start(unsigned thread) {
+    ucontext_t context;
+    getcontext(&context);
+    context.uc_stack = {malloc(STACK_BYTES), 0, STACK_BYTES};
+    makecontext(&context, serve, 0);
+    threadIdx.x = thread;
+    if (!_setjmp(scheduler)) setcontext(&context);
+}
+
+[[gnu::noinline]] static void resume(unsigned thread) {
+    threadIdx.x = thread;
+    if (!_setjmp(scheduler)) _longjmp(paused[thread], 1);
+}
+
+// Blocks take their threads in opposite orders by turns, so a missing barrier shows whichever way it leans.
+static void run_block() {
+    static bool is_backward;
+    is_backward = !is_backward;
+    while (started < blockDim.x) start(started++);
+    for (unsigned thread = 0; thread < blockDim.x; thread++) is_running[thread] = true;
+    for (unsigned rounds = 0, running = 1; running > 0; rounds++) {
+        if (rounds > 1 << 20) fault("a block waits for ever");
+        running = 0;
+        for (unsigned i = 0; i < blockDim.x; i++) {
+            const unsigned thread = is_backward ? blockDim.x - 1 - i : i;
+            if (is_running[thread]) resume(thread);
+            running += is_running[thread];
+        }
+    }
+}
+
+// A place where so many fibres wait for each other.
+struct Meeting {
+    unsigned present, held;
+
+    void attend(unsigned expected) {
+        const unsigned before = held;
+        if (++present == expected) {
+            present = 0;
+            held++;
+        }
+        while (held == before) yield();
+    }
+};
+
+}  // namespace fibres

@@ -1,0 +1,104 @@
+//! One node of one slot, for a game. The kernels are a batch's own. What the node reads of scratch is sent
+//! to the device before them, and what it writes is fetched after.
+
+use tollgate_model::Scratch;
+use tollgate_model::backend::DeviceError;
+use tollgate_model::fixed::SCALE_BITS;
+use tollgate_model::spec::ops::{Op, Target};
+
+use crate::layout::{Activations, TILE, core_offset};
+use crate::pass::Pass;
+
+impl Pass<'_> {
+    pub fn apply(mut self, op: &Op, scratch: &mut Scratch) -> Result<(), DeviceError> {
+        let (gpu, shape, workspace) = (self.gpu, self.shape, self.workspace);
+        // One slot's sums take little of their room, so its second half is free.
+        let results = workspace.sums.address + (workspace.sums.bytes / 2) as u64;
+        self.copy = results;
+        match op {
+            Op::Embed(_) => {
+                self.queue(op)?;
+                gpu.download(&mut scratch.residual, workspace.residual.address)
+            }
+            Op::Normalise { .. } => {
+                gpu.upload(workspace.residual.address, &scratch.residual)?;
+                self.queue(op)?;
+                self.fetch_input(shape.padded_width(), scratch)
+            }
+            Op::Project { matrix, into } => {
+                self.send_input(matrix.columns, scratch)?;
+                let vector = match into {
+                    Target::Product => &mut scratch.product[..matrix.rows],
+                    Target::Residual => &mut scratch.residual,
+                    Target::Logits => &mut scratch.logits,
+                };
+                gpu.upload(results, vector)?;
+                self.settle(self.project(matrix)?, results, *into == Target::Residual)?;
+                gpu.download(vector, results)
+            }
+            Op::Rotate { .. } => {
+                self.send_product(&scratch.product[..shape.qkv_width()])?;
+                self.queue(op)?;
+                gpu.download(&mut scratch.query, workspace.queries.address)
+            }
+            Op::Attend { .. } => {
+                gpu.upload(workspace.queries.address, &scratch.query)?;
+                self.queue(op)?;
+                self.fetch_input(shape.query_width(), scratch)
+            }
+            Op::Activate => {
+                self.send_product(&scratch.product[..2 * shape.padded_hidden()])?;
+                self.queue(op)?;
+                self.fetch_input(shape.padded_hidden(), scratch)
+            }
+            Op::Sample | Op::Finish => unreachable!("the engine does {op:?} itself"),
+        }
+    }
+
+    /// The kernels expect sums that are yet to be scaled, so they are given scales that change nothing.
+    fn send_product(&mut self, product: &[i32]) -> Result<(), DeviceError> {
+        let sums = self.workspace.sums.address;
+        self.product = Activations {
+            sums,
+            scales: sums + size_of_val(product) as u64,
+            input_shifts: self.input.shifts,
+            width: product.len() as u32,
+            parts: 1,
+            part_length: 0,
+        };
+        self.gpu.upload(self.input.shifts, &[SCALE_BITS])?;
+        self.gpu.upload(sums, &[product, &vec![1; product.len()]].concat())
+    }
+
+    fn send_input(&self, width: usize, scratch: &Scratch) -> Result<(), DeviceError> {
+        let mut strips = self.empty_strips(width);
+        for (column, number) in scratch.input[..width].iter().enumerate() {
+            let [low, high] = number.to_le_bytes();
+            strips[self.place(0, column)] = low ^ 0x80;
+            strips[self.place(1, column)] = high;
+        }
+        self.gpu.upload(self.input.strips, &strips)?;
+        self.gpu.upload(self.input.shifts, &[scratch.input_shift])
+    }
+
+    /// Fetches the input, and the activations that it was narrowed from.
+    fn fetch_input(&self, width: usize, scratch: &mut Scratch) -> Result<(), DeviceError> {
+        let mut strips = self.empty_strips(width);
+        self.gpu.download(&mut strips, self.input.strips)?;
+        for (column, number) in scratch.input[..width].iter_mut().enumerate() {
+            let [low, high] = [0, 1].map(|plane| strips[self.place(plane, column)]);
+            *number = i16::from_le_bytes([low ^ 0x80, high]);
+        }
+        self.gpu.download(std::slice::from_mut(&mut scratch.input_shift), self.input.shifts)?;
+        self.gpu.download(&mut scratch.product[..width], self.copy)
+    }
+
+    fn empty_strips(&self, width: usize) -> Vec<u8> {
+        vec![0; width.div_ceil(TILE) * self.input.strip_bytes as usize]
+    }
+
+    /// Where the strips have a byte of the first slot's input.
+    fn place(&self, plane: usize, column: usize) -> usize {
+        column / TILE * self.input.strip_bytes as usize + core_offset(plane, column % TILE, TILE)
+    }
+}

@@ -1,0 +1,129 @@
+//! What lies between two nodes, for every slot of a batch.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, cast_slice};
+use tollgate_model::Shape;
+use tollgate_model::backend::DeviceError;
+
+use crate::driver::{Address, Buffer, Gpu};
+use crate::kernel::GROUP_SIZES;
+use crate::layout::{Input, TILE};
+
+/// The most slots that sample together, unless a batch has more. Logits are long, so fewer are made room for.
+const SAMPLERS: usize = 512;
+
+/// The room for a batch's description, unless one needs more.
+const DESCRIPTION_BYTES: usize = 1 << 20;
+
+/// The buffers are made for a full batch at the start, when a lack of memory is only an error.
+/// They grow if a batch is larger still.
+pub struct Workspace {
+    gpu: Arc<Gpu>,
+    shape: Shape,
+    pub residual: Buffer,
+    input: Buffer,
+    input_shifts: Buffer,
+    pub queries: Buffer,
+    pub means: Buffer,
+    /// What the last projection left. Calls that project nothing use it as they like.
+    pub sums: Buffer,
+    pub logits: Buffer,
+    pub tokens: Buffer,
+    description: Buffer,
+}
+
+impl Workspace {
+    pub fn new(gpu: &Arc<Gpu>, shape: &Shape, slots: usize) -> Result<Self, DeviceError> {
+        let empty = || gpu.allocate(0);
+        let mut workspace = Self {
+            gpu: gpu.clone(),
+            shape: *shape,
+            residual: empty()?,
+            input: empty()?,
+            input_shifts: empty()?,
+            queries: empty()?,
+            means: empty()?,
+            sums: empty()?,
+            logits: empty()?,
+            tokens: empty()?,
+            description: gpu.allocate(DESCRIPTION_BYTES)?,
+        };
+        workspace.make_room(slots, SAMPLERS)?;
+        Ok(workspace)
+    }
+
+    /// The memory that [`Self::new`] takes.
+    pub fn bytes(shape: &Shape, slots: usize) -> usize {
+        sizes(shape, slots, SAMPLERS).iter().sum::<usize>() + DESCRIPTION_BYTES
+    }
+
+    /// The longest vector that a matrix multiplies.
+    pub fn input_width(shape: &Shape) -> usize {
+        shape.padded_width().max(shape.padded_hidden()).max(shape.query_width())
+    }
+
+    pub fn make_room(&mut self, slots: usize, samplers: usize) -> Result<(), DeviceError> {
+        let Self { residual, input, input_shifts, queries, means, sums, logits, tokens, .. } = self;
+        let buffers = [residual, input, input_shifts, queries, means, sums, logits, tokens];
+        let mut sized = buffers.into_iter().zip(sizes(&self.shape, slots, samplers));
+        sized.try_for_each(|(buffer, bytes)| grow(&self.gpu, buffer, bytes))
+    }
+
+    /// The input of a batch of so many slots.
+    pub fn input(&self, slots: usize) -> Input {
+        let strip_bytes = strip_bytes(slots) as u64;
+        Input { strips: self.input.address, shifts: self.input_shifts.address, strip_bytes }
+    }
+
+    /// Sends `description` to the device in one copy, and says where it is.
+    pub fn describe(&mut self, description: &Description) -> Result<Address, DeviceError> {
+        grow(&self.gpu, &mut self.description, description.0.len())?;
+        self.gpu.upload(self.description.address, &description.0)?;
+        Ok(self.description.address)
+    }
+}
+
+/// The lists that tell the kernels what a batch is, one after another.
+#[derive(Default)]
+pub struct Description(Vec<u8>);
+
+impl Description {
+    /// Adds `list`, and says how far in it lies.
+    pub fn push<T: Pod>(&mut self, list: &[T]) -> u64 {
+        let start = self.0.len().next_multiple_of(size_of::<u64>());
+        self.0.resize(start, 0);
+        self.0.extend_from_slice(cast_slice(list));
+        start as u64
+    }
+}
+
+fn grow(gpu: &Arc<Gpu>, buffer: &mut Buffer, bytes: usize) -> Result<(), DeviceError> {
+    if buffer.bytes < bytes {
+        *buffer = gpu.allocate(bytes)?;
+    }
+    Ok(())
+}
+
+fn strip_bytes(slots: usize) -> usize {
+    2 * slots.next_multiple_of(GROUP_SIZES[0]) * TILE
+}
+
+/// The bytes of each buffer, in the order of the fields.
+fn sizes(shape: &Shape, slots: usize, samplers: usize) -> [usize; 8] {
+    const WORD: usize = size_of::<i32>();
+    // A projection fetches a whole group of slots, even at the end of the last strip.
+    let overhang = strip_bytes(GROUP_SIZES[GROUP_SIZES.len() - 1]);
+    let product = shape.padded_width().max(2 * shape.padded_hidden()).max(shape.qkv_width());
+    let logits = samplers * shape.padded_vocabulary() * WORD;
+    [
+        slots * shape.padded_width() * WORD,
+        Workspace::input_width(shape).div_ceil(TILE) * strip_bytes(slots) + overhang,
+        slots * WORD,
+        slots * shape.query_width() * size_of::<i16>(),
+        slots * shape.query_width() * WORD,
+        logits.max(slots * product * WORD),
+        logits,
+        samplers * WORD,
+    ]
+}

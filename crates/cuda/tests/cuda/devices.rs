@@ -1,0 +1,53 @@
+//! The GPUs that the tests run on.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::{Arc, Once};
+
+use proptest::test_runner::Config;
+use tollgate_cuda::{Cuda, Instructions};
+use tollgate_model::Model;
+
+/// The emulator's devices, by number; see `Flaw` in `emulator/driver.cpp`.
+#[derive(Clone, Copy)]
+pub enum Emulated {
+    Sound = 0,
+    Small = 1,
+    Old = 2,
+    Wide = 5,
+}
+
+pub fn is_real() -> bool {
+    std::env::var_os("TOLLGATE_TEST_GPU").is_some()
+}
+
+/// A real GPU is quick enough for many more cases.
+pub fn config(emulated_cases: u32) -> Config {
+    let cases = if is_real() { 8 * emulated_cases } else { emulated_cases };
+    Config { cases, max_shrink_iters: 16, ..Config::default() }
+}
+
+/// Builds and loads the emulated driver. Whoever then asks for `libcuda.so` gets it.
+#[allow(unsafe_code)]
+pub fn emulate() {
+    static LOADED: Once = Once::new();
+    LOADED.call_once(|| {
+        let directory = Path::new(env!("CARGO_TARGET_TMPDIR")).join("emulated-gpu");
+        let build = Path::new(env!("CARGO_MANIFEST_DIR")).join("emulator/build");
+        assert!(Command::new(build).arg(&directory).status().unwrap().success());
+        // SAFETY: its initialisers only fill a table.
+        std::mem::forget(
+            unsafe { libloading::Library::new(directory.join("libcuda.so")) }.unwrap(),
+        );
+    });
+}
+
+/// One of the two kinds of GPU that should give right answers.
+pub fn open(model: &Arc<Model>, is_second: bool) -> Cuda {
+    if is_real() {
+        let most = if is_second { Instructions::Ampere } else { Instructions::Hopper };
+        return Cuda::open_with(0, model, most).unwrap();
+    }
+    emulate();
+    Cuda::open(if is_second { Emulated::Wide } else { Emulated::Sound } as usize, model).unwrap()
+}

@@ -1,0 +1,33 @@
+//! What a game asks of a replay, with the engine on a GPU.
+
+use std::sync::Arc;
+
+use tollgate_model::{Replay, Shape};
+use tollgate_vm::{NodeIndex, Sampling, StepIndex};
+
+use crate::cases::{Recipe, engine, finished, prompt, task};
+use crate::devices::open;
+
+#[test]
+fn a_replay_gives_the_roots_and_proofs_that_the_processor_gives() {
+    let shape = Shape { width: 64, hidden: 96, ..Shape::TINY };
+    let model = Recipe { shape, seed: 2, hostile: false }.model();
+    let processor = engine(&model);
+    let gpu = processor.clone().with_device(Arc::new(open(&model, false)));
+    let prompt = prompt(1, 66, shape.vocabulary);
+    let task = task(&prompt, Sampling { temperature_q16: 1 << 16, top_p_q16: 50_000, seed: 4 }, 6);
+    // From its third token on the claim is wrong, so the replay decodes its own.
+    let mut claimed = finished(&processor, &task, &prompt).output().to_vec();
+    claimed[2] ^= 1;
+
+    let inside: Vec<_> = (shape.first_node(67).0..=shape.first_node(68).0).map(NodeIndex).collect();
+    let [on_gpu, on_processor] = [&gpu, &processor].map(|engine| {
+        let mut replay = Replay::new(engine, &task, &prompt, &claimed).unwrap();
+        let roots = (replay.root(), replay.node_roots(&inside));
+        let proofs: Vec<_> =
+            inside.iter().map(|&node| replay.prove(node, StepIndex(150))).collect();
+        (roots, proofs)
+    });
+    assert!(on_gpu == on_processor);
+    assert_eq!(gpu.device_failure(), None);
+}
