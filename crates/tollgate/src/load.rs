@@ -41,6 +41,9 @@ pub struct Args {
     /// Make the five replicas share this many cores, to overload them [default: two each]
     #[arg(long, value_name = "N", conflicts_with = "cluster")]
     judge_cores: Option<NonZeroUsize>,
+    /// Delay every link to a replica by this much, there and back, as if each had a site of its own
+    #[arg(long, value_name = "DURATION", default_value = "0ms", conflicts_with = "cluster")]
+    round_trip: humantime::Duration,
     /// Run an explorer too, with a viewer who keeps all its pages open
     #[arg(long, conflicts_with = "cluster")]
     explorer: bool,
@@ -152,7 +155,8 @@ impl Args {
             horizon_ms: Settings::NO_HORIZON_MS,
             ..Settings::default()
         };
-        Ok(Venue::Here { dir, cores: Cores::reserve(self.judge_cores), settings })
+        let cores = Cores::reserve(self.judge_cores);
+        Ok(Venue::Here { dir, cores, settings, round_trip: self.round_trip.into() })
     }
 }
 

@@ -138,10 +138,10 @@ impl Run {
         let model = Arc::new(Catalog::from_env().model(name)?);
         let manifest = tollgate_player::manifest(&model, &name.title());
         let (cluster, operator, listen, site) = match venue {
-            Venue::Here { dir, cores, settings } => {
+            Venue::Here { dir, cores, settings, round_trip } => {
                 let settings = plan.workload.clocks(settings);
-                let site =
-                    Site::open(&dir, settings, cores, faults::exposed(&plan, split, Harm::Cut))?;
+                let cuttable = faults::exposed(&plan, split, Harm::Cut);
+                let site = Site::open(&dir, settings, cores, cuttable, round_trip)?;
                 let (cluster, operator) = (site.layout.cluster().clone(), site.layout.operator()?);
                 (cluster, operator, (Ipv4Addr::LOCALHOST, 0).into(), Some(site))
             }

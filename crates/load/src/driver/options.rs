@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use tollgate_protocol::{Identity, Settings};
 use tollgate_wire::Cluster;
@@ -30,6 +31,8 @@ pub enum Venue {
     Here {
         /// For keys, data and logs. It must hold no cluster yet.
         dir: PathBuf,
+        /// Between a replica and each of its peers and parties.
+        round_trip: Duration,
         /// Which processes run where.
         cores: Cores,
         /// The judge's, but for the clocks that the workload sets.

@@ -70,13 +70,13 @@ impl Site {
         settings: Settings,
         cores: Cores,
         cuttable: BTreeSet<Host>,
+        round_trip: Duration,
     ) -> Result<Self> {
         let is_used = Founding::cluster_path(dir).exists();
         ensure!(!is_used, "{} holds a cluster already; name an empty --dir", dir.display());
         let (program, mut ports) = (std::env::current_exe()?, Ports::starting_at(0)?);
         let layout = Layout::open(dir, program.clone(), &mut ports, settings, Terms::default())?;
         let supervisor = Supervisor::new(layout.dir().join("logs"))?;
-        let (relays, harms) = Default::default();
         let mut site = Self {
             supervisor,
             layout,
@@ -84,9 +84,9 @@ impl Site {
             ports,
             cores,
             places: BTreeMap::new(),
-            relays,
+            relays: Relays::new(round_trip),
             cuttable,
-            harms,
+            harms: BTreeMap::new(),
             discarded_disks: 0,
         };
         for (replica, mut node) in site.layout.judges().into_iter().enumerate() {
@@ -104,7 +104,8 @@ impl Site {
         let mut cluster = self.layout.cluster().clone();
         for (replica, addresses) in Host::replicas().zip(&mut cluster.replicas) {
             let ends = [host, replica];
-            if host != replica && ends.iter().any(|end| self.cuttable.contains(end)) {
+            let is_cuttable = ends.iter().any(|end| self.cuttable.contains(end));
+            if host != replica && (is_cuttable || self.relays.is_delaying()) {
                 let address = match host {
                     Host::Replica(_) => &mut addresses.peers,
                     Host::Share(_) => &mut addresses.parties,
