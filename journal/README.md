@@ -25,6 +25,7 @@ and [rejoining](rejoining.md).
 | [declared-speed](declared-speed.md) | Bounding how long a cheater can stall, and why no honest party is late |
 | [floor-speed](floor-speed.md) | How slow an honest party may be |
 | [log-time](log-time.md) | A clock that stalls and floods cannot cheat |
+| [ticks-between-sites](ticks-between-sites.md) | Keeping log time at real time when a commit takes longer than a tick |
 | [bonds](bonds.md) | What is locked, burned and rewarded |
 | [least-stake](least-stake.md) | Why winning cannot unbond a watcher |
 | [refunds](refunds.md) | A challenger buys the purchase, and one finder takes the reward |
@@ -37,6 +38,7 @@ and [rejoining](rejoining.md).
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | One mechanism for restarts, snapshots and hashes |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
+| [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
 | [overload](overload.md) | The queue at the sender, and a clock that keeps going under a flood |
 | [admission](admission.md) | The design for overload that it replaced |
 | [connections](connections.md) | Whom to hang up on |
@@ -97,7 +99,8 @@ and [rejoining](rejoining.md).
 | Signatures checked one at a time | [receipt-time](receipt-time.md#capacity) |
 | jemalloc | [slow-checks](slow-checks.md#the-allocator) |
 | Fixed members, and how one is replaced | [replica-faults](replica-faults.md#replacing-a-replica) |
-| Acts that name totals, and so need no nonce | [bonds](bonds.md#changes-to-the-first-design) |
+| Acts that name totals, and so need no nonce | [ticks-between-sites](ticks-between-sites.md) | Keeping log time at real time when a commit takes longer than a tick |
+| [bonds](bonds.md#changes-to-the-first-design) |
 | Telling parties of a follower that cannot call its leader | [client-failover](client-failover.md#what-it-does), [bugs](bugs.md#found-on-separate-machines) |
 | The first check of histories | [bugs](bugs.md#found-by-checking-histories-under-load) |
 

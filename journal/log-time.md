@@ -16,7 +16,7 @@ a cheater who could would never time out. And the five replicas must agree on th
 
 The rule is `crates/judge/src/ticker`. A tick is due every half of `max_tick_ms` and adds the real time
 since the last one, up to the cap. With a fixed step, log time would fall behind whenever a tick was
-late; with the cap at twice the interval it keeps up until a commit takes 40 ms.
+late; with the cap at twice the interval it keeps up until a commit takes 40 ms. Between distant sites, [several are now in flight](ticks-between-sites.md).
 
 The first draft ticked every 100 ms with a cap of 200 ms, to save flushes. But under overload a party is
 only sure of a few batches a tick, so the deadline for delivering a storm's moves grows with the step,

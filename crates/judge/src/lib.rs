@@ -6,11 +6,11 @@
 //! | `ticker` | when log time may move |
 //! | `raft` | agreeing on the log |
 //! | `peer`, `serve`, `proto` | what replicas ask of each other, and how they answer |
+//! | `pings`, `takeover` | who can be reached, how far away they are, and replacing a leader that is gone |
 //! | `rejoin` | what a replica may do after it boots |
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; checkpoints and snapshots |
 //! | `reads`, `feed` | telling parties of the state |
-//! | `uplink` | whether a follower is of any use to them |
 //! | `halt`, `meters` | how a replica stops, and what it counts |
 //! | `timing` | what each check costs and takes |
 //! | [`host`] | all that the above need from a machine |
@@ -36,6 +36,7 @@ mod local;
 mod meters;
 mod os;
 mod peer;
+mod pings;
 mod position;
 mod proto;
 mod raft;
@@ -44,9 +45,9 @@ mod rejoin;
 mod replica;
 mod serve;
 mod state;
+mod takeover;
 mod ticker;
 mod timing;
-mod uplink;
 
 pub use backup::restore;
 pub use config::Config;

@@ -17,11 +17,12 @@ use crate::halt::{Halt, Stopped};
 use crate::handover::Handover;
 use crate::host::Pool;
 use crate::intake::{Intake, Session};
+use crate::pings::Pings;
 use crate::raft::{self, Leadership, Raft};
 use crate::reads::{Asker, Reads};
 use crate::rejoin::Rejoin;
 use crate::state::Machine;
-use crate::uplink::Uplink;
+use crate::takeover::Takeover;
 use crate::{Config, Host, Peers, Reading, ReplicaId};
 
 /// How often a party hears from a replica when nothing changes.
@@ -79,7 +80,8 @@ pub struct Parts {
     pub(crate) intake: Arc<Intake>,
     pub(crate) handover: Handover,
     pub(crate) reads: Reads,
-    pub(crate) uplink: Uplink,
+    pub(crate) takeover: Takeover,
+    pub(crate) pings: Arc<Pings>,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
 
@@ -106,15 +108,16 @@ impl Replica {
         let (leading, leadership) = watch::channel(Leadership::default());
         let rejoin =
             Arc::new(Rejoin::new(id, host.boot, raft.clone(), peers.clone(), machine.clone()));
-        let intake = Intake::start(
+        let pings = Pings::new(machine.clone());
+        let intake = Arc::new(Intake::new(
             &config,
             &host,
-            raft.clone(),
             machine.clone(),
             rejoin.clone(),
             leadership.clone(),
             halt.clone(),
-        );
+        ));
+        intake.start(raft.clone(), peers.clone(), pings.clone());
         let (reads, reading) = Reads::new(
             id,
             raft.clone(),
@@ -133,8 +136,7 @@ impl Replica {
             leadership: leadership.clone(),
         };
         halt.spawn(handover.clone().give_way_if_slow());
-        let uplink = Uplink::new(machine.clone());
-        halt.spawn(uplink.clone().run(id, peers, leadership.clone()));
+        let takeover = Takeover { handover: handover.clone(), pings: pings.clone() };
 
         let replica = Self(Arc::new(Parts {
             id,
@@ -147,7 +149,8 @@ impl Replica {
             intake,
             reads,
             handover,
-            uplink,
+            takeover,
+            pings,
             leadership,
         }));
         replica.tend_raft(leading, transfers, config.log_retention_bytes);
@@ -170,6 +173,9 @@ impl Replica {
             transfers,
             retention_bytes,
         ));
+        let peers = Peers::new(host.network.clone());
+        halt.spawn(self.pings.clone().run(self.id, peers, self.leadership.clone()));
+        halt.spawn(self.takeover.clone().run());
         let replica = self.clone();
         halt.spawn(async move { drop(replica.rejoin.run().await) });
         let (halt, raft) = (halt.clone(), raft.clone());
@@ -212,7 +218,7 @@ impl Replica {
             waiting_because,
             term,
             leader,
-            is_unheard: self.uplink.is_unheard(now),
+            is_unheard: self.pings.is_unheard(now),
             applied,
             now,
             readings: [self.machine.meters.read(), self.intake.readings().into()].concat(),
@@ -227,7 +233,7 @@ impl Replica {
     fn pulse(&self) -> Pulse {
         let term = self.leadership.borrow().term;
         let now = self.machine.now();
-        Pulse { term, leader: self.leader().filter(|_| !self.uplink.is_unheard(now)), now }
+        Pulse { term, leader: self.leader().filter(|_| !self.pings.is_unheard(now)), now }
     }
 
     pub(crate) fn until_stopped<T>(

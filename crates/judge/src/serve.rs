@@ -62,6 +62,7 @@ impl Replica {
             Asked::Succession(it) => {
                 self.handover.succeed(it).await.map(|()| Answer::Done(Nothing {}))?
             }
+            Asked::Doubt(leader) => Answer::Candidacy(self.takeover.candidacy(leader).await?),
             Asked::Campaign(campaign) => self.vote(campaign).await?,
             Asked::ReadIndex(_) => Answer::ReadIndex(crate::reads::lead_read(&self.raft).await?),
             Asked::RollCall(_) => Answer::Report(encode(&self.rejoin.report().await?).into()),

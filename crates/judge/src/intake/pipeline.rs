@@ -2,7 +2,7 @@
 //! trip, and a little longer. The rest waits in the fair queue, where a claim or a tick can overtake
 //! it; in the log nothing can.
 //!
-//! The bound is in time, at the speed that the rules are seen to have. Only one tick is in flight, so
+//! The bound is in time, at the speed that the rules are seen to have. A tick waits for the last, so
 //! a pipeline that took a second to drain would let log time gain one step a second.
 
 use std::time::Duration;

@@ -19,6 +19,7 @@ use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
 use super::queue::{FairQueue, Flow};
 use crate::ReplicaId;
 use crate::host::Job;
+use crate::pings::Pings;
 use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
 use crate::state::{Command, Machine};
 use crate::ticker::Ticker;
@@ -105,11 +106,18 @@ impl Sequencer {
     ///
     /// It belongs on the runtime that reads parties' requests: when that is too busy to read a
     /// move, it is also too busy to tick.
-    pub async fn run(self, id: ReplicaId, raft: Raft, mut leadership: watch::Receiver<Leadership>) {
+    pub async fn run(
+        self,
+        id: ReplicaId,
+        raft: Raft,
+        pings: Arc<Pings>,
+        mut leadership: watch::Receiver<Leadership>,
+    ) {
         let ticker = Ticker::new(self.0.machine.genesis.settings.max_tick_ms);
         let mut proposer = Proposer {
             shared: self.0,
             raft,
+            pings,
             ticker,
             flights: VecDeque::new(),
             proposed_at: Instant::now(),
@@ -148,6 +156,7 @@ impl Drop for Closing {
 struct Proposer {
     shared: Arc<Shared>,
     raft: Raft,
+    pings: Arc<Pings>,
     ticker: Ticker,
     flights: VecDeque<Flight>,
     proposed_at: Instant,
@@ -205,9 +214,14 @@ impl Proposer {
         self.ticked_at.is_some_and(|at| (due..due + LONGEST_PAUSE).contains(&at.elapsed()))
     }
 
+    /// The log time at which an entry that is proposed now will be applied.
+    fn log_time(&self) -> LogTime {
+        let ticks_to = self.flights.iter().rev().find_map(|flight| flight.ticks_to);
+        ticks_to.unwrap_or_else(|| self.shared.machine.now())
+    }
+
     fn arrears(&self) -> Vec<(Flow, Instant)> {
-        let ticks_to = self.flights.iter().find_map(|flight| flight.ticks_to);
-        self.shared.guarantees.arrears(ticks_to.unwrap_or_else(|| self.shared.machine.now()))
+        self.shared.guarantees.arrears(self.log_time())
     }
 
     async fn propose_entry(&mut self, term: u64) -> bool {
@@ -233,6 +247,7 @@ impl Proposer {
         }
         let now = Instant::now();
         let oldest = self.arrears().into_iter().map(|(_, since)| since).min();
+        self.ticker.handle_distance(self.pings.distance());
         let step_ms = self.ticker.poll(now.into_std(), Some(term), oldest.map(Instant::into_std));
         let has_chores = self.shared.machine.progress().borrow().has_chores
             && !self.flights.iter().any(|flight| flight.chore_ticks > 0);
@@ -245,7 +260,7 @@ impl Proposer {
             return false;
         }
         let (responder, landing) = Responder::new();
-        let ticks_to = step_ms.map(|step_ms| self.shared.machine.now().after(step_ms));
+        let ticks_to = step_ms.map(|step_ms| self.log_time().after(step_ms));
         self.flights.push_back(Flight { landing, fates, weight, ticks_to, chore_ticks });
         self.proposed_at = now;
         self.ticked_at = ticks_to.map(|_| now).or(self.ticked_at);
@@ -258,7 +273,7 @@ impl Proposer {
     fn land(&mut self, landed: Option<Landed>) {
         let flight = self.flights.pop_front().expect("only a flight can land");
         if flight.ticks_to.is_some() {
-            self.ticker.handle_settled();
+            self.ticker.handle_settled(Instant::now().into_std());
         }
         if let Some(Landing { result: Ok(applied), delays }) = landed {
             let trip_us = delays.as_ref().map_or(0, |it| it.trip.as_micros() as u64);

@@ -20,6 +20,7 @@ use crate::halt::Halt;
 use crate::host::{Cpu, Host, Job, Pool};
 use crate::meters::Reading;
 use crate::peer::Peers;
+use crate::pings::Pings;
 use crate::raft::{Leadership, Raft};
 use crate::rejoin::Rejoin;
 use crate::state::{Effects, Machine};
@@ -44,22 +45,18 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    /// Starts to forward and to propose, on the calling runtime.
-    pub fn start(
+    pub fn new(
         config: &Config,
         host: &Host,
-        raft: Raft,
         machine: Arc<Machine>,
         rejoin: Arc<Rejoin>,
         leadership: watch::Receiver<Leadership>,
         halt: Halt,
-    ) -> Arc<Self> {
+    ) -> Self {
         let forwarder = Forwarder::default();
         let signatures = FairQueue::default();
         let sequencer = Sequencer::new(machine.clone(), signatures.clone());
-        halt.spawn(forwarder.clone().run(Peers::new(host.network.clone()), leadership.clone()));
-        halt.spawn(sequencer.clone().run(config.id, raft, leadership.clone()));
-        Arc::new(Self {
+        Self {
             sequencer,
             latencies: Latencies::default(),
             machine,
@@ -72,7 +69,14 @@ impl Intake {
             forwarder,
             signatures,
             origins: AtomicU64::new(0),
-        })
+        }
+    }
+
+    /// Starts to forward and to propose, on the calling runtime.
+    pub fn start(&self, raft: Raft, peers: Peers, pings: Arc<Pings>) {
+        let Self { id, halt, leadership, .. } = self;
+        halt.spawn(self.forwarder.clone().run(peers, leadership.clone()));
+        halt.spawn(self.sequencer.clone().run(*id, raft, pings, leadership.clone()));
     }
 
     /// For a new connection.

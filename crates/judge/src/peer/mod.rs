@@ -74,6 +74,17 @@ impl Peers {
         position(self.ask(replica, request::Kind::Progress(Nothing {})).await?)
     }
 
+    pub(crate) async fn doubt(
+        &self,
+        peer: ReplicaId,
+        leader: proto::Vote,
+    ) -> io::Result<proto::Candidacy> {
+        match self.ask(peer, request::Kind::Doubt(leader)).await? {
+            response::Kind::Candidacy(candidacy) => Ok(candidacy),
+            _ => Err(unexpected()),
+        }
+    }
+
     pub(crate) async fn read_index(&self, leader: ReplicaId) -> io::Result<u64> {
         match self.ask(leader, request::Kind::ReadIndex(Nothing {})).await? {
             response::Kind::ReadIndex(index) => Ok(index),

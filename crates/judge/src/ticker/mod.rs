@@ -1,26 +1,34 @@
 //! The tick rule: when a leader may advance log time, and by how much.
 //!
 //! Deadlines are in log time, so it must pass only while parties can be heard. Nothing here tries
-//! to detect an outage as it happens. Log time moves only by entries that commit, one at a time and
-//! a little each, so whatever stops commits stops the clock.
+//! to detect an outage as it happens. Log time moves only by entries that commit, a little each. A
+//! tick that has had time to come back and has not holds up the next, so whatever stops commits stops
+//! the clock. On one site that leaves one tick in flight, and between sites a round trip's worth.
 
 #[cfg(test)]
 mod model;
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// When a tick is this late, clients have gone looking for another replica.
 const STALL: Duration = Duration::from_millis(1000);
 /// How long a new or stalled leader leaves them to come back before it counts time again.
 const GRACE: Duration = Duration::from_millis(500);
+/// Further than this, log time runs slow. A sender's least credit would not keep up with it.
+const LONGEST_DISTANCE: Duration = Duration::from_millis(200);
 
 /// Decides a replica's ticks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ticker {
     max_step_ms: u64,
     reign: Option<Reign>,
-    /// Outlives a reign, so that [`Ticker::handle_settled`] is never about an earlier tick.
-    in_flight: bool,
+    /// When each tick in flight was proposed. They outlive a reign, so that
+    /// [`Ticker::handle_settled`] is never about an earlier tick.
+    in_flight: VecDeque<Instant>,
+    distance: Duration,
+    /// Whether the last tick to settle took about as long as the distance explains.
+    is_prompt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,9 +42,21 @@ struct Reign {
 }
 
 impl Ticker {
-    /// `max_step_ms` is the most that one tick adds, and so the most that a stall can cost.
+    /// `max_step_ms` is the most that one tick adds, and so the most that a stall can cost beyond
+    /// one round trip.
     pub fn new(max_step_ms: u64) -> Self {
-        Self { max_step_ms, reign: None, in_flight: false }
+        Self {
+            max_step_ms,
+            reign: None,
+            in_flight: VecDeque::new(),
+            distance: Duration::ZERO,
+            is_prompt: false,
+        }
+    }
+
+    /// The network takes at least `distance` to reach a quorum and come back.
+    pub fn handle_distance(&mut self, distance: Duration) {
+        self.distance = distance.min(LONGEST_DISTANCE);
     }
 
     /// The step in milliseconds of a tick to propose now, if one is due.
@@ -55,7 +75,9 @@ impl Ticker {
         self.reign = leading.map(|term| {
             self.reign.filter(|reign| reign.term == term).unwrap_or(Reign::graced(term, now))
         });
-        let reign = self.reign.as_mut().filter(|_| !self.in_flight)?;
+        let is_under_way = |&oldest: &Instant| self.is_prompt && now < oldest + self.distance;
+        let is_clear = self.in_flight.front().is_none_or(is_under_way);
+        let reign = self.reign.as_mut().filter(|_| is_clear)?;
         let elapsed = now.saturating_duration_since(reign.counted);
         if elapsed > STALL + Duration::from_millis(self.max_step_ms) && !reign.graced {
             *reign = Reign::graced(reign.term, now);
@@ -69,13 +91,17 @@ impl Ticker {
         // The part of a millisecond left over is carried, or log time would run slow.
         let left_over = Duration::from_nanos(u64::from(elapsed.subsec_nanos() % 1_000_000));
         *reign = Reign { term: reign.term, counted: now - left_over, graced: false };
-        self.in_flight = true;
+        self.in_flight.push_back(now);
         Some(u64::try_from(elapsed.as_millis()).unwrap_or(u64::MAX).min(self.max_step_ms))
     }
 
-    /// The tick last proposed has been applied, or has failed.
-    pub fn handle_settled(&mut self) {
-        self.in_flight = false;
+    /// The oldest tick in flight has been applied, or has failed.
+    ///
+    /// After a slow one, ticks go singly. Batches are as slow then, and a party that can get only two
+    /// through in that time must not be charged more than a tick for them.
+    pub fn handle_settled(&mut self, now: Instant) {
+        let allowed = 2 * self.distance + Duration::from_millis(self.max_step_ms);
+        self.is_prompt = self.in_flight.pop_front().is_some_and(|at| now <= at + allowed);
     }
 }
 

@@ -1,6 +1,7 @@
 //! A model check of the tick rule: two replicas take turns to lead, through stalls and floods.
 //!
-//! A deposed leader goes on believing that it leads, and its last tick may yet be committed.
+//! A deposed leader goes on believing that it leads, and its last ticks may yet be committed. The
+//! replicas are on one site, or so far apart that several ticks can be in flight.
 
 use std::time::{Duration, Instant};
 
@@ -10,11 +11,13 @@ use super::{GRACE, Ticker};
 
 const MAX_STEP_MS: u64 = 40;
 const INTERVAL: Duration = Duration::from_millis(MAX_STEP_MS / 2);
+const FAR: Duration = Duration::from_millis(50);
 const OUTAGE: Duration = Duration::from_secs(10);
 
 const NEVER_AHEAD: &str = "log time never outruns real time";
 const STALLS_ARE_CHEAP: &str = "an outage costs at most one step";
 const BATCHES_GO_FIRST: &str = "at most one tick overtakes an admitted batch";
+const FEW_IN_FLIGHT: &str = "at most a step and a round trip of log time are in flight";
 const GRACE_IS_GIVEN: &str = "a new leader lets clients reconnect";
 const NEVER_FROZEN: &str = "neither a flood nor a slow judge stops the clock";
 
@@ -27,11 +30,14 @@ enum Rule {
     WaitForEmptyQueue,
     /// Propose a tick again when its outcome is unknown.
     Retry,
+    /// Take the quorum to be further away than it is.
+    Overestimate,
 }
 
 struct Scope {
     rule: Rule,
     start: Instant,
+    distance: Duration,
     waits: u8,
 }
 
@@ -54,8 +60,8 @@ struct World {
 struct Replica {
     ticker: Ticker,
     leading: Option<u64>,
-    /// The step of its tick in flight, and whether that can still be committed.
-    tick: Option<(u64, bool)>,
+    /// The step of each tick in flight, oldest first, and whether it can still be committed.
+    ticks: Vec<(u64, bool)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -86,7 +92,7 @@ impl World {
         let Some(step_ms) = replica.ticker.poll(self.now, replica.leading, oldest) else {
             return false;
         };
-        assert!(replica.tick.replace((step_ms, leads)).is_none(), "two ticks in flight");
+        replica.ticks.push((step_ms, leads));
         if leads {
             self.queue.iter_mut().for_each(|(_, ticks)| *ticks += 1);
             self.ticked_in_grace |= self.now < self.elected + GRACE;
@@ -95,13 +101,15 @@ impl World {
     }
 
     fn settle(&mut self, id: usize) {
-        self.replicas[id].tick = None;
-        self.replicas[id].ticker.handle_settled();
+        self.replicas[id].ticks.remove(0);
+        self.replicas[id].ticker.handle_settled(self.now);
     }
 
     /// Whether the leader ticks again if its queue never empties and each turn takes `turn`.
     fn ticks_in_a_flood(mut self, turn: Duration, rule: Rule) -> bool {
-        self.settle(self.leader());
+        while !self.replicas[self.leader()].ticks.is_empty() {
+            self.settle(self.leader());
+        }
         (0..2 * GRACE.as_millis() / INTERVAL.as_millis()).any(|_| {
             self.now += turn;
             self.queue = vec![(self.now, 0)];
@@ -115,7 +123,8 @@ impl Model for Scope {
     type Action = Step;
 
     fn init_states(&self) -> Vec<World> {
-        let ticker = Ticker::new(if self.rule == Rule::LongSteps { 2000 } else { MAX_STEP_MS });
+        let mut ticker = Ticker::new(if self.rule == Rule::LongSteps { 2000 } else { MAX_STEP_MS });
+        ticker.handle_distance(if self.rule == Rule::Overestimate { FAR } else { self.distance });
         vec![World {
             now: self.start,
             waits: 0,
@@ -126,7 +135,7 @@ impl Model for Scope {
             replicas: [Some(0), None].map(|leading| Replica {
                 ticker: ticker.clone(),
                 leading,
-                tick: None,
+                ticks: Vec::new(),
             }),
             queue: Vec::new(),
             ticked_in_grace: false,
@@ -139,7 +148,7 @@ impl Model for Scope {
         }
         for (id, replica) in world.replicas.iter().enumerate() {
             steps.push(Step::Poll(id));
-            if let Some((_, live)) = replica.tick {
+            if let Some(&(_, live)) = replica.ticks.first() {
                 steps.push(Step::Fail(id));
                 steps.extend(live.then_some(Step::Commit(id)));
             }
@@ -159,7 +168,7 @@ impl Model for Scope {
             }
             Step::Poll(id) => _ = world.poll(id, self.rule),
             Step::Commit(id) => {
-                world.log_time += Duration::from_millis(world.replicas[id].tick?.0);
+                world.log_time += Duration::from_millis(world.replicas[id].ticks.first()?.0);
                 if self.rule != Rule::Retry {
                     world.settle(id);
                 }
@@ -189,6 +198,12 @@ impl Model for Scope {
             Property::<Self>::always(BATCHES_GO_FIRST, |_, world| {
                 world.queue.iter().all(|&(_, ticks)| ticks <= 1)
             }),
+            Property::<Self>::always(FEW_IN_FLIGHT, |scope, world| {
+                world.replicas.iter().all(|replica| {
+                    let later_ms = replica.ticks.iter().skip(1).map(|(step_ms, _)| step_ms).sum();
+                    Duration::from_millis(later_ms) <= scope.distance
+                })
+            }),
             Property::<Self>::always(GRACE_IS_GIVEN, |_, world| !world.ticked_in_grace),
             Property::<Self>::always(NEVER_FROZEN, |scope, world| {
                 [INTERVAL, OUTAGE].map(|turn| world.clone().ticks_in_a_flood(turn, scope.rule))
@@ -198,28 +213,34 @@ impl Model for Scope {
     }
 }
 
-fn holds(waits: u8) {
-    let scope = Scope { rule: Rule::Shipped, start: Instant::now(), waits };
+fn holds(waits: u8, distance: Duration) {
+    let scope = Scope { rule: Rule::Shipped, start: Instant::now(), distance, waits };
     let checker = scope.checker().finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 fn breaks(rule: Rule, property: &'static str) {
-    let scope = Scope { rule, start: Instant::now(), waits: 3 };
+    let scope = Scope { rule, start: Instant::now(), distance: Duration::ZERO, waits: 3 };
     let found = HasDiscoveries::AnyOf([property].into());
     scope.checker().finish_when(found).spawn_bfs().join().assert_any_discovery(property);
 }
 
 #[test]
 fn log_time_keeps_its_promises_through_stalls_floods_and_elections() {
-    holds(3);
+    holds(3, Duration::ZERO);
+}
+
+#[test]
+fn it_keeps_them_with_several_ticks_in_flight_between_sites() {
+    holds(3, FAR);
 }
 
 #[test]
 #[ignore = "searches millions of states"]
 fn log_time_keeps_its_promises_in_longer_runs() {
-    holds(5);
+    holds(5, Duration::ZERO);
+    holds(5, FAR);
 }
 
 #[test]
@@ -235,6 +256,11 @@ fn ticks_that_ignore_the_queue_run_out_a_waiting_party() {
 #[test]
 fn ticks_that_wait_for_an_empty_queue_let_a_flood_stop_the_clock() {
     breaks(Rule::WaitForEmptyQueue, NEVER_FROZEN);
+}
+
+#[test]
+fn ticks_that_overlap_for_longer_than_a_round_trip_put_too_much_time_in_flight() {
+    breaks(Rule::Overestimate, FEW_IN_FLIGHT);
 }
 
 #[test]

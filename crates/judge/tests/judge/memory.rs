@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -224,11 +225,36 @@ impl Cpu for Processor {
 /// The replicas that are plugged in.
 pub type Switch = watch::Sender<BTreeMap<ReplicaId, Replica>>;
 
+/// How long a message takes to or from each replica. One between two takes the longer of theirs.
+pub type Delays = Arc<Mutex<[Duration; 5]>>;
+
+/// Hands on each item in order, as much later as `delay` says when it is sent.
+fn delayed<T: Send + 'static>(
+    mut items: BoxStream<'static, T>,
+    delay: impl Fn() -> Duration + Send + 'static,
+) -> BoxStream<'static, T> {
+    let (sender, in_transit) = futures::channel::mpsc::unbounded();
+    let (sending, handle) = async move {
+        while let Some(item) = items.next().await {
+            let arrival = Some(delay()).filter(|it| !it.is_zero()).map(tokio::time::sleep);
+            let _ = sender.unbounded_send((arrival, item));
+        }
+    }
+    .remote_handle();
+    tokio::spawn(sending);
+    let arrive = move |(arrival, item)| {
+        let _until_dropped = &handle;
+        OptionFuture::from(arrival).map(|_| item)
+    };
+    in_transit.then(arrive).boxed()
+}
+
 pub struct Cable {
     pub switch: Switch,
     pub id: ReplicaId,
     /// While it is set, the replica answers calls and those that it makes go nowhere.
     pub is_mute: Arc<AtomicBool>,
+    pub delays: Delays,
 }
 
 impl Network for Cable {
@@ -247,7 +273,16 @@ impl Network for Cable {
         if is_cut(&switch.borrow()) {
             return stream::iter([Err(ErrorKind::HostUnreachable.into())]).boxed();
         }
-        let responses = switch.borrow()[&peer].exchange(requests);
+        let delays = self.delays.clone();
+        let delay = move || {
+            let delays = *delays.lock();
+            ends.iter()
+                .filter_map(|&end| delays.get(end as usize).copied())
+                .max()
+                .unwrap_or_default()
+        };
+        let responses = switch.borrow()[&peer].exchange(delayed(requests, delay.clone()));
+        let responses = delayed(responses, delay);
         responses.take_until(async move { drop(switch.wait_for(is_cut).await) }).boxed()
     }
 }

@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, value_name = "DURATION")]
     horizon: Option<humantime::Duration>,
 
-    /// The most log time that one commit adds; keep it above the time that a commit takes
+    /// The most log time that one tick adds; keep it above twice the time that a disk takes to flush
     #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().max_tick_ms))]
     max_tick: humantime::Duration,
 

@@ -40,6 +40,7 @@ async fn claims_survive_a_power_cut_between_checkpoints_with_two_disks_lost() {
         switch: bench.switch.clone(),
         id: 4,
         is_mute: Arc::default(),
+        delays: Arc::default(),
     }));
     sleep(SECOND).await;
     let index = peers.hash_state(bench.roles()[0].replica.status().leader.unwrap()).await.unwrap();

@@ -19,10 +19,12 @@ use tollgate_protocol::{
 use tollgate_wire::{Ack, Dial, Judge, ReplicaId, Response, Submission, Unavailable};
 
 use crate::booth::{Booth, OUTPUT, PROMPT, identity};
-use crate::memory::{Cable, Log, Processor, State, Switch};
+use crate::memory::{Cable, Delays, Log, Processor, State, Switch};
 
 mod clock;
 mod disks;
+mod distance;
+mod failover;
 mod intake;
 mod partitions;
 mod pipeline;
@@ -47,6 +49,7 @@ struct Node {
 struct Bench {
     nodes: Vec<Node>,
     switch: Switch,
+    delays: Delays,
     client: Client,
     booth: Booth,
     server: Party,
@@ -64,12 +67,22 @@ fn genesis() -> Genesis {
 }
 
 async fn boot(switch: &Switch, id: ReplicaId, log: Log, state: Arc<State>) -> Node {
+    boot_at(Delays::default(), switch, id, log, state).await
+}
+
+async fn boot_at(
+    delays: Delays,
+    switch: &Switch,
+    id: ReplicaId,
+    log: Log,
+    state: Arc<State>,
+) -> Node {
     let (log, cpu) = (Arc::new(log), Arc::new(Processor::default()));
     let is_mute = Arc::<AtomicBool>::default();
     let host = Host {
         log: log.clone(),
         state: state.clone(),
-        network: Arc::new(Cable { switch: switch.clone(), id, is_mute: is_mute.clone() }),
+        network: Arc::new(Cable { switch: switch.clone(), id, is_mute: is_mute.clone(), delays }),
         cpu: cpu.clone(),
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
@@ -97,14 +110,15 @@ impl Dial for Dialer {
 impl Bench {
     async fn new() -> Self {
         let (switch, mut nodes) = (Switch::default(), vec![]);
+        let delays = Delays::default();
         for id in 0..5 {
-            nodes.push(boot(&switch, id, Log::default(), Arc::default()).await);
+            nodes.push(boot_at(delays.clone(), &switch, id, Log::default(), Arc::default()).await);
         }
         let client = Client::new(genesis(), Dialer(switch.clone()), 0);
         let booth = Booth::open(&client, &identity(0)).await;
         let server = booth.party(&client, 1).await;
         client.clock().wait_for(|&now| now > LogTime(0)).await.unwrap();
-        Self { nodes, switch, client, booth, server }
+        Self { nodes, switch, delays, client, booth, server }
     }
 
     /// The leader, and then the others.
@@ -116,6 +130,15 @@ impl Bench {
 
     fn unplug(&self, id: ReplicaId) {
         self.switch.send_modify(|plugged| _ = plugged.remove(&id));
+    }
+
+    /// Puts every replica on a site of its own.
+    fn spread(&self, round_trip: Duration) {
+        *self.delays.lock() = [round_trip / 2; 5];
+    }
+
+    fn term(&self) -> u64 {
+        self.nodes.iter().map(|node| node.replica.status().term).max().unwrap()
     }
 
     async fn sell(&self, nonce: u64) -> AnswerNo {

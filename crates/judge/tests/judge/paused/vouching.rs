@@ -8,7 +8,12 @@ use super::*;
 #[tokio::test(start_paused = true)]
 async fn only_the_operators_own_signature_vouches_and_only_for_this_cluster_and_this_boot() {
     let bench = Bench::new().await;
-    let cable = Cable { switch: bench.switch.clone(), id: 1, is_mute: Arc::default() };
+    let cable = Cable {
+        switch: bench.switch.clone(),
+        id: 1,
+        is_mute: Arc::default(),
+        delays: Arc::default(),
+    };
     let peers = Peers::new(Arc::new(cable));
     let boot = peers.report(0).await.unwrap().boot;
     let (operator, cluster) = (identity(0), genesis().cluster);

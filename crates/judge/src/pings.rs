@@ -1,0 +1,168 @@
+//! The leader and each follower keep asking each other a small question, which is answered from
+//! memory. Three things are learned that Raft's own messages do not tell.
+//!
+//! - **Whether a follower can be heard.** One that only hears the leader keeps up with the log, and so
+//!   looks well to parties. But it can pass on no batch and answer no read, and their windows run
+//!   while they wait for it. So it names no leader in its pulse while its ping is unanswered.
+//! - **Whether the leader is gone,** as opposed to busy or waiting for its disk.
+//! - **How far away a quorum is,** apart from the time that disks take.
+
+use std::collections::VecDeque;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tollgate_protocol::LogTime;
+use tollgate_wire::REPLICAS;
+
+use crate::ReplicaId;
+use crate::peer::{Peers, others};
+use crate::raft::Leadership;
+use crate::state::Machine;
+
+const PAUSE: Duration = Duration::from_millis(100);
+/// How many round trips are remembered, which is at least three seconds' worth.
+const SAMPLES: usize = 32;
+/// A ping is overdue after this long, and twice the slowest that is remembered.
+const LEAST_TIMEOUT: Duration = Duration::from_millis(125);
+/// The timeout is counted in these, so that a follower which was itself stopped does not blame its
+/// leader.
+const BEAT: Duration = Duration::from_millis(25);
+
+pub(crate) struct Pings {
+    machine: Arc<Machine>,
+    /// Under the present leader, by peer.
+    records: Mutex<[Record; REPLICAS]>,
+    /// In log time, which stands still if it is the leader that has stopped, or this replica.
+    asking_leader_since: Mutex<Option<LogTime>>,
+    is_leader_overdue: watch::Sender<bool>,
+}
+
+#[derive(Default)]
+struct Record {
+    round_trips: VecDeque<Duration>,
+    is_answering: bool,
+}
+
+impl Pings {
+    pub fn new(machine: Arc<Machine>) -> Arc<Self> {
+        Arc::new(Self {
+            machine,
+            records: Mutex::default(),
+            asking_leader_since: Mutex::default(),
+            is_leader_overdue: watch::Sender::default(),
+        })
+    }
+
+    /// Whether log time has gone on for too long without an answer from the leader.
+    pub fn is_unheard(&self, now: LogTime) -> bool {
+        let most_ms = self.machine.genesis.settings.tolerated_lag_ms();
+        self.asking_leader_since.lock().is_some_and(|since| now.since(since) > most_ms)
+    }
+
+    /// Whether the leader is taking far longer to answer than it has lately.
+    pub fn is_leader_overdue(&self) -> watch::Receiver<bool> {
+        self.is_leader_overdue.subscribe()
+    }
+
+    /// The least time in which a leader can hear back from a quorum. Zero until that is known.
+    pub fn distance(&self) -> Duration {
+        let records = self.records.lock();
+        let answering = records.iter().filter(|record| record.is_answering);
+        let mut quickest = Vec::from_iter(answering.filter_map(|it| it.round_trips.iter().min()));
+        quickest.sort_unstable();
+        // The leader is one of the quorum.
+        quickest.get(REPLICAS / 2 - 1).map_or(Duration::ZERO, |&&round_trip| round_trip)
+    }
+
+    /// Pings for as long as the replica runs.
+    pub async fn run(
+        self: Arc<Self>,
+        id: ReplicaId,
+        peers: Peers,
+        mut leadership: watch::Receiver<Leadership>,
+    ) {
+        loop {
+            let leader = leadership.borrow_and_update().leader;
+            let pinging = async {
+                match leader {
+                    Some(leader) if leader != id => self.ping_leader(&peers, leader).await,
+                    Some(_) => {
+                        join_all(others(id).map(|peer| self.ping_follower(&peers, peer))).await;
+                    }
+                    None => pending().await,
+                }
+            };
+            tokio::select! {
+                biased;
+                changed = leadership.changed() => if changed.is_err() { return },
+                () = pinging => {}
+            }
+            *self.records.lock() = Default::default();
+            self.handle_wait_over();
+        }
+    }
+
+    async fn ping_follower(&self, peers: &Peers, follower: ReplicaId) {
+        loop {
+            self.ping(peers, follower).await;
+            sleep(PAUSE).await;
+        }
+    }
+
+    async fn ping_leader(&self, peers: &Peers, leader: ReplicaId) {
+        loop {
+            *self.asking_leader_since.lock() = Some(self.machine.now());
+            tokio::select! {
+                biased;
+                () = self.ping(peers, leader) => self.handle_wait_over(),
+                () = self.time_out(leader) => {}
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Ends once `peer` has answered.
+    async fn ping(&self, peers: &Peers, peer: ReplicaId) {
+        loop {
+            let sent_at = Instant::now();
+            let is_answered = peers.applied(peer).await.is_ok();
+            self.records.lock()[peer as usize].note(is_answered.then(|| sent_at.elapsed()));
+            if is_answered {
+                return;
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Never ends. A leader that has yet to answer at all may be any distance away.
+    async fn time_out(&self, leader: ReplicaId) {
+        let slowest = self.records.lock()[leader as usize].round_trips.iter().max().copied();
+        if let Some(slowest) = slowest {
+            for _ in 0..(LEAST_TIMEOUT + 2 * slowest).as_millis() / BEAT.as_millis() {
+                sleep(BEAT).await;
+            }
+            self.is_leader_overdue.send_replace(true);
+        }
+        pending().await
+    }
+
+    fn handle_wait_over(&self) {
+        *self.asking_leader_since.lock() = None;
+        self.is_leader_overdue.send_if_modified(std::mem::take);
+    }
+}
+
+impl Record {
+    fn note(&mut self, round_trip: Option<Duration>) {
+        self.is_answering = round_trip.is_some();
+        self.round_trips.extend(round_trip);
+        if self.round_trips.len() > SAMPLES {
+            self.round_trips.pop_front();
+        }
+    }
+}

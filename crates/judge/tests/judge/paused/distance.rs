@@ -1,0 +1,56 @@
+//! Replicas on distant sites.
+
+use super::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(80);
+
+async fn distant_bench() -> Bench {
+    let bench = Bench::new().await;
+    bench.spread(ROUND_TRIP);
+    bench.nodes.iter().for_each(|node| *node.log.flush_time.lock() = Duration::from_millis(5));
+    // The quick round trips of the start are forgotten.
+    sleep(7 * SECOND).await;
+    bench
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_time_keeps_up_with_real_time_and_the_leader_stays() {
+    let bench = distant_bench().await;
+    let [leader, ..] = bench.roles();
+    let began_at = leader.now();
+    sleep(10 * SECOND).await;
+    let passed_ms = leader.now().since(began_at);
+    assert!((9900..=10_040).contains(&passed_ms), "{passed_ms} ms");
+    assert_eq!(bench.term(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_time_waits_for_a_move_though_several_ticks_are_in_flight() {
+    let bench = distant_bench().await;
+    let [leader, ..] = bench.roles();
+    leader.cpu.stall(Pool::Signatures);
+    let (sent_at, mut acks) = (leader.now(), leader.submit(bench.server.identity(), picks(), 1));
+    assert!(timeout(5 * SECOND, acks.next()).await.is_err());
+    // Those in flight count time from before the move was sent.
+    let most_ms = ROUND_TRIP.as_millis() as u64 + 2 * Settings::default().max_tick_ms;
+    assert!(leader.now().since(sent_at) <= most_ms);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ticks_go_singly_while_the_rules_are_slow() {
+    let bench = distant_bench().await;
+    let [leader, ..] = bench.roles();
+    leader.cpu.stall(Pool::Rules);
+    let mut gains_ms = vec![];
+    for _ in 0..20 {
+        let before = leader.now();
+        sleep(MOMENT).await;
+        bench.nodes.iter().for_each(|node| node.cpu.resume());
+        sleep(MOMENT / 100).await;
+        bench.nodes.iter().for_each(|node| node.cpu.stall(Pool::Rules));
+        gains_ms.push(leader.now().since(before));
+    }
+    // Two batches get through in each turn, and each pays for a tick.
+    let most_ms = 2 * Settings::default().max_tick_ms;
+    assert!(gains_ms[1..].iter().all(|&gain_ms| gain_ms <= most_ms), "{gains_ms:?}");
+}
