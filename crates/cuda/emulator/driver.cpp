@@ -24,6 +24,8 @@ enum Flaw {
     MORTAL,
     // It has 40 multiprocessors and little shared memory, so work is shared out otherwise.
     WIDE,
+    // Only its largest size of projection is wrong.
+    WRONG_WHEN_BUSY,
     DEVICES
 };
 
@@ -100,7 +102,7 @@ Status cuDeviceGetCount(int* count) { return give(count, DEVICES); }
 Status cuDeviceGet(int* device, int ordinal) { return ordinal < DEVICES ? give(device, ordinal) : INVALID_DEVICE; }
 Status cuDevicePrimaryCtxRetain(Context** context, Flaw device) { return give(context, new Context{device}); }
 Status cuCtxSetCurrent(Context* context) { return give(&current, context); }
-Status cuStreamCreate(void** stream, u32) { return give(stream, current); }
+Status cuStreamCreateWithPriority(void** stream, u32, int) { return give(stream, current); }
 Status cuStreamQuery(void*) { return current->health(); }
 Status cuStreamDestroy_v2(void*) { return SUCCESS; }
 Status cuModuleLoadData(void** module, const void*) { return give(module, &kernels); }
@@ -178,6 +180,7 @@ Status cuLaunchKernelEx(const LaunchConfig* config, Kernel* kernel, void** argum
     }
     release(block_memory, config->shared_bytes);
     if (current->flaw == WRONG && kernel == &kernels.at("cut_tiles")) ((Matrix*)arguments[0])->tiles[0] ^= 1;
+    if (current->flaw == WRONG_WHEN_BUSY && kernel == &kernels.at("project_128")) ((Projection*)arguments[0])->sums[0]++;
     return current->health();
 }
 }

@@ -85,6 +85,7 @@ DEVICE void copy_async(u8* to, const u8* from, u32 bytes, Barrier* done) {
     barrier_arrive(done);
 }
 
+DEVICE void finish_copies() {}
 DEVICE void mma_begin() {}
 DEVICE void mma_commit() {}
 template <u32 PENDING> DEVICE void mma_wait() { sync_warp(); }

@@ -116,6 +116,7 @@ template <u32 SLOTS> DEVICE void project(const Projection& work) {
                 }
             }
         });
+        finish_copies();
         return;
     }
 

@@ -76,7 +76,7 @@ KERNEL(1024, 2) normalise(Activations change, i32* residuals, const i32* gains, 
     });
 }
 
-KERNEL(1024, 2) activate(Activations product, const Tables* tables, Input input, i32* copy) {
+KERNEL(1024, 1) activate(Activations product, const Tables* tables, Input input, i32* copy) {
     take_turn();
     const u32 hidden = product.width / 2;
     const u32 shift = product.shift(blockIdx.x);

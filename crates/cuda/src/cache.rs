@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytemuck::Zeroable;
+use bytemuck::{Pod, zeroed_vec};
 use parking_lot::Mutex;
 use tollgate_merkle::{LEAF_BYTES, Root};
 use tollgate_model::Shape;
 use tollgate_model::backend::{Cache, DeviceError};
 
 use crate::Device;
-use crate::driver::{Address, Buffer, Gpu, launch};
+use crate::driver::{Address, Buffer, Gpu, Stream, launch};
 use crate::kernel::{Grid, Kernel};
 use crate::layout::{self, PAGE, Rows};
 use crate::workspace::{Description, Workspace};
@@ -79,60 +79,69 @@ impl PagedCache {
     pub fn unshare(&mut self, position: usize) -> Result<(), DeviceError> {
         let page = &mut self.pages[position / PAGE];
         if Arc::get_mut(page).is_none() {
-            // The stream keeps this copy ahead of whatever anybody writes next.
             let copy = self.device.pages.take()?;
-            self.device.gpu.copy(copy.buffer(), page.buffer())?;
+            let stream = &self.device.lanes.for_small_call().stream;
+            stream.copy(copy.buffer(), page.buffer())?;
+            stream.wait()?;
             *page = copy;
         }
         Ok(())
     }
 
     pub fn row_roots(&self, rows: Range<usize>) -> Result<Vec<Root>, DeviceError> {
-        let (gpu, layout) = (&self.device.gpu, self.device.model.cache_layout());
+        let layout = self.device.model.cache_layout();
         let blocks = (layout.row_bytes / BLOCK_BYTES) as u32;
         let leaves = layout.row_stride / LEAF_BYTES;
-        let mut roots = vec![Root::zeroed(); rows.len()];
         // Each level of the trees lies after the last, so they take twice the room of the leaves' hashes.
-        self.in_pieces(rows, 2 * leaves * size_of::<Root>(), |piece, mut level, done| {
-            let count = piece.count as usize;
-            let grid = Grid::flat(leaves * count, 1);
-            launch!(gpu, Kernel::HASH_LEAVES, grid, piece, blocks, leaves as u32, level)?;
-            for parents in (0..leaves.ilog2()).rev().map(|height| 1 << height) {
-                let above = level + (2 * parents * count * size_of::<Root>()) as u64;
-                let grid = Grid::flat(parents * count, 1);
+        self.fetch(rows, 1, 2 * leaves * size_of::<Root>(), |stream, piece, mut level| {
+            let count = piece.count;
+            let grid = |nodes: usize| Grid::flat(nodes * count as usize, 1);
+            launch!(
+                stream,
+                Kernel::HASH_LEAVES,
+                grid(leaves),
+                piece,
+                blocks,
+                leaves as u32,
+                level
+            )?;
+            for nodes in (0..leaves.ilog2()).rev().map(|height| 1 << height) {
+                let above = level + (2 * nodes * size_of::<Root>()) as u64 * u64::from(count);
                 launch!(
-                    gpu,
+                    stream,
                     Kernel::HASH_PARENTS,
-                    grid,
+                    grid(nodes),
                     level,
-                    piece.count,
-                    parents as u32,
+                    count,
+                    nodes as u32,
                     above
                 )?;
                 level = above;
             }
-            gpu.download(&mut roots[done..][..count], level)
-        })?;
-        Ok(roots)
+            Ok(level)
+        })
     }
 
-    /// Gives `work` as many of `rows` at a time as there is room for, at `row_bytes` each. It is also
-    /// given that room, and the number of rows that came before.
-    fn in_pieces(
+    /// Fetches `length` things for each of `rows`, as many rows at a time as there is room for at
+    /// `row_bytes` each. `make` is given those rows and that room, and says where it has put the things.
+    fn fetch<T: Pod>(
         &self,
         rows: Range<usize>,
+        length: usize,
         row_bytes: usize,
-        mut work: impl FnMut(Rows, Address, usize) -> Result<(), DeviceError>,
-    ) -> Result<(), DeviceError> {
-        let mut workspace = self.device.workspace.lock();
+        make: impl Fn(&Stream, Rows, Address) -> Result<Address, DeviceError>,
+    ) -> Result<Vec<T>, DeviceError> {
+        let mut things = zeroed_vec(rows.len() * length);
+        let mut workspace = self.device.lanes.for_small_call();
         let cache = self.describe(&mut workspace)?;
-        // The sums have room for more than four rows of the deepest model.
-        let together = workspace.sums.bytes / row_bytes;
-        rows.clone().step_by(together).try_for_each(|first| {
-            let count = together.min(rows.end - first) as u32;
-            let piece = Rows { cache, first: first as u32, count };
-            work(piece, workspace.sums.address, first - rows.start)
-        })
+        // The sums have room for two rows of the deepest model.
+        let Workspace { stream, sums, .. } = &*workspace;
+        let together = sums.bytes / row_bytes;
+        for (first, things) in rows.step_by(together).zip(things.chunks_mut(together * length)) {
+            let piece = Rows { cache, first: first as u32, count: (things.len() / length) as u32 };
+            stream.download(things, make(stream, piece, sums.address)?)?;
+        }
+        Ok(things)
     }
 
     fn describe(&self, workspace: &mut Workspace) -> Result<layout::Cache, DeviceError> {
@@ -151,32 +160,34 @@ impl Cache for PagedCache {
     }
 
     fn read(&self, rows: Range<usize>, layers: Range<usize>) -> Result<Vec<i16>, DeviceError> {
-        let gpu = &self.device.gpu;
         let layer_bytes = self.device.model.cache_layout().layer_bytes;
         let row_bytes = layers.len() * layer_bytes;
-        let length = row_bytes / size_of::<i16>();
         let first_block = (layers.start * layer_bytes / BLOCK_BYTES) as u32;
         let blocks = row_bytes / BLOCK_BYTES;
-        let mut numbers = vec![0; rows.len() * length];
-        self.in_pieces(rows, row_bytes, |piece, room, done| {
-            let count = piece.count as usize;
-            let grid = Grid::flat(blocks * count, 1);
-            launch!(gpu, Kernel::READ_ROWS, grid, piece, first_block, blocks as u32, room)?;
-            gpu.download(&mut numbers[done * length..][..count * length], room)
-        })?;
-        Ok(numbers)
+        self.fetch(rows, row_bytes / size_of::<i16>(), row_bytes, |stream, piece, room| {
+            let grid = Grid::flat(blocks * piece.count as usize, 1);
+            launch!(stream, Kernel::READ_ROWS, grid, piece, first_block, blocks as u32, room)?;
+            Ok(room)
+        })
     }
 
     fn write(&mut self, position: usize, layer: usize, part: &[i16]) -> Result<(), DeviceError> {
         self.unshare(position)?;
-        let gpu = &self.device.gpu;
-        let mut workspace = self.device.workspace.lock();
+        let mut workspace = self.device.lanes.for_small_call();
         let cache = self.describe(&mut workspace)?;
-        let room = workspace.sums.address;
-        gpu.upload(room, part)?;
+        let Workspace { stream, sums, .. } = &*workspace;
+        stream.upload(sums.address, part)?;
         let grid = Grid::flat(part.len() / 4, 1);
-        launch!(gpu, Kernel::WRITE_ROW, grid, cache, position as u32, layer as u32, room)?;
-        gpu.wait()
+        launch!(
+            stream,
+            Kernel::WRITE_ROW,
+            grid,
+            cache,
+            position as u32,
+            layer as u32,
+            sums.address
+        )?;
+        stream.wait()
     }
 
     fn fork(&self, rows: usize) -> Result<Box<dyn Cache>, DeviceError> {

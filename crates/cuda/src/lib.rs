@@ -9,6 +9,7 @@
 mod cache;
 mod driver;
 mod kernel;
+mod lanes;
 mod layout;
 mod node;
 mod open;
@@ -22,7 +23,6 @@ use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
-use parking_lot::FairMutex;
 use tollgate_merkle::Root;
 use tollgate_model::backend::{Backend, Batch, Cache, DeviceError, Slot};
 use tollgate_model::spec::ops::Op;
@@ -32,10 +32,10 @@ use tollgate_vm::Token;
 use self::cache::{PagePool, PagedCache};
 use self::driver::Gpu;
 pub use self::kernel::Instructions;
+use self::lanes::Lanes;
 pub use self::open::OpenError;
 use self::pass::Pass;
 use self::weights::DeviceWeights;
-use self::workspace::Workspace;
 
 /// A projection does 128 slots at a time, and with this many its last round of blocks matters little.
 const BATCH_POSITIONS: usize = 2048;
@@ -52,9 +52,7 @@ struct Device {
     model: Arc<Model>,
     weights: DeviceWeights,
     pages: Arc<PagePool>,
-    /// One call runs at a time, since any one fills the GPU. Callers take turns, so that sales cannot
-    /// starve a defence. A call waits for the GPU before it returns.
-    workspace: FairMutex<Workspace>,
+    lanes: Lanes,
 }
 
 impl Backend for Cuda {
@@ -79,7 +77,7 @@ impl Backend for Cuda {
         for slot in batch.slots {
             caches[slot.run].unshare(slot.position)?;
         }
-        let mut workspace = self.device.workspace.lock();
+        let mut workspace = self.device.lanes.for_batch();
         Pass::new(&self.device, &mut workspace, &caches, batch.slots, batch.samplers)?.forward()
     }
 
@@ -94,7 +92,7 @@ impl Backend for Cuda {
         if let Op::Rotate { .. } = op {
             cache.unshare(slot.position)?;
         }
-        let mut workspace = self.device.workspace.lock();
+        let mut workspace = self.device.lanes.for_small_call();
         let slots = [Slot { run: 0, ..slot }];
         Pass::new(&self.device, &mut workspace, &[cache], &slots, &[])?.apply(op, scratch)
     }

@@ -11,17 +11,17 @@ use crate::pass::Pass;
 
 impl Pass<'_> {
     pub fn apply(mut self, op: &Op, scratch: &mut Scratch) -> Result<(), DeviceError> {
-        let (gpu, shape, workspace) = (self.gpu, self.shape, self.workspace);
+        let (stream, shape, workspace) = (self.stream, self.shape, self.workspace);
         // One slot's sums take little of their room, so its second half is free.
         let results = workspace.sums.address + (workspace.sums.bytes / 2) as u64;
         self.copy = results;
         match op {
             Op::Embed(_) => {
                 self.queue(op)?;
-                gpu.download(&mut scratch.residual, workspace.residual.address)
+                stream.download(&mut scratch.residual, workspace.residual.address)
             }
             Op::Normalise { .. } => {
-                gpu.upload(workspace.residual.address, &scratch.residual)?;
+                stream.upload(workspace.residual.address, &scratch.residual)?;
                 self.queue(op)?;
                 self.fetch_input(shape.padded_width(), scratch)
             }
@@ -32,17 +32,17 @@ impl Pass<'_> {
                     Target::Residual => &mut scratch.residual,
                     Target::Logits => &mut scratch.logits,
                 };
-                gpu.upload(results, vector)?;
+                stream.upload(results, vector)?;
                 self.settle(self.project(matrix)?, results, *into == Target::Residual)?;
-                gpu.download(vector, results)
+                stream.download(vector, results)
             }
             Op::Rotate { .. } => {
                 self.send_product(&scratch.product[..shape.qkv_width()])?;
                 self.queue(op)?;
-                gpu.download(&mut scratch.query, workspace.queries.address)
+                stream.download(&mut scratch.query, workspace.queries.address)
             }
             Op::Attend { .. } => {
-                gpu.upload(workspace.queries.address, &scratch.query)?;
+                stream.upload(workspace.queries.address, &scratch.query)?;
                 self.queue(op)?;
                 self.fetch_input(shape.query_width(), scratch)
             }
@@ -66,8 +66,8 @@ impl Pass<'_> {
             parts: 1,
             part_length: 0,
         };
-        self.gpu.upload(self.input.shifts, &[SCALE_BITS])?;
-        self.gpu.upload(sums, &[product, &vec![1; product.len()]].concat())
+        self.stream.upload(self.input.shifts, &[SCALE_BITS])?;
+        self.stream.upload(sums, &[product, &vec![1; product.len()]].concat())
     }
 
     fn send_input(&self, width: usize, scratch: &Scratch) -> Result<(), DeviceError> {
@@ -77,20 +77,20 @@ impl Pass<'_> {
             strips[self.place(0, column)] = low ^ 0x80;
             strips[self.place(1, column)] = high;
         }
-        self.gpu.upload(self.input.strips, &strips)?;
-        self.gpu.upload(self.input.shifts, &[scratch.input_shift])
+        self.stream.upload(self.input.strips, &strips)?;
+        self.stream.upload(self.input.shifts, &[scratch.input_shift])
     }
 
     /// Fetches the input, and the activations that it was narrowed from.
     fn fetch_input(&self, width: usize, scratch: &mut Scratch) -> Result<(), DeviceError> {
         let mut strips = self.empty_strips(width);
-        self.gpu.download(&mut strips, self.input.strips)?;
+        self.stream.download(&mut strips, self.input.strips)?;
         for (column, number) in scratch.input[..width].iter_mut().enumerate() {
             let [low, high] = [0, 1].map(|plane| strips[self.place(plane, column)]);
             *number = i16::from_le_bytes([low ^ 0x80, high]);
         }
-        self.gpu.download(std::slice::from_mut(&mut scratch.input_shift), self.input.shifts)?;
-        self.gpu.download(&mut scratch.product[..width], self.copy)
+        self.stream.download(std::slice::from_mut(&mut scratch.input_shift), self.input.shifts)?;
+        self.stream.download(&mut scratch.product[..width], self.copy)
     }
 
     fn empty_strips(&self, width: usize) -> Vec<u8> {

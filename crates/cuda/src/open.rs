@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
-use parking_lot::FairMutex;
-use tollgate_model::backend::DeviceError;
+use tollgate_model::backend::{DeviceError, Slot};
+use tollgate_model::spec::ops::Op;
 use tollgate_model::{Model, Shape};
 
-use crate::cache::PagePool;
+use crate::cache::{PagePool, PagedCache};
 use crate::driver::Gpu;
-use crate::kernel::{HEAD_SIZES, Instructions};
+use crate::kernel::{GROUP_SIZES, HEAD_SIZES, Instructions};
+use crate::lanes::Lanes;
 use crate::layout::PAGE;
+use crate::pass::Pass;
+use crate::projection::Plan;
 use crate::weights::DeviceWeights;
 use crate::workspace::Workspace;
-use crate::{BATCH_POSITIONS, Cuda, Device};
+use crate::{Cuda, Device};
 
 /// Why a model cannot run on a GPU.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,6 +36,10 @@ pub enum OpenError {
     TooSmall { name: String, free_mib: usize, needed_mib: usize },
     #[error("the model's {what} is {value}, and the {name} takes {limit}; use `--device cpu`")]
     Unsupported { name: String, what: &'static str, value: usize, limit: usize },
+    #[error(
+        "the {name} gets different sums for one product, and would lose its games; use other hardware"
+    )]
+    Inconsistent { name: String },
     #[error("the GPU could not be set up: {0}")]
     Device(#[from] DeviceError),
 }
@@ -56,22 +63,49 @@ impl Cuda {
         // A game may be about any answer, so the longest must fit.
         let page_bytes = PAGE * model.cache_layout().row_bytes;
         let context_bytes = shape.context.div_ceil(PAGE) * page_bytes;
-        let working_bytes = Workspace::bytes(shape, BATCH_POSITIONS);
-        let fixed_bytes = DeviceWeights::bytes(model.weights()) + working_bytes;
+        let fixed_bytes = DeviceWeights::bytes(model.weights()) + Lanes::bytes(shape);
         let (free, needed) = (gpu.free_bytes()?, fixed_bytes + context_bytes);
         if free < needed {
             let (free_mib, needed_mib) = (free >> 20, needed.div_ceil(1 << 20));
             return Err(OpenError::TooSmall { name: gpu.name.clone(), free_mib, needed_mib });
         }
 
-        let weights = DeviceWeights::upload(&gpu, model.weights())?;
-        let workspace = FairMutex::new(Workspace::new(&gpu, shape, BATCH_POSITIONS)?);
+        let lanes = Lanes::new(&gpu, shape)?;
+        let weights = DeviceWeights::upload(&lanes.for_batch().stream, model.weights())?;
         // The driver rounds allocations up, and takes some memory of its own as it goes.
         let cache_bytes = (gpu.free_bytes()? / 16 * 15).max(context_bytes);
         let pages = PagePool::new(gpu.clone(), page_bytes);
-        let device = Arc::new(Device { gpu, model: model.clone(), weights, pages, workspace });
+        let device = Arc::new(Device { gpu, model: model.clone(), weights, pages, lanes });
+        if !projections_agree(&device)? {
+            return Err(OpenError::Inconsistent { name: device.gpu.name.clone() });
+        }
         Ok(Self { device, cache_bytes })
     }
+}
+
+/// Whether every size of group gives the same sums for the model's first matrix. Each size has
+/// instructions of its own, and the engine's self-test, which holds some against the reference, cannot
+/// know how to reach them all.
+fn projections_agree(device: &Arc<Device>) -> Result<bool, DeviceError> {
+    const SLOTS: usize = GROUP_SIZES[GROUP_SIZES.len() - 1];
+    let slots = Vec::from_iter((0..SLOTS as u32).map(|token| Slot { run: 0, position: 0, token }));
+    let mut workspace = device.lanes.for_batch();
+    let no_cache = &mut PagedCache::new(device.clone());
+    let mut pass = Pass::new(device, &mut workspace, &[no_cache], &slots, &[])?;
+    for op in device.model.weights().ops() {
+        let Op::Project { matrix, .. } = op else {
+            pass.queue(op)?;
+            continue;
+        };
+        let sums = |group_size| {
+            let mut sums = vec![0_i32; SLOTS * matrix.rows];
+            let left = pass.project_by(Plan::new(matrix, SLOTS, group_size, 1), matrix)?;
+            pass.stream.download(&mut sums, left.sums).map(|()| sums)
+        };
+        let all: Vec<_> = GROUP_SIZES.into_iter().map(sums).collect::<Result<_, _>>()?;
+        return Ok(all.iter().all(|sums| *sums == all[0]));
+    }
+    unreachable!("every model has a matrix")
 }
 
 fn check_shape(gpu: &Gpu, shape: &Shape) -> Result<(), OpenError> {

@@ -12,19 +12,20 @@ use tollgate_vm::Token;
 
 use crate::Device;
 use crate::cache::{self, PagedCache};
-use crate::driver::{Address, Gpu, launch};
+use crate::driver::{Address, Gpu, Stream, launch};
 use crate::kernel::{Grid, Kernel};
 use crate::layout::{self, Activations, Attention, Input, PAGE, Projection};
 use crate::projection::Plan;
 use crate::stretches::Stretches;
-use crate::workspace::{Description, Workspace};
+use crate::workspace::{Description, Room, Workspace};
 
 /// `SHEET_STAGES` in the kernel.
 const SHEET_STAGES: usize = 4;
 
 pub struct Pass<'a> {
-    pub device: &'a Device,
-    pub gpu: &'a Gpu,
+    device: &'a Device,
+    gpu: &'a Gpu,
+    pub stream: &'a Stream,
     pub shape: &'a Shape,
     pub workspace: &'a Workspace,
     description: Address,
@@ -59,7 +60,7 @@ impl<'a> Pass<'a> {
         samplers: &[Sampler],
     ) -> Result<Self, DeviceError> {
         let (gpu, shape) = (&*device.gpu, device.model.shape());
-        workspace.make_room(slots.len(), samplers.len())?;
+        workspace.make_room(Room { slots: slots.len(), samplers: samplers.len() })?;
 
         let (mut pages, mut first_pages) = (Vec::new(), Vec::new());
         for cache in caches {
@@ -83,6 +84,7 @@ impl<'a> Pass<'a> {
         Ok(Self {
             device,
             gpu,
+            stream: &workspace.stream,
             shape,
             description,
             cache: cache::view(shape, description + pages_at, description + slots_at),
@@ -106,10 +108,10 @@ impl<'a> Pass<'a> {
         self.live = self.sampling;
         let mut tokens = vec![0; self.live.slots];
         if tokens.is_empty() {
-            self.gpu.wait()?;
+            self.stream.wait()?;
         } else {
             for_sampling.iter().try_for_each(|op| self.queue(op))?;
-            self.gpu.download(&mut tokens, self.workspace.tokens.address)?;
+            self.stream.download(&mut tokens, self.workspace.tokens.address)?;
         }
         Ok(tokens)
     }
@@ -132,7 +134,7 @@ impl<'a> Pass<'a> {
             Op::Activate => {
                 let grid = self.block_for_each_slot(self.shape.padded_hidden());
                 let (product, tables) = (self.product, self.tables());
-                launch!(self.gpu, Kernel::ACTIVATE, grid, product, tables, self.input, self.copy)
+                launch!(self.stream, Kernel::ACTIVATE, grid, product, tables, self.input, self.copy)
             }
             Op::Sample => self.sample(),
             Op::Finish => Ok(()),
@@ -142,7 +144,7 @@ impl<'a> Pass<'a> {
     fn embed(&self, matrix: &MatrixLayout) -> Result<(), DeviceError> {
         let weights = &self.device.weights;
         launch!(
-            self.gpu,
+            self.stream,
             Kernel::EMBED,
             self.block_for_each_slot(matrix.columns),
             self.cache.slots,
@@ -155,7 +157,7 @@ impl<'a> Pass<'a> {
 
     fn normalise(&mut self, gains: &Range<usize>) -> Result<(), DeviceError> {
         launch!(
-            self.gpu,
+            self.stream,
             Kernel::NORMALISE,
             self.block_for_each_slot(self.shape.padded_width()),
             std::mem::replace(&mut self.change, Activations::zeroed()),
@@ -170,8 +172,18 @@ impl<'a> Pass<'a> {
     }
 
     pub fn project(&self, matrix: &MatrixLayout) -> Result<Activations, DeviceError> {
+        self.project_by(
+            Plan::best(self.gpu, matrix, self.live.slots, self.workspace.sums.bytes),
+            matrix,
+        )
+    }
+
+    pub fn project_by(
+        &self,
+        plan: Plan,
+        matrix: &MatrixLayout,
+    ) -> Result<Activations, DeviceError> {
         let (slots, sums) = (self.live.slots, &self.workspace.sums);
-        let plan = Plan::best(self.gpu, (matrix.rows, matrix.columns), slots, sums.bytes);
         let projection = Projection {
             matrix: self.device.weights.matrix(matrix),
             input: self.input,
@@ -182,7 +194,7 @@ impl<'a> Pass<'a> {
             stages: plan.stages(self.gpu) as u32,
         };
         let kernel = Kernel::Project { group_size: plan.group_size };
-        launch!(self.gpu, kernel, plan.grid(self.gpu), projection)?;
+        launch!(self.stream, kernel, plan.grid(self.gpu), projection)?;
         Ok(Activations {
             sums: sums.address,
             scales: self.device.weights.region(&matrix.scales),
@@ -196,13 +208,13 @@ impl<'a> Pass<'a> {
     /// Writes `activations` out in full, or `adds` them to what is there.
     pub fn settle(&self, from: Activations, to: Address, adds: bool) -> Result<(), DeviceError> {
         let grid = Grid::flat(from.width as usize / 4, self.live.slots);
-        launch!(self.gpu, Kernel::SETTLE, grid, from, to, u32::from(adds))
+        launch!(self.stream, Kernel::SETTLE, grid, from, to, u32::from(adds))
     }
 
     fn rotate(&self, layer: usize) -> Result<(), DeviceError> {
         let frequencies = &self.device.model.weights().layout().frequencies;
         launch!(
-            self.gpu,
+            self.stream,
             Kernel::ROTATE,
             // A warp has 32 columns of 8 slots.
             Grid::flat(self.shape.qkv_width(), self.live.slots.div_ceil(8)),
@@ -233,23 +245,23 @@ impl<'a> Pass<'a> {
             let shared_bytes = SHEET_STAGES * PAGE * head_size * size_of::<i16>();
             let grid = Grid { blocks: (heads, tiles.count), threads: 128, shared_bytes };
             let kernel = Kernel::AttendTile { head_size };
-            launch!(self.gpu, kernel, grid, work, self.description + tiles.offset)?;
+            launch!(self.stream, kernel, grid, work, self.description + tiles.offset)?;
         }
         if lone.count > 0 {
             let threads = self.threads_for(heads * lone.count).min(8 * head_size);
             let shared_bytes = lone_shared_bytes;
             let grid = Grid { blocks: (heads, lone.count), threads, shared_bytes };
-            launch!(self.gpu, Kernel::ATTEND_LONE, grid, work, self.description + lone.offset)?;
+            launch!(self.stream, Kernel::ATTEND_LONE, grid, work, self.description + lone.offset)?;
         }
         let width = self.shape.query_width();
         let grid = self.block_for_each_slot(width);
-        launch!(self.gpu, Kernel::NARROW_MEANS, grid, means, width as u32, self.input, self.copy)
+        launch!(self.stream, Kernel::NARROW_MEANS, grid, means, width as u32, self.input, self.copy)
     }
 
     fn sample(&self) -> Result<(), DeviceError> {
         let width = self.shape.padded_vocabulary();
         launch!(
-            self.gpu,
+            self.stream,
             Kernel::SAMPLE,
             Grid { shared_bytes: 0, ..self.block_for_each_slot(width) },
             self.samplers,

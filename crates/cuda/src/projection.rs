@@ -4,6 +4,8 @@
 //! most that the last round of jobs leaves few multiprocessors idle. So each way to cut the work is priced,
 //! and the cheapest taken. Every way gives the same sums.
 
+use tollgate_model::spec::layout::MatrixLayout;
+
 use crate::driver::Gpu;
 use crate::kernel::{GROUP_SIZES, Grid};
 use crate::layout::TILE;
@@ -28,14 +30,18 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// The cheapest for a matrix of `rows` and `columns`, among those whose sums fit in `room` bytes.
-    pub fn best(gpu: &Gpu, (rows, columns): (usize, usize), slots: usize, room: usize) -> Self {
-        let (bands, strips) = (rows.div_ceil(TILE), columns.div_ceil(TILE));
-        let part_bytes = slots * rows * size_of::<i32>();
+    pub fn new(matrix: &MatrixLayout, slots: usize, group_size: usize, parts: usize) -> Self {
+        let (bands, groups) = (matrix.rows.div_ceil(TILE), slots.div_ceil(group_size));
+        Self { bands, group_size, groups, parts }
+    }
+
+    /// The cheapest among those whose sums fit in `room` bytes.
+    pub fn best(gpu: &Gpu, matrix: &MatrixLayout, slots: usize, room: usize) -> Self {
+        let strips = matrix.columns.div_ceil(TILE);
+        let part_bytes = slots * matrix.rows * size_of::<i32>();
         let most_parts = MAX_PARTS.min(strips).min(room / part_bytes);
         let plans = GROUP_SIZES.into_iter().flat_map(|group_size| {
-            let groups = slots.div_ceil(group_size);
-            (1..=most_parts).map(move |parts| Self { bands, group_size, groups, parts })
+            (1..=most_parts).map(move |parts| Self::new(matrix, slots, group_size, parts))
         });
         let cycles = |plan: &Self| {
             // The next node reads the parts, with one multiprocessor for each slot.

@@ -2,14 +2,13 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::Arc;
 
 use tollgate_model::Weights;
 use tollgate_model::backend::DeviceError;
 use tollgate_model::spec::layout::MatrixLayout;
 use tollgate_model::spec::ops::Op;
 
-use crate::driver::{Address, Buffer, Gpu, launch};
+use crate::driver::{Address, Buffer, Stream, launch};
 use crate::kernel::{Grid, Kernel};
 use crate::layout::{Matrix, TILE};
 
@@ -27,24 +26,24 @@ impl DeviceWeights {
         plain + projections(weights).map(tiled_bytes).sum::<usize>()
     }
 
-    pub fn upload(gpu: &Arc<Gpu>, weights: &Weights) -> Result<Self, DeviceError> {
+    pub fn upload(stream: &Stream, weights: &Weights) -> Result<Self, DeviceError> {
         let (mut plain, mut tiled) = (HashMap::new(), HashMap::new());
         for region in plain_regions(weights) {
-            let buffer = gpu.allocate(region.len())?;
-            gpu.upload(buffer.address, &weights.bytes()[region.clone()])?;
+            let buffer = stream.gpu.allocate(region.len())?;
+            stream.upload(buffer.address, &weights.bytes()[region.clone()])?;
             plain.insert(region.start, buffer);
         }
         let largest = projections(weights).map(|matrix| matrix.panels.len()).max();
-        let panels = gpu.allocate(largest.unwrap_or(0))?;
+        let panels = stream.gpu.allocate(largest.unwrap_or(0))?;
         for matrix in projections(weights) {
-            let buffer = gpu.allocate(tiled_bytes(matrix))?;
-            gpu.upload(panels.address, &weights.bytes()[matrix.panels.clone()])?;
+            let buffer = stream.gpu.allocate(tiled_bytes(matrix))?;
+            stream.upload(panels.address, &weights.bytes()[matrix.panels.clone()])?;
             let grid =
                 Grid { blocks: (matrix.rows.div_ceil(TILE), 1), threads: TILE, shared_bytes: 0 };
-            launch!(gpu, Kernel::CUT_TILES, grid, view(matrix, &buffer), panels.address)?;
+            launch!(stream, Kernel::CUT_TILES, grid, view(matrix, &buffer), panels.address)?;
             tiled.insert(matrix.panels.start, buffer);
         }
-        gpu.wait()?;
+        stream.wait()?;
         Ok(Self { plain, tiled })
     }
 

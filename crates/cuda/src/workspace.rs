@@ -1,25 +1,27 @@
 //! What lies between two nodes, for every slot of a batch.
 
-use std::sync::Arc;
-
 use bytemuck::{Pod, cast_slice};
 use tollgate_model::Shape;
 use tollgate_model::backend::DeviceError;
 
-use crate::driver::{Address, Buffer, Gpu};
+use crate::driver::{Address, Buffer, Stream};
 use crate::kernel::GROUP_SIZES;
 use crate::layout::{Input, TILE};
-
-/// The most slots that sample together, unless a batch has more. Logits are long, so fewer are made room for.
-const SAMPLERS: usize = 512;
 
 /// The room for a batch's description, unless one needs more.
 const DESCRIPTION_BYTES: usize = 1 << 20;
 
+/// So many slots, of which so many sample.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub slots: usize,
+    pub samplers: usize,
+}
+
 /// The buffers are made for a full batch at the start, when a lack of memory is only an error.
 /// They grow if a batch is larger still.
 pub struct Workspace {
-    gpu: Arc<Gpu>,
+    pub stream: Stream,
     shape: Shape,
     pub residual: Buffer,
     input: Buffer,
@@ -34,10 +36,11 @@ pub struct Workspace {
 }
 
 impl Workspace {
-    pub fn new(gpu: &Arc<Gpu>, shape: &Shape, slots: usize) -> Result<Self, DeviceError> {
+    pub fn new(stream: Stream, shape: &Shape, room: Room) -> Result<Self, DeviceError> {
+        let gpu = stream.gpu.clone();
         let empty = || gpu.allocate(0);
         let mut workspace = Self {
-            gpu: gpu.clone(),
+            stream,
             shape: *shape,
             residual: empty()?,
             input: empty()?,
@@ -49,13 +52,13 @@ impl Workspace {
             tokens: empty()?,
             description: gpu.allocate(DESCRIPTION_BYTES)?,
         };
-        workspace.make_room(slots, SAMPLERS)?;
+        workspace.make_room(room)?;
         Ok(workspace)
     }
 
     /// The memory that [`Self::new`] takes.
-    pub fn bytes(shape: &Shape, slots: usize) -> usize {
-        sizes(shape, slots, SAMPLERS).iter().sum::<usize>() + DESCRIPTION_BYTES
+    pub fn bytes(shape: &Shape, room: Room) -> usize {
+        sizes(shape, room).iter().sum::<usize>() + DESCRIPTION_BYTES
     }
 
     /// The longest vector that a matrix multiplies.
@@ -63,11 +66,11 @@ impl Workspace {
         shape.padded_width().max(shape.padded_hidden()).max(shape.query_width())
     }
 
-    pub fn make_room(&mut self, slots: usize, samplers: usize) -> Result<(), DeviceError> {
+    pub fn make_room(&mut self, room: Room) -> Result<(), DeviceError> {
         let Self { residual, input, input_shifts, queries, means, sums, logits, tokens, .. } = self;
         let buffers = [residual, input, input_shifts, queries, means, sums, logits, tokens];
-        let mut sized = buffers.into_iter().zip(sizes(&self.shape, slots, samplers));
-        sized.try_for_each(|(buffer, bytes)| grow(&self.gpu, buffer, bytes))
+        let mut sized = buffers.into_iter().zip(sizes(&self.shape, room));
+        sized.try_for_each(|(buffer, bytes)| grow(&self.stream, buffer, bytes))
     }
 
     /// The input of a batch of so many slots.
@@ -78,8 +81,8 @@ impl Workspace {
 
     /// Sends `description` to the device in one copy, and says where it is.
     pub fn describe(&mut self, description: &Description) -> Result<Address, DeviceError> {
-        grow(&self.gpu, &mut self.description, description.0.len())?;
-        self.gpu.upload(self.description.address, &description.0)?;
+        grow(&self.stream, &mut self.description, description.0.len())?;
+        self.stream.upload(self.description.address, &description.0)?;
         Ok(self.description.address)
     }
 }
@@ -98,9 +101,9 @@ impl Description {
     }
 }
 
-fn grow(gpu: &Arc<Gpu>, buffer: &mut Buffer, bytes: usize) -> Result<(), DeviceError> {
+fn grow(stream: &Stream, buffer: &mut Buffer, bytes: usize) -> Result<(), DeviceError> {
     if buffer.bytes < bytes {
-        *buffer = gpu.allocate(bytes)?;
+        *buffer = stream.gpu.allocate(bytes)?;
     }
     Ok(())
 }
@@ -110,7 +113,7 @@ fn strip_bytes(slots: usize) -> usize {
 }
 
 /// The bytes of each buffer, in the order of the fields.
-fn sizes(shape: &Shape, slots: usize, samplers: usize) -> [usize; 8] {
+fn sizes(shape: &Shape, Room { slots, samplers }: Room) -> [usize; 8] {
     const WORD: usize = size_of::<i32>();
     // A projection fetches a whole group of slots, even at the end of the last strip.
     let overhang = strip_bytes(GROUP_SIZES[GROUP_SIZES.len() - 1]);

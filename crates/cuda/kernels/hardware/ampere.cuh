@@ -20,6 +20,8 @@ DEVICE void copy_async(u8* to, const u8* from, u32 bytes, Barrier* done) {
     asm volatile("cp.async.mbarrier.arrive.noinc.shared.b64 [%0];" ::"r"(shared_address(done)) : "memory");
 }
 
+DEVICE void finish_copies() { asm volatile("cp.async.wait_all;" ::: "memory"); }
+
 DEVICE void mma_begin() {}
 DEVICE void mma_commit() {}
 template <u32 PENDING> DEVICE void mma_wait() { __syncwarp(); }

@@ -31,6 +31,9 @@ DEVICE void copy_async(u8* to, const u8* from, u32 bytes, Barrier* done) {
     __syncwarp();
 }
 
+// A warp calls this if it may end before its copies do.
+DEVICE void finish_copies() {}
+
 // Products run in the background. Those between `mma_begin` and `mma_commit` are one group.
 DEVICE void mma_begin() { asm volatile("wgmma.fence.sync.aligned;" ::: "memory"); }
 DEVICE void mma_commit() { asm volatile("wgmma.commit_group.sync.aligned;" ::: "memory"); }

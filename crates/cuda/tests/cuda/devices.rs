@@ -15,6 +15,7 @@ pub enum Emulated {
     Small = 1,
     Old = 2,
     Wide = 5,
+    WrongWhenBusy = 6,
 }
 
 pub fn is_real() -> bool {

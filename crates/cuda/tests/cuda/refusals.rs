@@ -16,16 +16,18 @@ fn refusal(ordinal: usize, model: &Arc<Model>) -> OpenError {
 }
 
 #[test]
-fn a_gpu_that_is_missing_old_or_small_is_refused_in_one_line() {
+fn a_gpu_that_is_missing_old_small_or_inconsistent_is_refused_in_one_line() {
     if is_real() {
         return;
     }
     let model = Arc::new(Model::tiny());
-    assert_eq!(refusal(9, &model), OpenError::NoSuchDevice { ordinal: 9, count: 6 });
+    assert_eq!(refusal(9, &model), OpenError::NoSuchDevice { ordinal: 9, count: 7 });
     let old = refusal(Emulated::Old as usize, &model);
     assert!(matches!(old, OpenError::OldDevice { major: 7, minor: 5, .. }), "{old}");
     let small = refusal(Emulated::Small as usize, &model);
     assert!(matches!(small, OpenError::TooSmall { free_mib: 2, needed_mib: 3.., .. }), "{small}");
+    let wrong = refusal(Emulated::WrongWhenBusy as usize, &model);
+    assert!(matches!(wrong, OpenError::Inconsistent { .. }), "{wrong}");
 }
 
 #[test]
