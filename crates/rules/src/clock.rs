@@ -23,10 +23,15 @@
 //! A challenger has one allowance for all its games. A server has one for each answer, since each has
 //! its own verdict: to stall on a wrong one must not cost it a right one. Answers are disputed side
 //! by side, so none waits any longer for that.
+//!
+//! A server's deadline is the sooner of this and one that follows from its [`schedule`].
+
+mod schedule;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{LogTime, Settings, Speed, Work};
 
+use self::schedule::{Lag, Schedule};
 use crate::effort::Effort;
 
 /// An allowance grows back by one millisecond for every this many.
@@ -38,6 +43,7 @@ const REFILL_RATIO: u64 = 100;
 pub(crate) struct Clock {
     pub owed_moves: u64,
     backlog: Backlog,
+    schedule: Schedule,
     pub speed: Speed,
     pub speed_version: u64,
     /// Every late move is taken from this, so it is also the least that any of its answers has.
@@ -62,6 +68,14 @@ pub(crate) struct Allowance {
     /// How much of it was missing at `spent_at`.
     spent_ms: u64,
     spent_at: LogTime,
+}
+
+/// What one answer's server has in hand against being cut off.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[cfg_attr(test, derive(PartialEq, Eq, Hash))]
+pub(crate) struct Slack {
+    pub allowance: Allowance,
+    lag: Lag,
 }
 
 /// A move that a party owes. Once fixed, its deadline never changes.
@@ -97,6 +111,18 @@ impl Backlog {
         let us = u128::from(stretch.0) + shared_us + last_us + crash_us + self.delivery_us;
         settings.response_window_ms.saturating_add(narrow(us).ms())
     }
+
+    /// The time for all its moves, at the full speed.
+    fn total(&self, speed: Speed) -> Work {
+        narrow(self.computing_us.div_ceil(speed.floors().into()) + self.delivery_us)
+    }
+
+    /// What [`time_ms`](Self::time_ms) gives beyond the [`total`](Self::total).
+    fn margin_ms(&self, settings: &Settings, speed: Speed, stretch: Work) -> u64 {
+        let last_us = self.largest.0 - self.largest.0 / speed.floors();
+        let us = u128::from(stretch.0) + u128::from(last_us) + u128::from(self.largest.0);
+        settings.response_window_ms.saturating_add(narrow(us).ms())
+    }
 }
 
 impl Clock {
@@ -123,6 +149,41 @@ impl Clock {
             .after(self.backlog.time_ms(settings, self.speed, stretch))
             .after(allowance.left_ms(settings, now));
         Debt { deadline, effort }
+    }
+
+    /// A server comes to [`owe`](Self::owe) a move on the answer that has this `slack`.
+    pub fn owe_dissection(
+        &mut self,
+        settings: &Settings,
+        now: LogTime,
+        effort: Effort,
+        stretch: Work,
+        Slack { allowance, lag }: Slack,
+    ) -> Debt {
+        if self.owed_moves == 0 {
+            self.schedule.clear(now);
+        }
+        let debt = self.owe(settings, now, effort, stretch, allowance);
+        self.schedule.add(now, effort, self.speed);
+        let done_at = self.schedule.done_at(allowance.left_ms(settings, now), lag);
+        let scheduled = done_at.after(self.backlog.margin_ms(settings, self.speed, stretch));
+        Debt { deadline: debt.deadline.min(scheduled), ..debt }
+    }
+
+    /// A dissection that was due at `deadline` has come, on the answer that has this `slack`.
+    pub fn spend_slack(
+        &self,
+        settings: &Settings,
+        now: LogTime,
+        deadline: LogTime,
+        slack: &mut Slack,
+    ) {
+        let had_ms = slack.allowance.left_ms(settings, now);
+        slack.allowance.spend(settings, now, deadline);
+        // No server is further behind than all that it owes.
+        let owed_ms = self.backlog.total(self.speed).ms();
+        let at_most_ms = owed_ms.saturating_add(slack.allowance.left_ms(settings, now));
+        self.schedule.fall_behind(now, had_ms.min(at_most_ms), &mut slack.lag);
     }
 
     /// The party makes the move.

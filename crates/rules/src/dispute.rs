@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{By, Credits, LogTime, Refusal, SequenceNo, Status};
 
 use crate::answer::Answer;
-use crate::clock::{Allowance, Debt};
+use crate::clock::{Debt, Slack};
 use crate::few::Few;
 use crate::followers::Followers;
 use crate::ledger::AccountNo;
@@ -23,7 +23,7 @@ use crate::unwinding::Unwinding;
 pub(crate) struct Dispute {
     pub answer: Answer,
     /// The server's, for this answer alone.
-    pub allowance: Allowance,
+    pub slack: Slack,
     pub cover: Cover,
     pub spots: Roll<Spot>,
     /// Lost games stay, so that a replayed challenge cannot start one again.
@@ -142,7 +142,7 @@ impl Item for Game {
 impl Dispute {
     pub fn new(answer: Answer) -> Self {
         Self {
-            allowance: Allowance::default(),
+            slack: Slack::default(),
             cover: Cover::Unused,
             spots: Roll::new(answer.no),
             games: Roll::new(answer.no),

@@ -158,7 +158,8 @@ impl Court {
         debt: Debt,
         roots: Arc<[Root]>,
     ) {
-        dispute.allowance.spend(&self.genesis.settings, self.head.now, debt.deadline);
+        let clock = &self.ledger[dispute.answer.server].clock;
+        clock.spend_slack(&self.genesis.settings, self.head.now, debt.deadline, &mut dispute.slack);
         let sequence = self.next_sequence();
         dispute[spot].state = SpotState::Dissected;
         dispute[spot].sequence = sequence;
@@ -285,8 +286,13 @@ impl Court {
         } else {
             let stretch = self.stretch(answer.model);
             let server = &mut self.ledger[answer.server];
-            let debt =
-                server.clock.owe(settings, self.head.now, dissection, stretch, dispute.allowance);
+            let debt = server.clock.owe_dissection(
+                settings,
+                self.head.now,
+                dissection,
+                stretch,
+                dispute.slack,
+            );
             let (answer, server, deadline) = (answer.no, server.key, debt.deadline);
             let standby_at = dispute.standby_at(settings, self.head.now);
             self.events.push(Event::Demanded {

@@ -37,7 +37,9 @@ impl Dispute {
     /// as fast as the server. The other half is for its own cut-offs.
     pub fn standby_at(&self, settings: &Settings, now: LogTime) -> LogTime {
         match self.cover {
-            Cover::Unused | Cover::Lodged => now.after(self.allowance.left_ms(settings, now) / 2),
+            Cover::Unused | Cover::Lodged => {
+                now.after(self.slack.allowance.left_ms(settings, now) / 2)
+            }
             Cover::TakenOver => now,
         }
     }

@@ -1,7 +1,9 @@
 //! 8,000 wrong answers of `7b-shape`, on the real rules in simulated time. No model is run: the
 //! cheater makes its roots up, and the challenger heads for the last step of the longest node.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::iter;
 
 use tollgate_model::Shape;
 use tollgate_player::outline;
@@ -17,6 +19,17 @@ const HOUR_MS: u64 = 3_600_000;
 const ANSWERS: u64 = 8000;
 const LENGTHS: Lengths = Lengths { prompt: 1020, output: 129 };
 const CLUSTER: ClusterId = ClusterId([1; 32]);
+
+/// When the cheater makes its dissections.
+#[derive(Clone, Copy, PartialEq)]
+enum Play {
+    Silent,
+    /// Each at its deadline.
+    LastMoment,
+    /// All together, so that the last is always counted behind all the others. That one keeps its
+    /// allowance for the end, and the others spend theirs on waiting for it.
+    InBursts,
+}
 
 struct Storm {
     rules: Rules<MemoryStore>,
@@ -99,54 +112,66 @@ impl Storm {
         path
     }
 
-    /// When the last answer falls, if each gets at most so many `dissections`, at the last moment. It
-    /// never gets the last one, since the step proof would follow that at once.
-    fn last_verdict_ms(&mut self, dissections: usize) -> u64 {
+    /// When the last answer falls. None gets its last dissection, since the step proof would follow at once.
+    fn last_verdict_ms(&mut self, play: Play) -> u64 {
         let path = self.longest_path();
         let course = Course::new(&self.manifest.graph, self.settings.arity);
         for answer in (0..ANSWERS).map(AnswerNo) {
             self.rules.act(self.watcher.key(), &Act::challenge(answer)).unwrap();
         }
+        let dissections = if play == Play::Silent { 0 } else { path.len() - 1 };
         let mut due = BTreeMap::new();
+        let mut burst = vec![];
         let mut settled = 0;
         loop {
             for event in self.rules.events() {
                 settled += u64::from(matches!(event, Event::Settled { .. }));
                 if let Event::Demanded { answer, interval, deadline, .. } = event {
                     let round = path.iter().position(|(at, _)| *at == interval).unwrap();
-                    due.extend(
-                        (round < dissections.min(path.len() - 1))
-                            .then_some(((deadline, answer), round)),
-                    );
+                    due.extend((round < dissections).then_some(((deadline, answer), round)));
                 }
             }
             let now = self.rules.now();
             if settled == ANSWERS {
                 return now.0;
             }
-            match due.first_entry() {
-                Some(first) if first.key().0 == now => {
-                    let ((_, answer), round) = first.remove_entry();
-                    let (interval, segment) = path[round];
-                    let roots = course.cuts(interval).map(|_| Root::from([9; 32])).collect();
-                    let dissection = Act::Dissect { answer, interval, roots };
-                    assert_eq!(self.rules.act(self.server.key(), &dissection), Ok(Done::Accepted));
-                    let pick = Act::Pick { answer, round: round as u8, segment };
-                    self.rules.act(self.watcher.key(), &pick).unwrap();
+            if let Some((answer, round)) = burst.pop() {
+                let (interval, segment): (Interval, u8) = path[round];
+                let roots = course.cuts(interval).map(|_| Root::from([9; 32])).collect();
+                let dissection = Act::Dissect { answer, interval, roots };
+                assert_eq!(self.rules.act(self.server.key(), &dissection), Ok(Done::Accepted));
+                let pick = Act::Pick { answer, round: round as u8, segment };
+                self.rules.act(self.watcher.key(), &pick).unwrap();
+                continue;
+            }
+            let deadlines = due.first_key_value().zip(due.last_key_value());
+            let moves_at = deadlines.map(|(((LogTime(first), _), _), ((LogTime(last), _), _))| {
+                if play == Play::InBursts {
+                    (last - self.settings.allowance_ms).min(*first)
+                } else {
+                    *first
                 }
-                _ if self.rules.has_chores() => self.rules.tick(0),
-                first => self.rules.tick(first.map_or(u64::MAX, |first| first.key().0.since(now))),
+            });
+            if moves_at == Some(now.0) {
+                let count = if play == Play::InBursts { usize::MAX } else { 1 };
+                let moves = iter::from_fn(|| due.pop_first()).take(count);
+                burst.extend(moves.map(|((_, answer), round)| (answer, round)));
+                burst.sort_by_key(|&(answer, _)| Reverse(answer));
+            } else if self.rules.has_chores() {
+                self.rules.tick(0);
+            } else {
+                self.rules.tick(moves_at.map_or(u64::MAX, |at| at - now.0));
             }
         }
     }
 
     /// Plays it, and holds the last verdict against the prediction and against a limit.
-    fn check(dissections: usize, predicted_ms: fn(Outlook) -> u64, most_hours: u64) {
+    fn check(play: Play, predicted_ms: fn(Outlook) -> u64, most_hours: u64) {
         let mut storm = Self::sell();
         let outlook =
             Outlook::new(&storm.settings, &storm.manifest, LENGTHS, ANSWERS, None).unwrap();
         assert_eq!(outlook.speed, storm.speed);
-        let (took_ms, bound_ms) = (storm.last_verdict_ms(dissections), predicted_ms(outlook));
+        let (took_ms, bound_ms) = (storm.last_verdict_ms(play), predicted_ms(outlook));
         let hours = |ms| ms as f64 / HOUR_MS as f64;
         println!(
             "speed {}: {:.2} h, of at most {:.2}",
@@ -161,10 +186,15 @@ impl Storm {
 
 #[test]
 fn a_silent_cheater_at_7b_loses_all_within_7_hours_as_predicted() {
-    Storm::check(0, |outlook| outlook.silent_ms, 7);
+    Storm::check(Play::Silent, |outlook| outlook.silent_ms, 7);
 }
 
 #[test]
 fn a_stalling_cheater_at_7b_loses_all_within_28_hours_as_predicted() {
-    Storm::check(usize::MAX, |outlook| outlook.stalling_ms, 28);
+    Storm::check(Play::InBursts, |outlook| outlook.stalling_ms, 28);
+}
+
+#[test]
+fn a_cheater_at_7b_that_waits_out_each_deadline_gets_the_horizon_once_a_round_and_no_more() {
+    assert!(Storm::sell().last_verdict_ms(Play::LastMoment) <= 25 * HOUR_MS);
 }

@@ -3,18 +3,33 @@
 //! A party has declared one floor for each of its threads, and has no more. It caches nothing. An
 //! opponent chooses when moves come to be owed and how large they are, when idle threads take up other
 //! work, when the party crashes, and when it is cut off. There is no response window to hide an error.
+//!
+//! A server's moves may be on two answers, each with its own [`Slack`].
 
 use stateright::{Checker, Model, Property};
+
+use tollgate_protocol::Side;
 
 use super::*;
 
 /// The model's unit of time. A stretch of other work and a delivery take one each.
 const STEP_MS: u64 = 1000;
-const MOVE_STEPS: [u64; 2] = [1, 3];
-const MOVES: u8 = 4;
-/// No move is demanded after this step.
-const LAST_DEMAND: u64 = 4;
 const ALLOWANCE_STEPS: u64 = 2;
+
+/// What the opponent may demand.
+#[derive(Clone, Copy, Debug)]
+struct Siege {
+    sizes: &'static [u64],
+    moves: u8,
+    /// No move is demanded after this step.
+    last_demand: u64,
+    answers: usize,
+}
+
+const UNEVEN: Siege = Siege { sizes: &[1, 3], moves: 4, last_demand: 4, answers: 1 };
+/// Long enough for a move to follow one that was late.
+const LONG: Siege = Siege { sizes: &[1], moves: 7, last_demand: 7, answers: 1 };
+const TWO_ANSWERS: Siege = Siege { sizes: &[1], moves: 4, last_demand: 6, answers: 2 };
 
 const NEVER_LATE: &str = "no move is late";
 
@@ -29,9 +44,13 @@ enum Rule {
     /// The party works on one move at a time, as if all were on one answer with one trace.
     OneThread,
     NewestFirst,
+    /// What an answer has spent of its allowance is taken at once from the deadlines of its schedule.
+    NoLag,
 }
 
 struct Scope {
+    siege: Siege,
+    side: Side,
     rule: Rule,
     threads: u64,
     delivery_steps: u64,
@@ -41,6 +60,7 @@ struct Scope {
 struct World {
     now: LogTime,
     clock: Clock,
+    answers: [Slack; 2],
     /// In the order in which they were counted.
     owed: Vec<Move>,
     moves_left: u8,
@@ -52,6 +72,7 @@ struct World {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Move {
+    answer: usize,
     debt: Debt,
     steps: u64,
     steps_done: u64,
@@ -59,7 +80,7 @@ struct Move {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    Demand { steps: u64 },
+    Demand { answer: usize, steps: u64 },
     Distract,
     Crash,
     CutOff,
@@ -89,21 +110,28 @@ impl Move {
 }
 
 impl Scope {
-    fn demand(&self, world: &mut World, steps: u64) {
+    fn demand(&self, world: &mut World, answer: usize, steps: u64) {
         let mut effort = Effort { computing: work(steps), delivery: work(self.delivery_steps) };
         if self.rule == Rule::DeliveryDivided {
             effort.delivery = world.clock.speed.time_for(effort.delivery);
         }
         let stretch = work((self.rule != Rule::NoStretch).into());
-        let allowance = world.clock.allowance;
-        let mut debt = world.clock.owe(&settings(), world.now, effort, stretch, allowance);
+        let World { now, ref mut clock, .. } = *world;
+        let slack = &mut world.answers[answer];
+        if self.rule == Rule::NoLag {
+            slack.lag = Lag::default();
+        }
+        let mut debt = match self.side {
+            Side::Server => clock.owe_dissection(&settings(), now, effort, stretch, *slack),
+            Side::Challenger => clock.owe(&settings(), now, effort, stretch, clock.allowance),
+        };
         let largest_ms = world.clock.backlog.largest.ms();
         if self.rule == Rule::NoTimeForACrash {
             debt.deadline.0 -= largest_ms;
         } else if self.rule == Rule::LargestDivided {
             debt.deadline.0 -= largest_ms - largest_ms / self.threads;
         }
-        world.owed.push(Move { debt, steps, steps_done: 0 });
+        world.owed.push(Move { answer, debt, steps, steps_done: 0 });
         world.moves_left -= 1;
     }
 
@@ -120,10 +148,12 @@ impl Scope {
         queue.into_iter().take(threads as usize).for_each(|it| it.steps_done += 1);
 
         for place in (0..world.owed.len()).rev() {
-            let Move { debt, .. } = world.owed[place];
+            let Move { answer, debt, .. } = world.owed[place];
             let is_instant = self.delivery_steps == 0 && world.owed[place].is_computed();
             if (is_instant || on_the_wire == Some(place)) && world.now <= debt.deadline {
                 world.clock.discharge(&settings(), world.now, debt);
+                let slack = &mut world.answers[answer];
+                world.clock.spend_slack(&settings(), world.now, debt.deadline, slack);
                 world.owed.remove(place);
             }
         }
@@ -138,8 +168,9 @@ impl Model for Scope {
         vec![World {
             now: LogTime(0),
             clock: Clock { speed: Speed::new(self.threads), ..Clock::default() },
+            answers: Default::default(),
             owed: vec![],
-            moves_left: MOVES,
+            moves_left: self.siege.moves,
             cutoff_steps_left: ALLOWANCE_STEPS,
             can_crash: true,
             distracted: 0,
@@ -147,9 +178,12 @@ impl Model for Scope {
     }
 
     fn actions(&self, world: &World, actions: &mut Vec<Action>) {
-        let can_demand = world.moves_left > 0 && world.now.0 <= LAST_DEMAND * STEP_MS;
+        let can_demand = world.moves_left > 0 && world.now.0 <= self.siege.last_demand * STEP_MS;
         if can_demand {
-            actions.extend(MOVE_STEPS.map(|steps| Action::Demand { steps }));
+            for answer in 0..self.siege.answers {
+                actions
+                    .extend(self.siege.sizes.iter().map(|&steps| Action::Demand { answer, steps }));
+            }
             let busy = world.owed.iter().filter(|it| !it.is_computed()).count() as u64;
             actions.extend((busy + world.distracted < self.threads).then_some(Action::Distract));
         }
@@ -165,7 +199,7 @@ impl Model for Scope {
     fn next_state(&self, world: &World, action: Action) -> Option<World> {
         let mut world = world.clone();
         match action {
-            Action::Demand { steps } => self.demand(&mut world, steps),
+            Action::Demand { answer, steps } => self.demand(&mut world, answer, steps),
             Action::Distract => world.distracted += 1,
             Action::Crash => {
                 world.can_crash = false;
@@ -190,9 +224,15 @@ impl Model for Scope {
 }
 
 /// The shortest way to a late move, if there is one.
-fn forfeit(rule: Rule, threads: u64, delivery_steps: u64) -> Option<Vec<Action>> {
-    let checker = Scope { rule, threads, delivery_steps }.checker().spawn_bfs().join();
-    println!("{rule:?}, {threads} threads: {} states", checker.unique_state_count());
+fn forfeit(
+    siege: Siege,
+    side: Side,
+    rule: Rule,
+    threads: u64,
+    delivery_steps: u64,
+) -> Option<Vec<Action>> {
+    let checker = Scope { siege, side, rule, threads, delivery_steps }.checker().spawn_bfs().join();
+    println!("{side:?}, {rule:?}, {threads} threads: {} states", checker.unique_state_count());
     checker.discovery(NEVER_LATE).map(|path| path.into_actions())
 }
 
@@ -200,7 +240,11 @@ fn forfeit(rule: Rule, threads: u64, delivery_steps: u64) -> Option<Vec<Action>>
 fn a_party_at_exactly_its_declared_speed_is_never_late() {
     for threads in 1..=3 {
         for delivery_steps in 0..=1 {
-            assert_eq!(forfeit(Rule::Shipped, threads, delivery_steps), None, "{threads} threads");
+            let of_servers = [UNEVEN, LONG, TWO_ANSWERS].map(|siege| (siege, Side::Server));
+            for (siege, side) in [(UNEVEN, Side::Challenger)].into_iter().chain(of_servers) {
+                let path = forfeit(siege, side, Rule::Shipped, threads, delivery_steps);
+                assert_eq!(path, None, "{side:?} with {threads} threads");
+            }
         }
     }
 }
@@ -215,8 +259,13 @@ fn every_term_of_the_rule_is_needed_and_so_are_all_threads_and_the_order() {
         (Rule::OneThread, 2, 0),
         (Rule::NewestFirst, 2, 0),
     ];
-    let missed = mistakes
-        .into_iter()
-        .filter(|&(rule, threads, steps)| forfeit(rule, threads, steps).is_none());
+    let missed = mistakes.into_iter().filter(|&(rule, threads, steps)| {
+        forfeit(UNEVEN, Side::Challenger, rule, threads, steps).is_none()
+    });
     assert_eq!(Vec::from_iter(missed), []);
+}
+
+#[test]
+fn a_schedule_that_forgets_how_far_a_cut_off_has_left_its_server_behind_makes_it_late() {
+    assert!(forfeit(LONG, Side::Server, Rule::NoLag, 1, 1).is_some());
 }

@@ -1,6 +1,6 @@
 //! Declared speeds, and the cap that the horizon puts on a server's load.
 
-use tollgate_protocol::{Act, Manifest, Refusal, Settings, Speed, Work};
+use tollgate_protocol::{Act, AnswerNo, Manifest, Refusal, Settings, Speed, Work};
 use tollgate_rules::MemoryStore;
 
 use crate::courtroom::*;
@@ -26,17 +26,39 @@ fn next_claim(room: &mut Courtroom) -> Act {
     claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0)
 }
 
+/// A server of this speed, with five answers that are all challenged at once.
+fn besieged(floors: u64) -> (Courtroom, [AnswerNo; 5]) {
+    let mut room = room_at(FLOOR);
+    room.must(SERVER, declaration(1, floors));
+    let answers = [(); 5].map(|()| room.sell(&Run::honest()));
+    answers.iter().for_each(|&answer| room.challenge(WATCHER, answer));
+    (room, answers)
+}
+
 #[test]
 fn a_speed_divides_what_is_owed_but_neither_the_largest_move_nor_delivery() {
-    let given = |floors| {
-        let mut room = room_at(FLOOR);
-        room.must(SERVER, declaration(1, floors));
-        let answers = [(); 5].map(|()| room.sell(&Run::honest()));
-        answers.iter().for_each(|&answer| room.challenge(WATCHER, answer));
-        let delivery_ms = room.account(SERVER).owed_work.ms() - 5 * SERVER_MS;
-        given_ms(&room, SERVER, answers[4]) - SLOW.allowance_ms - delivery_ms
-    };
-    assert_eq!([1, 2, 4].map(given), [6, 4, 3].map(|moves| moves * SERVER_MS));
+    for floors in [1, 2, 4, 1000] {
+        let (room, answers) = besieged(floors);
+        let delivery_us = room.account(SERVER).owed_work.0 / 5 - SERVER_MS * 1000;
+        let computing_us = SERVER_MS * 1000 / floors;
+        // Each is delivered while the next is computed, and the schedule runs a hundredth slow.
+        let each_us = (computing_us.max(delivery_us) * 100).div_ceil(99);
+        let all_ms = (5 * each_us + computing_us.min(delivery_us)).div_ceil(1000);
+        let margin_ms = (2 * SERVER_MS * 1000 - computing_us).div_ceil(1000);
+        let given_ms = given_ms(&room, SERVER, answers[4]) - SLOW.allowance_ms;
+        assert_eq!(given_ms, all_ms + margin_ms, "at {floors}");
+    }
+}
+
+#[test]
+fn moves_that_a_server_has_sat_on_buy_it_no_time_for_the_next() {
+    let (mut room, answers) = besieged(1);
+    let given_at_first_ms = given_ms(&room, SERVER, answers[0]);
+    room.wait(6 * SERVER_MS);
+    let late = room.sell(&Run::honest());
+    room.challenge(WATCHER, late);
+    assert_eq!(room.account(SERVER).owed_moves, 6);
+    assert!(given_ms(&room, SERVER, late) <= given_at_first_ms + SERVER_MS.div_ceil(99));
 }
 
 #[test]
