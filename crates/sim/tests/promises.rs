@@ -62,6 +62,12 @@ fn slow_and_poor_parties_keep_their_deadlines_and_their_bonds_against_a_schemer(
 }
 
 #[test]
+fn parties_at_exactly_their_speed_outlast_a_siege_and_a_whole_allowance_of_outages() {
+    let events = ["crashes", "disks wiped", "final answers", "overturned by a step", "pauses"];
+    assert_holds_through(&conduct(Kind::Siege, 16, cores()), &events);
+}
+
+#[test]
 fn log_time_goes_on_under_floods_and_hand_overs() {
     let events = ["batches sent elsewhere", "floods", "hand-overs", "rogue streams"];
     assert_holds_through(&conduct(Kind::Overload, 8, cores()), &events);
@@ -91,6 +97,7 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Deadlines, 2000),
         (Kind::Overload, 500),
         (Kind::Standby, 2000),
+        (Kind::Siege, 2000),
     ] {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);
     }

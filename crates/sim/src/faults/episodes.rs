@@ -47,6 +47,8 @@ const OUTAGES: [Episode; 7] = [
 pub struct Nemesis {
     luck: Luck,
     episodes: Vec<Episode>,
+    /// Faults that were fixed at the start.
+    planned: Vec<Spell>,
     /// The most between two episodes.
     gap_ms: u64,
     next_ms: u64,
@@ -57,6 +59,7 @@ impl Nemesis {
     pub fn new(scenario: &Scenario, now_ms: u64) -> Self {
         let luck = Luck::new(scenario.seed, "faults");
         let (episodes, gaps_ms) = match scenario.kind {
+            Kind::Siege => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Faults => (&EPISODES[..], [1500, 3000, 6000]),
             Kind::Standby if scenario.party_machine.is_none() => {
                 (&EPISODES[..], [3000, 6000, 12_000])
@@ -68,7 +71,14 @@ impl Nemesis {
         };
         let (episodes, gap_ms) = (luck.some_of(episodes), luck.choose(&gaps_ms));
         let next_ms = now_ms + luck.within(0..=gap_ms);
-        Self { luck, episodes, gap_ms, next_ms, last_ms: now_ms + scenario.trouble_ms }
+        let mut script = Script { luck: &luck, replicas: Node::REPLICAS, now_ms, spells: vec![] };
+        if scenario.kind == Kind::Siege {
+            Node::HONEST_PLAYERS
+                .into_iter()
+                .for_each(|party| script.use_allowance(party, scenario));
+        }
+        let planned = script.spells;
+        Self { luck, episodes, planned, gap_ms, next_ms, last_ms: now_ms + scenario.trouble_ms }
     }
 
     pub fn is_done(&self) -> bool {
@@ -78,7 +88,7 @@ impl Nemesis {
     /// The faults of the episode that begins now, if one does.
     pub fn poll(&mut self, now_ms: u64, leader: Option<Node>) -> Vec<Spell> {
         if self.is_done() || now_ms < self.next_ms {
-            return vec![];
+            return std::mem::take(&mut self.planned);
         }
         let (luck, mut replicas) = (&self.luck, Node::REPLICAS);
         self.next_ms += luck.within(0..=self.gap_ms);
@@ -86,7 +96,8 @@ impl Nemesis {
         if !luck.one_in(3) {
             replicas.sort_by_key(|&replica| Some(replica) != leader);
         }
-        let mut script = Script { luck, replicas, now_ms, spells: vec![] };
+        let mut script =
+            Script { luck, replicas, now_ms, spells: std::mem::take(&mut self.planned) };
         luck.choose(&self.episodes)(&mut script);
         script.spells
     }
@@ -190,14 +201,33 @@ impl Script<'_> {
 
     fn trouble_a_party(&mut self) {
         let party = if self.luck.one_in(8) { Node::CHEATER } else { self.luck.choose(&HONEST) };
+        let fault = self.outage(party);
+        self.add(0, self.duration_ms(), fault);
+    }
+
+    /// Up to three outages, which come to the whole allowance but for what the ticks may add to each.
+    fn use_allowance(&mut self, party: Node, scenario: &Scenario) {
+        let settings = scenario.genesis.settings;
+        let outages = self.luck.within(1..=3);
+        let mut left_ms = settings.allowance_ms - outages * (settings.max_tick_ms / 2);
+        let mut at_ms = 0;
+        for later in (0..outages).rev() {
+            at_ms += self.luck.within(0..=scenario.trouble_ms / outages);
+            let for_ms = if later == 0 { left_ms } else { self.luck.within(0..=left_ms) };
+            self.add(at_ms, for_ms, self.outage(party));
+            at_ms += for_ms;
+            left_ms -= for_ms;
+        }
+    }
+
+    fn outage(&self, party: Node) -> Fault {
         let others = Node::all().filter(|&other| other != party).collect();
-        let fault = match self.luck.within(0..=3) {
+        match self.luck.within(0..=3) {
             0 => Fault::Pause(party),
             1 => self.cut(vec![party], others),
             2 => self.crash(party, Loss::Unflushed),
             _ => self.crash(party, Loss::Everything),
-        };
-        self.add(0, self.duration_ms(), fault);
+        }
     }
 
     fn skew_clocks(&mut self) {

@@ -21,6 +21,8 @@ const SLOW_FLOOR: FloorSpeed = FloorSpeed {
     move_ns: 20_000_000,
 };
 
+const LONGEST_DECOY: Lengths = Lengths { prompt: DECOY_TOKENS as u32 - 1, output: 1 };
+
 /// What a run puts under strain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -32,6 +34,9 @@ pub enum Kind {
     Overload,
     /// The servers name a standby. Either it is honest and the honest server is lost, or it lies.
     Standby,
+    /// Honest parties have exactly their declared speed and no cache, a mob challenges every answer,
+    /// and each of them is down or cut off for the whole of its allowance.
+    Siege,
 }
 
 /// What the servers' standby is like.
@@ -62,14 +67,16 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 4] = [Self::Faults, Self::Deadlines, Self::Overload, Self::Standby];
+    const ALL: [Self; 5] =
+        [Self::Faults, Self::Deadlines, Self::Overload, Self::Standby, Self::Siege];
 
     /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
     pub fn of(seed: u64) -> Self {
-        match seed % 8 {
-            2 => Self::Standby,
-            3 | 5 => Self::Deadlines,
-            7 => Self::Overload,
+        match seed % 16 {
+            2 | 10 => Self::Standby,
+            3 | 5 | 11 => Self::Deadlines,
+            7 | 15 => Self::Overload,
+            13 => Self::Siege,
             _ => Self::Faults,
         }
     }
@@ -86,25 +93,20 @@ impl FromStr for Kind {
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
-        kind.ok_or("the kinds are faults, deadlines, overload and standby")
+        kind.ok_or("the kinds are faults, deadlines, overload, standby and siege")
     }
 }
 
 impl Scenario {
     pub(super) fn tighten_deadlines(&mut self, luck: &Luck) {
-        self.manifest.floor = SLOW_FLOOR;
-        // Deadlines allow for a batch at the end of the context, which must not be time to spare.
-        self.manifest.context = DECOY_TOKENS as u32;
+        self.slow_the_model();
         self.party_machine = Some(PartyMachine {
             cores: NonZeroUsize::MIN.saturating_add(luck.choose(&[0, 0, 0, 1, 3])),
             percent: luck.choose(&[100, 100, 100, 90, 50]),
             cache_bytes: luck.choose(&[0, 0, 0, 1 << 30]),
             declares: false,
         });
-        self.step_ms = 20;
         let settings = &mut self.genesis.settings;
-        settings.arity = settings.arity.max(32);
-        settings.max_tick_ms = 200;
         // With nothing to be cut off by, a party needs no allowance, and has none to hide a mistake.
         self.has_outages = luck.one_in(3);
         if !self.has_outages {
@@ -119,14 +121,9 @@ impl Scenario {
         self.attack = Some(Attack::Scheme(scheme));
         self.make_room_for_attackers(3, luck);
         self.errands.truncate(luck.within(1..=8) as usize);
-        let tariff = self.tariff();
-        for errand in self.errands.iter_mut() {
-            errand.purchase.servers.iter_mut().for_each(|listing| listing.tariff = tariff);
-            let tokens = luck.within(1..=DECOY_TOKENS - 5);
-            errand.purchase.prompt.resize(tokens as usize, 0);
-        }
+        self.lengthen_prompts(luck);
 
-        let dearest = self.wager(Lengths { prompt: DECOY_TOKENS as u32 - 1, output: 1 });
+        let dearest = self.wager(LONGEST_DECOY);
         if !luck.one_in(3) {
             self.watcher_stake = dearest.times(luck.within(1..=6)) + Credits(luck.within(0..=999));
             let spare = luck.choose(&[Credits::ZERO, Credits::ZERO, dearest.percent(50)]);
@@ -135,6 +132,41 @@ impl Scenario {
         let luck = Luck::new(self.seed, "speeds");
         if luck.one_in(2) {
             self.declare_speeds(&luck);
+        }
+    }
+
+    pub(super) fn lay_siege(&mut self, luck: &Luck) {
+        self.slow_the_model();
+        self.lengthen_prompts(luck);
+        self.declare_speeds(luck);
+        self.party_machine = self.party_machine.map(|it| PartyMachine { percent: 100, ..it });
+        self.plays = vec![luck.choose(&[Play::Prompt, Play::Scatter, Play::Scatter])];
+        self.log_retention_bytes = tollgate_judge::Config::LOG_RETENTION_BYTES;
+        let settings = &mut self.genesis.settings;
+        settings.response_window_ms = 2000;
+        settings.horizon_ms = 10_000;
+        // A watcher has the time to check every answer on one core.
+        let check_ms = SLOW_FLOOR.work(Side::Challenger, LONGEST_DECOY, 0).ms();
+        settings.challenge_window_ms += check_ms * self.errands.len() as u64;
+        self.trouble_ms += luck.choose(&[0, 10_000, 30_000]);
+    }
+
+    fn slow_the_model(&mut self) {
+        self.manifest.floor = SLOW_FLOOR;
+        // Deadlines allow for a batch at the end of the context, which must not be time to spare.
+        self.manifest.context = DECOY_TOKENS as u32;
+        self.step_ms = 20;
+        let settings = &mut self.genesis.settings;
+        settings.arity = settings.arity.max(32);
+        settings.max_tick_ms = 200;
+    }
+
+    fn lengthen_prompts(&mut self, luck: &Luck) {
+        let tariff = self.tariff();
+        for errand in self.errands.iter_mut() {
+            errand.purchase.servers.iter_mut().for_each(|listing| listing.tariff = tariff);
+            let tokens = luck.within(1..=DECOY_TOKENS - 5);
+            errand.purchase.prompt.resize(tokens as usize, 0);
         }
     }
 

@@ -132,6 +132,7 @@ impl Scenario {
             Kind::Faults => {}
             Kind::Deadlines => scenario.tighten_deadlines(&luck),
             Kind::Overload => scenario.overload_the_judge(&luck),
+            Kind::Siege => scenario.lay_siege(&luck),
             Kind::Standby => scenario.name_a_standby(&luck),
         }
         scenario
@@ -210,6 +211,13 @@ impl Scenario {
         let moves = 2 * (u64::from(self.course().round_bound(LONGEST)) + 1);
         let games_ms = moves * (RESPONSE_WINDOW_MS + 1000) + 2 * ALLOWANCE_MS;
         let settling_ms = 70_000 + self.genesis.settings.challenge_window_ms + games_ms;
+        if self.kind == Kind::Siege {
+            // Each move may wait for one of every member of the mob, on every answer.
+            let lengths = Lengths { prompt: self.manifest.context - 1, output: 1 };
+            let games = (self.errands.len() * self.identities(Node::MOB).len()) as u64;
+            return settling_ms
+                + moves * games * self.manifest.worst_move(Side::Server, lengths).ms();
+        }
         let Some(Attack::Scheme(scheme)) = &self.attack else { return settling_ms };
         // Each move may wait for one on every other answer, and the last lie comes after them all.
         let work_ms = |lengths| self.manifest.floor.work(Side::Challenger, lengths, 0).ms();
