@@ -44,8 +44,6 @@ pub(crate) struct Clock {
     pub owed_moves: u64,
     backlog: Backlog,
     schedule: Schedule,
-    /// The time for the warm moves that are owed, which go before all others.
-    warm_us: u64,
     pub speed: Speed,
     pub speed_version: u64,
     /// Every late move is taken from this, so it is also the least that any of its answers has.
@@ -86,8 +84,6 @@ pub(crate) struct Slack {
 pub(crate) struct Debt {
     pub deadline: LogTime,
     pub effort: Effort,
-    /// The time for it, if it is warm.
-    pub warm_us: u64,
 }
 
 impl Allowance {
@@ -152,7 +148,7 @@ impl Clock {
         let deadline = now
             .after(self.backlog.time_ms(settings, self.speed, stretch))
             .after(allowance.left_ms(settings, now));
-        Debt { deadline, effort, warm_us: 0 }
+        Debt { deadline, effort }
     }
 
     /// A server comes to [`owe`](Self::owe) a move on the answer that has this `slack`.
@@ -172,29 +168,6 @@ impl Clock {
         let done_at = self.schedule.done_at(allowance.left_ms(settings, now), lag);
         let scheduled = done_at.after(self.backlog.margin_ms(settings, self.speed, stretch));
         Debt { deadline: debt.deadline.min(scheduled), ..debt }
-    }
-
-    /// A server comes to owe a *warm* move: one whose pick came so soon after the dissection that the
-    /// trace is still in hand. It waits only for other warm moves, and for one `replay` after a crash.
-    /// The cold moves that it goes before have counted it, as part of the move that made the trace.
-    pub fn owe_warm(
-        &mut self,
-        settings: &Settings,
-        now: LogTime,
-        effort: Effort,
-        stretch: Work,
-        replay: Work,
-        slack: Slack,
-    ) -> Debt {
-        let warm_us = self.speed.time_for(effort.computing).max(effort.delivery).0;
-        self.owed_moves += 1;
-        self.warm_us += warm_us;
-        let time = Work(stretch.0 + self.warm_us + effort.total().0 + replay.0);
-        let deadline = now
-            .after(settings.response_window_ms)
-            .after(time.ms())
-            .after(slack.allowance.left_ms(settings, now));
-        Debt { deadline, effort: Effort { computing: Work(0), delivery: Work(0) }, warm_us }
     }
 
     /// A dissection that was due at `deadline` has come, on the answer that has this `slack`.
@@ -221,8 +194,7 @@ impl Clock {
     }
 
     /// The move is no longer needed.
-    pub fn waive(&mut self, Debt { effort, warm_us, .. }: Debt) {
-        self.warm_us -= warm_us;
+    pub fn waive(&mut self, Debt { effort, .. }: Debt) {
         let is_owed = self.owed_moves > 0 && effort.computing <= self.backlog.largest;
         assert!(is_owed, "only what is owed is waived");
         self.owed_moves -= 1;

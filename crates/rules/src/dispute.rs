@@ -24,8 +24,6 @@ pub(crate) struct Dispute {
     pub answer: Answer,
     /// The server's, for this answer alone.
     pub slack: Slack,
-    /// The last spot that was dissected, and until when a pick there gets a warm move.
-    pub in_hand: Option<(SpotNo, LogTime)>,
     pub cover: Cover,
     pub spots: Roll<Spot>,
     /// Lost games stay, so that a replayed challenge cannot start one again.
@@ -145,7 +143,6 @@ impl Dispute {
     pub fn new(answer: Answer) -> Self {
         Self {
             slack: Slack::default(),
-            in_hand: None,
             cover: Cover::Unused,
             spots: Roll::new(answer.no),
             games: Roll::new(answer.no),
@@ -232,11 +229,7 @@ impl Dispute {
 
     /// The move that a challenger's clock is running for.
     pub fn debt(&self, game: Game) -> Option<Debt> {
-        game.deadline().map(|deadline| Debt {
-            deadline,
-            effort: self[game.spot].effort,
-            warm_us: 0,
-        })
+        game.deadline().map(|deadline| Debt { deadline, effort: self[game.spot].effort })
     }
 
     /// The sequence number of the move that a game owes, whether or not its clock has been started.

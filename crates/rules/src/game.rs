@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, By, Done, Event, Fund, Interval, LogTime, NodeIndex, Refusal, Root, SequenceNo, Side,
-    Status, StepIndex, Work,
+    AnswerNo, By, Done, Event, Fund, Interval, NodeIndex, Refusal, Root, SequenceNo, Side, Status,
+    StepIndex,
 };
 use tollgate_vm::{entry_root, halted_root};
 
@@ -162,8 +162,6 @@ impl Court {
         clock.spend_slack(&self.genesis.settings, self.head.now, debt.deadline, &mut dispute.slack);
         let sequence = self.next_sequence();
         dispute[spot].state = SpotState::Dissected;
-        dispute.in_hand =
-            Some((spot, self.head.now.after(self.genesis.settings.response_window_ms / 10)));
         dispute[spot].sequence = sequence;
         // Or a server's duties would be looked for on every page where it has ever had one.
         dispute.spots.tighten(spot.0);
@@ -279,11 +277,6 @@ impl Court {
         (agreed, disputed): (Root, Root),
     ) -> SpotNo {
         let sequence = interval.lone_step().map_or_else(|| self.next_sequence(), |_| SequenceNo(0));
-        let is_prompt = |&mut (spot, until): &mut (SpotNo, LogTime)| {
-            pick.is_some_and(|it| it.0 == spot) && self.head.now <= until
-        };
-        let is_warm = dispute.in_hand.take_if(is_prompt).is_some();
-
         let (no, answer) = (SpotNo(dispute.spots.len()), &dispute.answer);
         let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
         let [dissection, effort] = [Side::Server, Side::Challenger]
@@ -292,21 +285,14 @@ impl Court {
             SpotState::Unproven
         } else {
             let stretch = self.stretch(answer.model);
-            let replay = manifest.floor.work(Side::Server, answer.lengths, 0);
-            let replay = Work(replay.0 - manifest.floor.move_ns / 1000);
-            let position = manifest.floor.decode_ns / 1000;
-            let warm = |cold: Work| Work(cold.0 - replay.0 + position);
-            let rounds = u64::from(self.course(answer.model).round_bound(answer.lengths));
-            let later = rounds * warm(manifest.worst_move(Side::Server, answer.lengths)).0;
-            let (now, server) = (self.head.now, &mut self.ledger[answer.server]);
-            let debt = if is_warm {
-                let effort = Effort { computing: warm(dissection.computing), ..dissection };
-                server.clock.owe_warm(settings, now, effort, stretch, replay, dispute.slack)
-            } else {
-                let effort =
-                    Effort { computing: Work(dissection.computing.0 + later), ..dissection };
-                server.clock.owe_dissection(settings, now, effort, stretch, dispute.slack)
-            };
+            let server = &mut self.ledger[answer.server];
+            let debt = server.clock.owe_dissection(
+                settings,
+                self.head.now,
+                dissection,
+                stretch,
+                dispute.slack,
+            );
             let (answer, server, deadline) = (answer.no, server.key, debt.deadline);
             let standby_at = dispute.standby_at(settings, self.head.now);
             self.events.push(Event::Demanded {
