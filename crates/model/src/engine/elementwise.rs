@@ -5,7 +5,7 @@
 use crate::kernels::ColumnPair;
 use crate::spec::fixed::{self, ACTIVATION_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS};
 use crate::spec::layout::PANEL_ROWS;
-use crate::spec::shape::Shape;
+use crate::spec::shape::{MAX_COLUMNS, MAX_CONTEXT, Shape};
 use crate::spec::tables::Tables;
 use crate::weights::{Matrix, Weights};
 
@@ -14,6 +14,29 @@ use crate::weights::{Matrix, Weights};
 pub enum Effect {
     Replace,
     Add,
+}
+
+/// The sum of up to 2^16 numbers, which is as many as a vector or a context has. It is kept as the sums
+/// of their halves, since one 64-bit sum would halve the lanes of the whole loop that it is in.
+#[derive(Default)]
+struct Total {
+    low: u32,
+    high: u32,
+}
+
+const _: () = assert!(MAX_COLUMNS <= 1 << 16 && MAX_CONTEXT <= 1 << 16);
+
+impl Total {
+    #[inline(always)]
+    fn add(&mut self, number: u32) {
+        self.low = self.low.wrapping_add(number & 0xffff);
+        self.high = self.high.wrapping_add(number >> 16);
+    }
+
+    #[inline(always)]
+    fn get(self) -> u64 {
+        (u64::from(self.high) << 16) + u64::from(self.low)
+    }
 }
 
 #[inline(always)]
@@ -35,12 +58,12 @@ pub fn embed(embedding: Matrix, row: usize, residual: &mut [i32]) {
 /// Narrows `activations` into `input`, and returns the shift.
 #[inline(always)]
 pub fn narrow(activations: &[i32], input: &mut [i16]) -> u32 {
-    let (mut largest, mut sum) = (0, 0_u64);
+    let (mut largest, mut sum) = (0, Total::default());
     for value in activations {
         largest = value.unsigned_abs().max(largest);
-        sum = sum.wrapping_add(value.unsigned_abs().into());
+        sum.add(value.unsigned_abs());
     }
-    let shift = fixed::narrowing_shift(largest, sum);
+    let shift = fixed::narrowing_shift(largest, sum.get());
     for (input, &value) in input.iter_mut().zip(activations) {
         *input = fixed::narrow(value, shift);
     }
@@ -140,14 +163,14 @@ pub fn softmax(tables: &Tables, scores: &mut [i32], visible: usize, weights: &mu
     let first = scores[0];
     scores[visible..].fill(first);
     let best = scores.iter().fold(i32::MIN, |best, &score| best.max(score));
-    let mut sum = 0_u64;
-    // An open range would check each step for overflow, and the loop would not be vectorised.
-    for (position, score) in (0..scores.len() as u32).zip(scores.iter_mut()) {
-        let weight = fixed::attention_weight(tables, *score, best);
-        *score = weight & -i32::from(position < visible as u32);
-        sum = sum.wrapping_add((*score as u32).into());
+    // The distance from the best wraps, so this is as far behind as can be, and weighs nothing.
+    scores[visible..].fill(best.wrapping_add(1));
+    let mut sum = Total::default();
+    for score in scores.iter_mut() {
+        *score = fixed::attention_weight(tables, *score, best);
+        sum.add(*score as u32);
     }
-    let (shift, mut sum) = (fixed::attention_shift(sum), 0_u32);
+    let (shift, mut sum) = (fixed::attention_shift(sum.get()), 0_u32);
     for (weight, &wide) in weights.iter_mut().zip(&*scores) {
         *weight = fixed::narrow(wide, shift);
         sum = sum.wrapping_add(*weight as u32);

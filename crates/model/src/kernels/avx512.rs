@@ -119,4 +119,9 @@ impl Register for __m512i {
     unsafe fn prefetch(line: *const i8) {
         _mm_prefetch::<_MM_HINT_T0>(line);
     }
+
+    #[inline(always)]
+    unsafe fn prefetch_far(line: *const i8) {
+        _mm_prefetch::<_MM_HINT_T1>(line);
+    }
 }

@@ -175,6 +175,17 @@ impl Isa {
         }
     }
 
+    /// The queries that should share one reading of a head's keys and values.
+    pub fn queries_together(self, head_size: usize) -> usize {
+        /// Whole tiles for every width of register.
+        const IN_REGISTERS: usize = 12;
+        match (self, head_size) {
+            #[cfg(all(target_arch = "x86_64", target_os = "linux"))]
+            (Self::Amx(_), amx::MIN_HEAD_SIZE..) => amx::QUERIES_TOGETHER,
+            _ => IN_REGISTERS,
+        }
+    }
+
     /// Multiplies consecutive `panels` by each of `vectors`. `sums` gets one vector's sums after
     /// another's, [`PANEL_ROWS`] for each panel.
     pub fn multiply<W: Element>(

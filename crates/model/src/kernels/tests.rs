@@ -29,6 +29,14 @@ pub fn check<W: Element>(weights: &[W], vectors: Vectors) {
     }
 }
 
+/// On an emulated processor, a mistake in detection would leave kernels untested without a word.
+#[test]
+fn the_best_kernels_are_those_that_the_processor_is_known_to_have() {
+    if let Ok(known) = std::env::var("TOLLGATE_TEST_BEST_KERNELS") {
+        assert_eq!(Kernels::best().to_string(), known);
+    }
+}
+
 /// The largest sums of either sign pass 32 bits in each half of a number, as well as in the whole.
 #[test]
 fn every_kernel_wraps_over_the_longest_rows() {
@@ -43,7 +51,7 @@ proptest! {
     fn every_kernel_gives_the_low_bits_of_the_exact_product(
         seed: u64, panels in 1_usize..6, gap in 0_usize..3,
         steps in prop_oneof![4 => 1_usize..20, 1 => 60_usize..200],
-        count in prop_oneof![1 => Just(1), 4 => 2_usize..40],
+        count in prop_oneof![1 => Just(1), 4 => 2_usize..70],
     ) {
         let (columns, stride) = (steps * COLUMN_STEP, steps * COLUMN_STEP + gap);
         let values: Vec<_> = hostile(seed, count * stride - gap).collect();

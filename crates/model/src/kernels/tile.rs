@@ -9,7 +9,8 @@ use crate::spec::layout::PANEL_ROWS;
 /// How far ahead of a tile its panel is fetched. The processor's own prefetcher stops at each page.
 const PREFETCH_BYTES: usize = 4096;
 
-/// The same for a single vector. It keeps every line that a core can have in flight busy anyway.
+/// The same for a single vector, which keeps all the lines that the first-level cache can have in flight
+/// busy anyway. The second level can have more, and is asked for the farther ones.
 const LONE_PREFETCH_BYTES: usize = 1024;
 
 /// The pairs of columns in one turn of the innermost loop.
@@ -35,6 +36,9 @@ pub trait Register: Copy {
     unsafe fn store(self, sums: *mut i32);
     /// Starts to fetch a line into the first-level cache. Any address will do.
     unsafe fn prefetch(line: *const i8);
+    /// The same for the second-level cache, where that has been found to pay.
+    #[inline(always)]
+    unsafe fn prefetch_far(_: *const i8) {}
 }
 
 /// One panel and `count` vectors, all within the bounds of a [`Checked`].
@@ -188,7 +192,11 @@ impl<W: Element> Tile<W> {
             let columns = self.panel.add(pair).cast::<W>().add(2 * row);
             let ahead = if COUNT == 1 { LONE_PREFETCH_BYTES } else { PREFETCH_BYTES };
             for line in 0..(2 * ACROSS * R::LANES * size_of::<W>()).div_ceil(LINE_BYTES) {
-                R::prefetch(columns.cast::<i8>().wrapping_add(ahead + line * LINE_BYTES));
+                let line = columns.cast::<i8>().wrapping_add(line * LINE_BYTES);
+                if COUNT == 1 {
+                    R::prefetch_far(line.wrapping_add(PREFETCH_BYTES));
+                }
+                R::prefetch(line.wrapping_add(ahead));
             }
             let mut weights = [R::splat(0); ACROSS];
             for register in 0..ACROSS {

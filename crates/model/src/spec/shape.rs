@@ -14,7 +14,7 @@ pub const MAX_CONTEXT: usize = 1 << 15;
 pub const MAX_VOCABULARY: usize = 1 << 18;
 
 /// The longest vector that a matrix may multiply.
-const MAX_COLUMNS: usize = 1 << 16;
+pub(crate) const MAX_COLUMNS: usize = 1 << 16;
 
 const MAX_LAYERS: usize = 256;
 

@@ -6,11 +6,12 @@ use proptest::prelude::*;
 use tollgate_merkle::root_of;
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
-use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch};
+use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch, Shape};
 use tollgate_vm::{NodeIndex, Sampling};
 
 use crate::cases::{
-    self, boundary, by_reference, finished, hostile_bytes, prompt, recipes, rows, samplings, task,
+    self, Recipe, boundary, by_reference, finished, hostile_bytes, prompt, recipes, rows,
+    samplings, task,
 };
 
 proptest! {
@@ -69,6 +70,23 @@ proptest! {
                 prop_assert!(run.output() == memory.output && rows(&engine, run) == memory.cache, "{kernels}");
                 prop_assert_eq!(engine.commit(run).cache_root, cache_root(&model, memory));
             }
+        }
+    }
+}
+
+/// The random shapes are too small for a product to be cut into slabs, bands and blocks.
+#[test]
+fn wide_hostile_models_agree_with_the_reference_in_large_batches() {
+    let (width, hidden, heads, kv_heads, head_size) = (600, 70, 2, 1, 96);
+    let shape = Shape { width, hidden, heads, kv_heads, head_size, ..Shape::TINY };
+    for (seed, hostile) in [(0, false), (1, true)] {
+        let (model, tokens) = (Recipe { shape, seed, hostile }.model(), prompt(seed, 290, 256));
+        let task = task(&tokens, Sampling::GREEDY, 2);
+        let memory = by_reference(&model, &task, &tokens);
+        for (kernels, threads) in Kernels::available().flat_map(|set| [(set, 1), (set, 3)]) {
+            let engine = Engine::new(model.clone(), kernels, threads);
+            let root = engine.commit(&finished(&engine, &task, &tokens)).cache_root;
+            assert_eq!(root, cache_root(&model, &memory), "{kernels} on {threads} threads");
         }
     }
 }

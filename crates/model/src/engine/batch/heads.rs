@@ -9,9 +9,6 @@ use crate::kernels::vectorised;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 
-/// The queries that share one reading of a head's keys and values: a full tile of the kernels.
-const QUERIES_TOGETHER: usize = 12;
-
 impl Batch<'_, '_> {
     pub(super) fn rotate_and_attend(&mut self, layer: usize) {
         let is_one_each = self.slots.iter().map(|slot| slot.run).eq(0..self.caches.len());
@@ -40,10 +37,24 @@ impl Batch<'_, '_> {
                 elementwise::rotate_keys_and_narrow_values(rotations, keys, values, cached);
             });
         });
-        vectorised!(isa, {
-            for (index, slot) in self.slots.iter().enumerate() {
-                self.caches[slot.run].write(layer, slot.position, cached.row(index));
-            }
+        self.write_caches(layer);
+    }
+
+    /// A piece of work is one key head of one run.
+    fn write_caches(&mut self, layer: usize) {
+        let (isa, shape, slots) = (self.isa, self.weights.shape(), self.slots);
+        let (cached, size) = (&self.grids.cached, shape.padded_head());
+        let heads = self.caches.iter_mut().enumerate().flat_map(|(run, cache)| {
+            let heads = &mut cache.heads_mut()[layer * shape.kv_heads..][..shape.kv_heads];
+            heads.iter_mut().enumerate().map(move |(number, head)| (run, number, head))
+        });
+        self.pass.for_each(slots.len() * cached.width(), heads, |(run, number, head)| {
+            vectorised!(isa, {
+                for (index, slot) in slots.iter().enumerate().filter(|(_, slot)| slot.run == run) {
+                    let key = &cached.row(index)[number * size..];
+                    head.write(slot.position, key, &key[shape.kv_width()..]);
+                }
+            });
         });
     }
 
@@ -51,7 +62,8 @@ impl Batch<'_, '_> {
     pub(super) fn attend(&mut self, layer: usize) {
         let (isa, shape, slots) = (self.isa, self.weights.shape(), &self.slots[..self.live]);
         let Grids { query, product, .. } = &mut self.grids;
-        let bands = neighbours(slots, (QUERIES_TOGETHER / shape.group()).max(1));
+        let together = isa.queries_together(shape.padded_head());
+        let bands = neighbours(slots, (together / shape.group()).max(1));
         let mut blocks = product.blocks(bands, 0..shape.query_width(), shape.group_width());
         // One head's blocks in a row find its keys and values still in the cache.
         blocks.sort_by_key(|block| (slots[block.rows.start].run, block.columns.start));

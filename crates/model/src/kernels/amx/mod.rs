@@ -2,7 +2,7 @@
 //!
 //! Tiles multiply only bytes. So each vector is split into two **planes**, its unsigned low bytes
 //! and its signed high bytes, and the product is `low + 256 * high`. Tile sums wrap as ours do, so
-//! that identity holds in all 32 bits, whatever the numbers.
+//! that identity holds in all 32 bits, whatever the numbers. Cached keys and values are split too.
 //!
 //! The columns are taken a **slab** at a time. A slab's planes stay in the second-level cache while
 //! every panel meets them, and a panel's part stays in the first while it meets every vector.
@@ -19,17 +19,26 @@ use std::ops::Range;
 
 use bytemuck::Zeroable;
 
-use self::operands::STEP_COLUMNS;
-use self::tiles::{Permission, TILE_ROWS, Tile, Tiles};
+use self::operands::{STEP_COLUMNS, is_wide, strip_rows};
+use self::tiles::{Permission, Row, TILE_ROWS, Tile, Tiles};
 use super::avx512::Avx512;
-use super::{Blocking, Checked, ColumnPair, Element};
+use super::{Blocking, Checked, Element};
 use crate::spec::layout::PANEL_ROWS;
 
 /// The vectors are split once for all of a block's panels, and a panel regrouped once for all its vectors.
 pub const BLOCKING: Blocking = Blocking { vectors: 256, panels: 20 };
 
 /// With fewer vectors, most of a tile would be padding, and AVX-512 is as fast.
-const MIN_VECTORS: usize = 6;
+const MIN_VECTORS: usize = 8;
+
+/// The same for keys and values, which take twice the multiplications and a dearer regrouping.
+const MIN_QUERIES: usize = 32;
+
+/// The queries that attend together. More would push their scores out of the second-level cache.
+pub const QUERIES_TOGETHER: usize = 3 * TILE_ROWS;
+
+/// A head that does not fill a step is quicker without tiles.
+pub const MIN_HEAD_SIZE: usize = STEP_COLUMNS;
 
 /// The most steps in a slab. A panel's part of it takes 18 of the first-level cache's 48 KiB.
 const SLAB_STEPS: usize = 9;
@@ -47,7 +56,7 @@ pub struct Amx {
 struct Buffers {
     /// For each group of vectors, both planes of each step of the slab.
     planes: Vec<[Tile; 2]>,
-    /// For each step of the slab, both halves of one panel.
+    /// For each step of the slab, both tiles of one strip.
     weights: Vec<[Tile; 2]>,
 }
 
@@ -59,11 +68,10 @@ impl Amx {
 
     pub(super) fn multiply<W: Element>(self, product: Checked<W>) {
         thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
-        if size_of::<W>() > 1 || product.vectors.count < MIN_VECTORS || product.sums.is_empty() {
+        let least = if is_wide::<W>() { MIN_QUERIES } else { MIN_VECTORS };
+        if product.vectors.count < least || product.sums.is_empty() {
             return self.avx512.multiply(product);
         }
-        let Checked { panels, vectors, sums } = product;
-        let product = Checked { panels: bytemuck::cast_slice(panels), vectors, sums };
         let mut buffers = BUFFERS.take();
         // SAFETY: `self` proves the features, and `multiply` configures no tiles.
         unsafe { self.permission.with_tiles(|tiles| multiply(tiles, product, &mut buffers)) };
@@ -72,41 +80,46 @@ impl Amx {
 }
 
 #[target_feature(enable = "avx512f,avx512bw,avx512vbmi")]
-fn multiply(tiles: &mut Tiles, product: Checked<i8>, Buffers { planes, weights }: &mut Buffers) {
+fn multiply<W: Element>(tiles: &mut Tiles, product: Checked<W>, buffers: &mut Buffers) {
     let Checked { panels, vectors, sums } = product;
     let (pairs, steps) = (vectors.columns / 2, vectors.columns.div_ceil(STEP_COLUMNS));
     let slab_columns = steps.div_ceil(steps.div_ceil(SLAB_STEPS)) * STEP_COLUMNS;
-    let mut pending = Pending::new(sums.as_chunks_mut().0, vectors.count);
+    let groups = vectors.count.div_ceil(TILE_ROWS);
+    let mut pending = Pending::new(sums, vectors.count);
 
     for start in (0..vectors.columns).step_by(slab_columns) {
         let slab = start..vectors.columns.min(start + slab_columns);
-        let (steps, groups) =
-            (slab.len().div_ceil(STEP_COLUMNS), vectors.count.div_ceil(TILE_ROWS));
-        let (planes, weights) = (room(planes, groups * steps), room(weights, steps));
+        let steps = slab.len().div_ceil(STEP_COLUMNS);
+        let planes = room(&mut buffers.planes, groups * steps);
+        let weights = room(&mut buffers.weights, steps);
         operands::split(vectors, slab.clone(), planes);
+        // Each step does its share of fetching the next panel, and of finishing the last sums.
+        let (lines, rows) = ((STEP_COLUMNS / 2).div_ceil(groups), TILE_ROWS.div_ceil(steps));
 
         for (index, panel) in panels.chunks_exact(pairs).enumerate() {
-            operands::regroup(&panel[slab.start / 2..slab.end / 2], weights);
-            let is_last = (index + 1) * pairs == panels.len();
-            let next = match is_last && slab.end < vectors.columns {
-                true => slab.end / 2,
-                false => (index + 1) * pairs + if is_last { 0 } else { slab.start / 2 },
+            let next = match (index + 1) * pairs {
+                next if next < panels.len() => next + slab.start / 2,
+                _ if slab.end < vectors.columns => slab.end / 2,
+                // The caller's next product is likely to start there.
+                end => end,
             };
-            let mut ahead = panels.as_ptr().wrapping_add(next);
-            let (lines, rows) = ((STEP_COLUMNS / 2).div_ceil(groups), TILE_ROWS.div_ceil(steps));
+            let mut ahead = panels.as_ptr().wrapping_add(next).cast();
 
-            for (group, planes) in planes.chunks_exact(steps).enumerate() {
-                tiles.clear_sums();
-                // The vector units and the memory would be idle while the tiles multiply.
-                for (planes, weights) in planes.iter().zip(&*weights) {
-                    tiles.add_products(planes, weights);
-                    ahead = prefetch(ahead, lines);
-                    pending.finish(rows);
+            for strip in 0..PANEL_ROWS / strip_rows::<W>() {
+                operands::regroup(&panel[slab.start / 2..slab.end / 2], strip, weights);
+                let row = index * PANEL_ROWS + strip * strip_rows::<W>();
+                for (group, planes) in planes.chunks_exact(steps).enumerate() {
+                    tiles.clear_sums();
+                    for (planes, weights) in planes.iter().zip(&*weights) {
+                        tiles.add_products(planes, weights, is_wide::<W>());
+                        ahead = prefetch(ahead, lines);
+                        pending.finish::<W>(rows);
+                    }
+                    pending.replace(tiles, row, group * TILE_ROWS, start == 0);
                 }
-                pending.replace(tiles, index, group, start == 0);
             }
         }
-        pending.finish(TILE_ROWS);
+        pending.finish::<W>(TILE_ROWS);
     }
 }
 
@@ -118,14 +131,15 @@ fn room(tiles: &mut Vec<[Tile; 2]>, length: usize) -> &mut [[Tile; 2]] {
 /// Fetches so many `lines` into the second-level cache, and returns where they end.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn prefetch(from: *const ColumnPair<i8>, lines: usize) -> *const ColumnPair<i8> {
+fn prefetch(from: *const Row, lines: usize) -> *const Row {
     for line in 0..lines {
         _mm_prefetch::<_MM_HINT_T1>(from.wrapping_add(line).cast());
     }
     from.wrapping_add(lines)
 }
 
-/// The sums of one panel and one group of vectors, on their way from the tiles to the results.
+/// The sums of one strip and one group of vectors, on their way from the tiles to the results. The
+/// vector units move them while the tiles work on the next.
 struct Pending<'a> {
     sums: [Tile; 4],
     /// The rows of the tiles that have yet to go, one for each vector.
@@ -134,38 +148,42 @@ struct Pending<'a> {
     place: usize,
     /// Whether they are the first slab's, and replace what `results` holds.
     is_first: bool,
-    results: &'a mut [[i32; PANEL_ROWS]],
+    results: &'a mut [[i32; TILE_ROWS]],
+    /// The distance from one vector's results to the next's.
+    stride: usize,
     vectors: usize,
-    panels: usize,
 }
 
 impl<'a> Pending<'a> {
-    fn new(results: &'a mut [[i32; PANEL_ROWS]], vectors: usize) -> Self {
-        let (sums, panels) = (Zeroable::zeroed(), results.len() / vectors);
-        Self { sums, rows: 0..0, place: 0, is_first: true, results, vectors, panels }
+    fn new(results: &'a mut [i32], vectors: usize) -> Self {
+        let results = results.as_chunks_mut().0;
+        let (sums, stride) = (Zeroable::zeroed(), results.len() / vectors);
+        Self { sums, rows: 0..0, place: 0, is_first: true, results, stride, vectors }
     }
 
-    /// Takes the sums that `tiles` hold. The last ones must be finished.
+    /// Takes the sums that `tiles` hold, which start at this `row` of the panels and this `vector`.
     #[inline(always)]
-    fn replace(&mut self, tiles: &mut Tiles, panel: usize, group: usize, is_first: bool) {
-        assert!(self.rows.is_empty());
+    fn replace(&mut self, tiles: &mut Tiles, row: usize, vector: usize, is_first: bool) {
+        assert!(self.rows.is_empty(), "the last sums are finished");
         tiles.store_sums(&mut self.sums);
-        self.rows = 0..TILE_ROWS.min(self.vectors - group * TILE_ROWS);
-        self.place = group * TILE_ROWS * self.panels + panel;
+        self.rows = 0..TILE_ROWS.min(self.vectors - vector);
+        self.place = vector * self.stride + row / TILE_ROWS;
         self.is_first = is_first;
     }
 
     /// Moves up to so many `rows` to the results.
     #[inline]
     #[target_feature(enable = "avx512f")]
-    fn finish(&mut self, rows: usize) {
+    fn finish<W>(&mut self, rows: usize) {
         let end = self.rows.end.min(self.rows.start.wrapping_add(rows));
-        let mut place = self.place;
+        let (mut place, lines) = (self.place, strip_rows::<W>() / TILE_ROWS);
         for row in self.rows.start..end {
             let sums = self.sums.each_ref().map(|tile| &tile[row % TILE_ROWS]);
-            operands::join(sums, self.is_first, &mut self.results[place]);
-            prefetch(self.results.as_ptr().wrapping_add(place).wrapping_add(1).cast(), 2);
-            place = place.wrapping_add(self.panels);
+            let results = &mut self.results[place..];
+            operands::join::<W>(sums, self.is_first, results);
+            // The next strip's results have often been evicted since the last slab.
+            prefetch(results.as_ptr().wrapping_add(lines).cast(), lines);
+            place = place.wrapping_add(self.stride);
         }
         (self.rows.start, self.place) = (end, place);
     }

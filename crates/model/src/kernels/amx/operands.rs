@@ -1,12 +1,13 @@
 //! Moving numbers into the shape that tiles want, and their sums out of it.
 
 use std::arch::x86_64::*;
+use std::array::from_fn;
 use std::ops::Range;
 
-use bytemuck::{Pod, cast};
+use bytemuck::{Pod, bytes_of, cast};
 
 use super::tiles::{ROW_BYTES, Row, TILE_ROWS, Tile};
-use crate::kernels::{ColumnPair, Vectors};
+use crate::kernels::{ColumnPair, Element, Vectors};
 use crate::spec::layout::PANEL_ROWS;
 
 /// The columns that one multiplication of tiles takes: a **step**.
@@ -27,7 +28,7 @@ fn register<T: Pod>(numbers: &T) -> __m512i {
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw,avx512vbmi")]
 pub fn split(vectors: Vectors, columns: Range<usize>, planes: &mut [[Tile; 2]]) {
-    let bytes = |odd| register(&std::array::from_fn::<_, ROW_BYTES, _>(|i| 2 * i as u8 + odd));
+    let bytes = |odd| register(&from_fn::<_, ROW_BYTES, _>(|i| 2 * i as u8 + odd));
     let (indexes, steps) = ([bytes(0), bytes(1)], columns.len().div_ceil(STEP_COLUMNS));
     let split_step = |step: &[i16; STEP_COLUMNS], row: usize, planes: &mut [Tile; 2]| {
         let [left, right]: [__m512i; 2] = cast(*step);
@@ -53,31 +54,52 @@ pub fn split(vectors: Vectors, columns: Range<usize>, planes: &mut [[Tile; 2]]) 
     }
 }
 
-/// Regroups part of a panel from two columns at a time to four, as two tiles for each step.
+/// Whether a panel's numbers must be split into planes, as the vectors' are.
+pub const fn is_wide<W>() -> bool {
+    size_of::<W>() == 2
+}
+
+/// The rows of a panel that two tiles hold: a **strip**. Wide numbers need both for half a panel.
+pub const fn strip_rows<W>() -> usize {
+    PANEL_ROWS / size_of::<W>()
+}
+
+/// Regroups part of a `strip` from two columns at a time to four, as two tiles for each step. The
+/// rest of a short last step keeps what it held, and meets only zeros.
 ///
-/// The cheapest shuffle deals the rows out in fours: 0 to 3 go to the first tile, 4 to 7 to the
-/// second, and so on. The rest of a short last step keeps what it held, and meets only zeros.
+/// Wide numbers leave their low bytes in the first tile and their high bytes in the second. Bytes are
+/// dealt out by the cheapest shuffle: rows 0 to 3 go to the first, 4 to 7 to the second, and so on.
 #[inline]
-#[target_feature(enable = "avx512f,avx512bw")]
-pub fn regroup(pairs: &[ColumnPair<i8>], weights: &mut [[Tile; 2]]) {
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi")]
+pub fn regroup<W: Element>(pairs: &[ColumnPair<W>], strip: usize, weights: &mut [[Tile; 2]]) {
+    let byte = |i: usize| (i / 4 * 4 + i % 2 * 2 + i % 4 / 2 * ROW_BYTES) as u8;
+    let planes = [0, 1].map(|odd| register(&from_fn::<_, ROW_BYTES, _>(|i| byte(i) + odd)));
+    let strip = |pair| register(&bytes_of(pair).as_chunks::<ROW_BYTES>().0[strip]);
     for (step, [first, second]) in pairs.as_chunks::<2>().0.chunks(TILE_ROWS).zip(weights) {
         for ([left, right], (first, second)) in step.iter().zip(first.iter_mut().zip(second)) {
-            *first = cast(_mm512_unpacklo_epi16(register(left), register(right)));
-            *second = cast(_mm512_unpackhi_epi16(register(left), register(right)));
+            let (left, right) = (strip(left), strip(right));
+            [*first, *second] = cast(match is_wide::<W>() {
+                true => [0, 1].map(|plane| _mm512_permutex2var_epi8(left, planes[plane], right)),
+                false => [_mm512_unpacklo_epi16(left, right), _mm512_unpackhi_epi16(left, right)],
+            });
         }
     }
 }
 
-/// Joins one vector's sums with both planes, undoes the dealing of [`regroup`], and adds them to
-/// `results`, or to zeros if they are the first.
+/// Joins the four `sums` of one vector and one strip, which undoes the splitting and [`regroup`].
+/// Adds them to `results`, or to zeros if they are the first.
 #[inline]
 #[target_feature(enable = "avx512f")]
-pub fn join(sums: [&Row; 4], is_first: bool, results: &mut [i32; PANEL_ROWS]) {
-    let whole = |low, high| _mm512_add_epi32(register(low), _mm512_slli_epi32::<8>(register(high)));
-    let (first, second) = (whole(sums[0], sums[2]), whole(sums[1], sums[3]));
+pub fn join<W>(sums: [&Row; 4], is_first: bool, results: &mut [[i32; TILE_ROWS]]) {
+    let whole = |low, high| _mm512_add_epi32(low, _mm512_slli_epi32::<8>(high));
+    let first = whole(register(sums[0]), register(sums[2]));
+    let second = whole(register(sums[1]), register(sums[3]));
     let orders = [[0_i64, 1, 8, 9, 2, 3, 10, 11], [4, 5, 12, 13, 6, 7, 14, 15]];
-    for (results, order) in results.as_chunks_mut::<TILE_ROWS>().0.iter_mut().zip(&orders) {
-        let sums = _mm512_permutex2var_epi64(first, register(order), second);
+    for (results, order) in results[..strip_rows::<W>() / TILE_ROWS].iter_mut().zip(&orders) {
+        let sums = match is_wide::<W>() {
+            true => whole(first, second),
+            false => _mm512_permutex2var_epi64(first, register(order), second),
+        };
         *results = cast(if is_first { sums } else { _mm512_add_epi32(sums, register(results)) });
     }
 }

@@ -91,26 +91,32 @@ impl Tiles {
     }
 
     /// Adds to the sums, wrapping, the product of each of two `planes` with each of two tiles of
-    /// `weights`. The first plane's bytes are unsigned, and all others signed.
+    /// `weights`. The first plane's bytes are unsigned, and so are the first tile's if the weights
+    /// are planes too. All others are signed.
     ///
     /// The weights will be used again sooner, so the planes are kept from evicting them.
     #[inline(always)]
-    pub fn add_products(&mut self, planes: &[Tile; 2], weights: &[Tile; 2]) {
-        // SAFETY: the tiles are configured, and each load reads exactly one `Tile`.
-        unsafe {
-            asm!(
-                "tileloaddt1 tmm4, [{planes} + {row}]",
-                "tileloadd tmm6, [{weights} + {row}]",
-                "tdpbusd tmm0, tmm4, tmm6",
-                "tileloadd tmm7, [{weights} + {row} + 1024]",
-                "tdpbusd tmm1, tmm4, tmm7",
-                "tileloaddt1 tmm5, [{planes} + {row} + 1024]",
-                "tdpbssd tmm2, tmm5, tmm6",
-                "tdpbssd tmm3, tmm5, tmm7",
-                planes = in(reg) planes, weights = in(reg) weights, row = in(reg) ROW_BYTES,
-                options(nostack, readonly, preserves_flags),
-            );
+    pub fn add_products(&mut self, planes: &[Tile; 2], weights: &[Tile; 2], are_planes: bool) {
+        macro_rules! add_products {
+            ($first_tile:literal) => {
+                // SAFETY: the tiles are configured, and each load reads exactly one `Tile`.
+                unsafe {
+                    asm!(
+                        "tileloaddt1 tmm4, [{planes} + {row}]",
+                        "tileloadd tmm6, [{weights} + {row}]",
+                        concat!("tdpbu", $first_tile, "d tmm0, tmm4, tmm6"),
+                        "tileloadd tmm7, [{weights} + {row} + 1024]",
+                        "tdpbusd tmm1, tmm4, tmm7",
+                        "tileloaddt1 tmm5, [{planes} + {row} + 1024]",
+                        concat!("tdpbs", $first_tile, "d tmm2, tmm5, tmm6"),
+                        "tdpbssd tmm3, tmm5, tmm7",
+                        planes = in(reg) planes, weights = in(reg) weights, row = in(reg) ROW_BYTES,
+                        options(nostack, readonly, preserves_flags),
+                    )
+                }
+            };
         }
+        if are_planes { add_products!("u") } else { add_products!("s") }
     }
 
     /// Leaves the first plane's two tiles of sums, and then the second's.
