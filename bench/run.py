@@ -174,9 +174,11 @@ TRIALS = {
         {f"rss_mib_{replica}": rf"replica {replica}: .* peak (\d+) MiB" for replica in range(5)},
     ),
     "refusals": Bench("-p tollgate-judge -- refusals", {"log_time_times": r"third .* at ([\d.]+)"}),
-    "llama-1": Llama(threads=1, turns=1),
+    "llama-1": Llama(threads=1, turns=3),
     # Where a virtual machine's host puts eight threads changes their memory's speed by half.
     "llama-8": Llama(threads=8, turns=5),
+    "llama-7b-1": Llama(threads=1, turns=1, model="7b-shape", decoded_tokens=16),
+    "llama-7b-8": Llama(threads=8, turns=1, model="7b-shape", decoded_tokens=32),
     "plain-read": Bench(
         "-p tollgate-model --bench memory",
         {f"gb_s_{threads}": rf"threads={threads} +([\d.]+) GB/s" for threads in [1, 8]},
