@@ -14,6 +14,8 @@ mod commitment;
 mod elementwise;
 mod grid;
 mod lone;
+#[cfg(feature = "narrow-cache")]
+mod narrow_cache;
 mod placement;
 mod processor;
 mod run;
