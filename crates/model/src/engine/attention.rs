@@ -1,5 +1,4 @@
 //! Attention with one key head: two products, with a softmax between them.
-#![cfg_attr(feature = "narrow-cache", allow(unused_imports))]
 
 use std::cell::Cell;
 
@@ -13,13 +12,11 @@ use crate::spec::tables::Tables;
 
 /// What one thread needs for one head. All but the last have a row for each query.
 #[derive(Default)]
-pub(super) struct Buffers {
-    pub queries: Grid<i16>,
-    pub sums: Grid<i32>,
-    pub weights: Grid<i16>,
-    pub reciprocals: Vec<i32>,
-    #[cfg(feature = "narrow-cache")]
-    pub shifts: Vec<u32>,
+struct Buffers {
+    queries: Grid<i16>,
+    sums: Grid<i32>,
+    weights: Grid<i16>,
+    reciprocals: Vec<i32>,
     /// A key and a value, on their way to the cache.
     cached: Grid<i16>,
 }
@@ -52,7 +49,6 @@ impl Queries<'_> {
     }
 
     /// Scores every query against every key, and takes each one's softmax over the keys it sees.
-    #[cfg(not(feature = "narrow-cache"))]
     fn weigh(&self, buffers: &mut Buffers, head: &Head) {
         let Buffers { queries, sums: scores, weights, reciprocals, .. } = buffers;
         let (count, size) = (self.count(), self.shape.padded_head());
@@ -72,7 +68,6 @@ impl Queries<'_> {
     }
 
     /// Fills `means` with each query's weighted mean of the values, a panel of dimensions at a time.
-    #[cfg(not(feature = "narrow-cache"))]
     fn mix(&self, buffers: &mut Buffers, head: &Head, means: &mut [&mut [i32]]) {
         let Buffers { sums, weights, reciprocals, .. } = buffers;
         let (count, columns) = (self.count(), self.horizon().next_multiple_of(COLUMN_STEP));
@@ -91,12 +86,12 @@ impl Queries<'_> {
         }
     }
 
-    pub(super) fn count(&self) -> usize {
+    fn count(&self) -> usize {
         self.slots.len() * self.shape.group()
     }
 
     /// How many positions the last query sees.
-    pub(super) fn horizon(&self) -> usize {
+    fn horizon(&self) -> usize {
         self.slots[0].position + self.slots.len()
     }
 }

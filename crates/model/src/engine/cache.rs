@@ -2,14 +2,11 @@
 //!
 //! The committed cache is laid out by position, which attention would have to read in long
 //! strides. Here each head's keys and values are panels instead, and rows are gathered to be hashed.
-#![cfg_attr(feature = "narrow-cache", allow(unused))]
 
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice};
 
-#[cfg(feature = "narrow-cache")]
-pub use super::narrow_cache::Head;
 use crate::backend::{self, DeviceError};
 use crate::kernels::ColumnPair;
 use crate::spec::layout::PANEL_ROWS;
@@ -20,14 +17,10 @@ use crate::spec::shape::Shape;
 #[repr(C, align(64))]
 struct Pairs([[i16; 2]; PANEL_ROWS]);
 
-/// The cached numbers in 16 bits.
-pub const PACKING: usize = if cfg!(feature = "narrow-cache") { 2 } else { 1 };
-
 /// So many dimensions of one key or value as a panel has.
 type Block = [i16; PANEL_ROWS];
 
 /// One key head in one layer.
-#[cfg(not(feature = "narrow-cache"))]
 #[derive(Clone)]
 pub struct Head {
     /// A panel for every 32 positions, with a column for each dimension.
@@ -36,17 +29,7 @@ pub struct Head {
     values: Vec<Vec<Pairs>>,
 }
 
-#[cfg(not(feature = "narrow-cache"))]
 impl Head {
-    fn new(size: usize) -> Self {
-        Self { keys: Vec::new(), values: vec![Vec::new(); size / PANEL_ROWS] }
-    }
-
-    fn bytes(&self) -> usize {
-        self.values.iter().chain([&self.keys]).map(Vec::capacity).sum::<usize>()
-            * size_of::<Pairs>()
-    }
-
     fn size(&self) -> usize {
         self.values.len() * PANEL_ROWS
     }
@@ -131,11 +114,11 @@ impl Head {
 }
 
 /// Grows by a quarter at a time: doubling could cost a 7B run gigabytes that it never uses.
-pub(super) fn resize<T: Pod>(pairs: &mut Vec<T>, length: usize) {
+fn resize(pairs: &mut Vec<Pairs>, length: usize) {
     if length > pairs.capacity() {
         pairs.reserve_exact(length.max(pairs.len() + pairs.len() / 4) - pairs.len());
     }
-    pairs.resize(length, T::zeroed());
+    pairs.resize(length, Pairs::zeroed());
 }
 
 /// Every head of every layer, for the positions that it has room for.
@@ -147,7 +130,8 @@ pub struct Cache {
 
 impl Cache {
     pub fn new(shape: &Shape) -> Self {
-        let heads = vec![Head::new(shape.padded_head()); shape.layers * shape.kv_heads];
+        let values = vec![Vec::new(); shape.padded_head() / PANEL_ROWS];
+        let heads = vec![Head { keys: Vec::new(), values }; shape.layers * shape.kv_heads];
         Self { heads, kv_heads: shape.kv_heads, positions: 0 }
     }
 
@@ -199,8 +183,7 @@ impl Cache {
             let start =
                 index / self.kv_heads * self.layer_len() + index % self.kv_heads * head.size();
             for (position, row) in positions.clone().zip(rows.chunks_exact_mut(stride)) {
-                let (key, value) =
-                    row[start / PACKING..].split_at_mut(self.layer_len() / 2 / PACKING);
+                let (key, value) = row[start..].split_at_mut(self.layer_len() / 2);
                 head.read(position, key, value);
             }
         }
@@ -232,6 +215,7 @@ impl backend::Cache for Cache {
     }
 
     fn bytes(&self) -> usize {
-        self.heads.iter().map(Head::bytes).sum()
+        let pairs = |head: &Head| head.values.iter().chain([&head.keys]).map(Vec::capacity).sum();
+        self.heads.iter().map::<usize, _>(pairs).sum::<usize>() * size_of::<Pairs>()
     }
 }

@@ -179,7 +179,6 @@ pub fn softmax(tables: &Tables, scores: &mut [i32], visible: usize, weights: &mu
 }
 
 /// A panel of weighted `sums` of values, divided by the sum of their weights.
-#[cfg_attr(feature = "narrow-cache", allow(dead_code))]
 #[inline(always)]
 pub fn means(sums: &[i32; PANEL_ROWS], reciprocal: i32) -> [i32; PANEL_ROWS] {
     let mut means = [0; PANEL_ROWS];

@@ -14,8 +14,6 @@ mod commitment;
 mod elementwise;
 mod grid;
 mod lone;
-#[cfg(feature = "narrow-cache")]
-mod narrow_cache;
 mod placement;
 mod processor;
 mod run;

@@ -16,7 +16,7 @@ use tollgate_merkle::{Root, Tree};
 use tollgate_vm::Token;
 
 use super::batch::Batch;
-use super::cache::{Cache, PACKING};
+use super::cache::Cache;
 use super::grid::cut;
 use super::lone::{self, Plan};
 use super::saturation::Saturation;
@@ -159,12 +159,9 @@ impl Backend for Processor {
         let mut roots = vec![Root::zeroed(); rows.len()];
         let pieces = cut(rows, together).zip(roots.chunks_mut(together));
         pass.for_each(cycles, pieces, |(rows, roots)| {
-            let stride = layout.row_stride / size_of::<i16>() / PACKING;
+            let stride = layout.row_stride / size_of::<i16>();
             let rows = vectorised!(self.isa, cache.rows(rows, 0..layers, stride));
-            roots.copy_from_slice(&Tree::floor_of(
-                cast_slice(&rows),
-                layout.row_depth() - PACKING.ilog2() as u8,
-            ));
+            roots.copy_from_slice(&Tree::floor_of(cast_slice(&rows), layout.row_depth()));
         });
         Ok(roots)
     }
