@@ -154,3 +154,14 @@ tests:
           - {labels: '{alertname="StandbyCannotDefend"}', value: 1}
           - {labels: '{alertname="StandbyDefending"}', value: 1}
           - {labels: '{alertname="StandbyTooSlow"}', value: 1}
+
+  - name: a server whose GPU has failed
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_device_failed{instance="sound"}', values: 0+0x10}
+      - {series: 'tollgate_device_failed{instance="failed"}', values: 0 0 1+0x8}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="DeviceFailed"}', value: 1}

@@ -88,6 +88,13 @@ groups:
           summary: "{{ $labels.instance }} is playing for a server that is late or lost"
           action: Bring the server back. Do not stop the standby, which has no allowance on answers that it has taken over.
 
+      - alert: DeviceFailed
+        expr: tollgate_device_failed > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has lost its GPU, and spends its allowance on every late move"
+          action: Its log says why. It sells nothing, and plays on the processor. Restart it on a working GPU.
+
       - alert: WatcherFallingBehind
         expr: tollgate_watcher_lag_seconds > tollgate_challenge_window_seconds / 4
         for: 1m

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tollgate_adversary::{Arena, Cheat, Dice, Lie, Play, Plot};
 use tollgate_advocate::{check_fitness, thread_time};
 use tollgate_catalog::Catalog;
-use tollgate_model::Model;
+use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, Strategy, Trace, manifest, respond};
 use tollgate_protocol::{Act, Course, Interval, Sampling, Settings, Side, Task, Transcript};
 use tollgate_vm::tokens_root;
@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("{:?}", arena.manifest.floor);
     println!("one core has {:.1} times that speed", check_fitness(&model, &arena.manifest)?);
     let plot = Plot { lie: Lie::Anywhere, play: Play::Prompt };
-    let cheat = Cheat::new(model.clone(), 0, move |_, _| Some(plot));
+    let cheat = Cheat::new(Engine::single_threaded(model.clone()), 0, move |_, _| Some(plot));
     let (server, mut dice) = (arena.enlist("server"), Dice::new(0, &[]));
     let (mut spent, mut dissections) = (<[Spent; 2]>::default(), Vec::new());
     for _ in 0..games {
@@ -79,8 +79,8 @@ fn play(
     let (answer, mut roots) = (transcript.answer, Vec::new());
     let course = Course::new(model.graph(), arena.genesis.settings.arity);
     let whole = course.whole(transcript.lengths());
-    let mut traces =
-        [cheat as &dyn Strategy, &Honest(model.clone())].map(|it| replay(it, transcript, whole));
+    let mut traces = [cheat as &dyn Strategy, &Honest::single_threaded(model.clone())]
+        .map(|it| replay(it, transcript, whole));
     arena.act(&parties[1], Act::challenge(answer))?;
     let next = |arena: &Arena| {
         (0..2).find_map(|n| Some((n, arena.duties(parties[n].key(), answer).pop()?)))

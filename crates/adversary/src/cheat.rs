@@ -44,12 +44,12 @@ pub struct Cheat {
 impl Cheat {
     /// Lies in the answers for which `plan` has a plot. It must always give the same for one answer.
     pub fn new(
-        model: Arc<Model>,
+        engine: Engine,
         seed: u64,
         plan: impl Fn(AnswerId, &Task) -> Option<Plot> + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (altered, edits, plays) = Default::default();
-        Arc::new(Self { honest: Honest(model), seed, plan: Box::new(plan), altered, edits, plays })
+        Arc::new(Self { honest: Honest(engine), seed, plan: Box::new(plan), altered, edits, plays })
     }
 
     /// The plot for an answer, or none if it is to be right.
@@ -59,10 +59,15 @@ impl Cheat {
 
     /// Makes the wrong answer to an order that the manifest admits, unless it is to be right.
     pub fn forge(&self, id: AnswerId, task: &Task, prompt: &[Token]) -> Option<Forgery> {
-        let (lie, model) = (self.plot(id, task)?.lie, &self.honest.0);
-        let altered = || self.altered.get_or_init(|| Arc::new(coarsened(model))).clone();
+        let (lie, defence) = (self.plot(id, task)?.lie, &self.honest.0);
+        let altered = || self.altered.get_or_init(|| Arc::new(coarsened(defence.model()))).clone();
         let dice = &mut Dice::new(self.seed, &[b"lie", &id.0]);
-        let forgery = Assignment { model, task, prompt }.forge(lie, altered, dice);
+        // Selling is not replaying.
+        let engine = &defence.clone().with_own_count();
+        let mut forgery = Assignment { engine, task, prompt }.forge(lie, altered, dice);
+        if lie != Lie::Weights {
+            forgery.trace.move_to(defence);
+        }
         forgery.edit.inspect(|&edit| remember(&self.edits, id, edit));
         Some(forgery)
     }
@@ -78,11 +83,10 @@ impl Cheat {
         prompt: &[Token],
         output: &[Token],
     ) -> EditedReplay {
-        let (model, edit) = (&self.honest.0, lock(&self.edits).get(&id).copied());
-        let engine = Engine::single_threaded(model.clone());
-        let honest = || Replay::new(&engine, task, prompt, output).expect("it is admitted").into();
+        let (engine, edit) = (&self.honest.0, lock(&self.edits).get(&id).copied());
+        let honest = || Replay::new(engine, task, prompt, output).expect("it is admitted").into();
         match edit {
-            Some(edit) => Assignment { model, task, prompt }.edited(output, edit),
+            Some(edit) => Assignment { engine, task, prompt }.edited(output, edit),
             None => self.forge(id, task, prompt).map_or_else(honest, |forgery| forgery.trace),
         }
     }

@@ -4,7 +4,7 @@
 //! replay has the answers about every other position, and only those about this one are worked out here.
 
 use tollgate_merkle::Leaf;
-use tollgate_model::{Boundary, Replay};
+use tollgate_model::{Boundary, Engine, Replay};
 use tollgate_player::Trace;
 use tollgate_protocol::{Interval, NodeIndex, Root, StepIndex, Token};
 use tollgate_vm::{Machine, Prover, Ram, Segment, Timeline};
@@ -48,6 +48,11 @@ impl EditedReplay {
     pub fn cache_root(&mut self) -> Root {
         self.make_edit();
         self.replay.cache_root()
+    }
+
+    /// Has `engine` do whatever is asked from now on. It must have the same model.
+    pub fn move_to(&mut self, engine: &Engine) {
+        self.replay.move_to(engine);
     }
 
     fn position_of(&self, node: NodeIndex) -> usize {

@@ -36,8 +36,8 @@ pub enum Lie {
 /// What a server is asked to run. The model's manifest must admit it.
 #[derive(Clone, Copy)]
 pub struct Assignment<'a> {
-    /// The model.
-    pub model: &'a Arc<Model>,
+    /// The model, and what runs it.
+    pub engine: &'a Engine,
     /// The order's task.
     pub task: &'a Task,
     /// Its prompt.
@@ -92,15 +92,15 @@ impl Assignment<'_> {
     }
 
     fn replay(self, guess: &[Token]) -> Replay {
-        let run = Run::new(self.model, self.task.clone(), self.prompt.to_vec());
+        let run = Run::new(self.engine.model(), self.task.clone(), self.prompt.to_vec());
         let mut run = run.expect("the manifest admits the task");
         run.expect(guess.to_vec());
-        Replay::of_run(&Engine::single_threaded(self.model.clone()), run)
+        Replay::of_run(self.engine, run)
     }
 
     /// How many nodes the run of `answer` has.
     pub fn nodes(self, answer: &Forgery) -> u32 {
-        self.model.shape().first_node(self.prompt.len() + answer.output.len() - 1).0
+        self.engine.model().shape().first_node(self.prompt.len() + answer.output.len() - 1).0
     }
 
     /// An answer that goes wrong in `node`, at `step` if that can be made to count, else as it halts.
@@ -115,7 +115,7 @@ impl Assignment<'_> {
         dice: &mut Dice,
     ) -> Forgery {
         let (own, cached) =
-            (Word::results(self.model, node, self.prompt.len()), self.cached_before(node));
+            (Word::results(self.engine.model(), node, self.prompt.len()), self.cached_before(node));
         let first_tries = [(&own, step), (&cached, step)];
         let tries = first_tries.into_iter().chain(std::iter::repeat((&own, Edit::END)));
         let attempt = |(words, step): (&Vec<Word>, StepIndex)| {
@@ -136,7 +136,9 @@ impl Assignment<'_> {
     /// Tells `lie`. Only [`Lie::Weights`] asks for the `altered` model.
     pub fn forge(self, lie: Lie, altered: impl FnOnce() -> Arc<Model>, dice: &mut Dice) -> Forgery {
         match lie {
-            Lie::Weights => Assignment { model: &altered(), ..self }.truth(),
+            Lie::Weights => {
+                Assignment { engine: &Engine::single_threaded(altered()), ..self }.truth()
+            }
             Lie::Input => self.on_another_prompt(dice),
             Lie::Output => self.with_other_tokens(dice),
             Lie::Stop => self.stopping_elsewhere(dice),
@@ -147,7 +149,7 @@ impl Assignment<'_> {
                     Lie::Last => self.nodes(&truth) - 1,
                     _ => dice.below(self.nodes(&truth)),
                 });
-                let step = StepIndex(dice.below(self.model.graph().steps(node)));
+                let step = StepIndex(dice.below(self.engine.model().graph().steps(node)));
                 self.corrupt(&truth, node, step, dice)
             }
         }
@@ -184,7 +186,7 @@ impl Assignment<'_> {
             truth.output.resize(if last > 0 { last } else { 2 }, 0);
             return Forgery { streamed: truth.output.clone(), ..truth };
         };
-        let shape = self.model.shape();
+        let shape = self.engine.model().shape();
         let nodes = (shape.first_node(self.prompt.len() - 1 + place).0..).map(NodeIndex);
         let node = { nodes }.find(|&node| shape.node(node).kind == NodeKind::Sample);
         let (node, xor) = (node.expect("every position samples"), token ^ truth.output[place]);
@@ -194,20 +196,23 @@ impl Assignment<'_> {
 
     /// The words that the position of `node` has put in the cache by the time that it starts.
     fn cached_before(self, node: NodeIndex) -> Vec<Word> {
-        let shape = self.model.shape();
+        let shape = self.engine.model().shape();
         let earlier = (shape.first_node(shape.node(node).position).0..node.0).map(NodeIndex);
         let writer = earlier.rev().find(|&node| shape.node(node).kind == NodeKind::Rotate);
-        writer.map_or(Vec::new(), |writer| Word::results(self.model, writer, self.prompt.len()))
+        writer.map_or(Vec::new(), |writer| {
+            Word::results(self.engine.model(), writer, self.prompt.len())
+        })
     }
 
     /// The bits that turn the token that `node` samples into another of the vocabulary.
     fn token_flips(self, truth: &Forgery, node: NodeIndex, dice: &mut Dice) -> u32 {
-        let token = truth.output[self.model.shape().node(node).position + 1 - self.prompt.len()];
+        let token =
+            truth.output[self.engine.model().shape().node(node).position + 1 - self.prompt.len()];
         token ^ dice.other_than(token, self.vocabulary())
     }
 
     fn vocabulary(self) -> u32 {
-        self.model.shape().vocabulary as u32
+        self.engine.model().shape().vocabulary as u32
     }
 }
 

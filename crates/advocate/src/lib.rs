@@ -30,7 +30,7 @@ use tollgate_protocol::{PartyKey, Refusal, Speed, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
-pub use crate::setup::{Courier, Notice, Setup, Threads, Workers};
+pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip};
 use crate::shard::{Shard, Shared};
 use crate::solver::Solver;
 pub use crate::spare::SpareWork;

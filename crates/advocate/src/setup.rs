@@ -7,7 +7,8 @@ use sysinfo::System;
 use tokio::runtime::Handle;
 use tollgate_client::{Listener, Party};
 use tollgate_merkle::LEAF_BYTES;
-use tollgate_player::Strategy;
+use tollgate_model::Engine;
+use tollgate_player::{Honest, Strategy};
 use tollgate_protocol::{Act, AnswerNo, By, Manifest, PartyKey, Refusal, Side, Status};
 
 /// Where the system does not say.
@@ -30,6 +31,8 @@ pub struct Setup {
     pub strategy: Arc<dyn Strategy>,
     /// Where it computes.
     pub workers: Arc<dyn Workers>,
+    /// The most workers' cores that one replay borrows while those are idle.
+    pub threads_a_replay: usize,
     /// The most memory for traces that no worker has in hand.
     pub cache_bytes: usize,
     /// The memory for traces that workers have in hand. It may be overdrawn by two traces.
@@ -49,10 +52,23 @@ impl Setup {
             manifest: Arc::new(manifest),
             strategy,
             workers: Arc::new(Threads::new(cores)),
+            threads_a_replay: 1,
             cache_bytes: *MEMORY_BYTES / 16,
             hand_bytes: *MEMORY_BYTES / 4,
             courier: Arc::new(Direct),
             notify: Arc::new(drop),
+        }
+    }
+
+    /// Honest play on `engine`, with so many `workers`. Traces must fit both the engine's device and the
+    /// host, which takes over if that fails.
+    pub fn honest(manifest: Manifest, engine: &Engine, workers: NonZeroUsize) -> Self {
+        Self {
+            workers: Arc::new(Threads::new(workers)),
+            threads_a_replay: engine.threads_a_replay(),
+            cache_bytes: memory_bytes(engine) / 16,
+            hand_bytes: memory_bytes(engine) / 4,
+            ..Self::new(manifest, Arc::new(Honest(engine.clone())))
         }
     }
 
@@ -70,12 +86,40 @@ impl Setup {
         traces.clamp(1, workers as u64) as usize
     }
 
-    /// How many positions of traces fill [`Self::hand_bytes`], at a row of the cache for each.
+    /// Whether another check may begin, beside so many `checks` with so many `positions` in all.
+    ///
+    /// Whoever makes claims chooses their lengths, and a long run on every worker might not fit. And runs
+    /// that begin together end together, too many for the cache to keep whole for their games. So where a
+    /// few can use all the cores, no more are begun than half the cache would hold.
+    pub fn has_room_to_check(&self, checks: usize, positions: u64) -> bool {
+        let workers = self.workers.count().get();
+        let leaves_cores_idle = checks * self.threads_a_replay < workers;
+        let fits_cache = positions < self.positions_in(self.cache_bytes / 2);
+        checks < workers && positions < self.hand_positions() && (leaves_cores_idle || fits_cache)
+    }
+
+    /// How many positions of traces fill [`Self::hand_bytes`].
     pub(crate) fn hand_positions(&self) -> u64 {
+        self.positions_in(self.hand_bytes)
+    }
+
+    /// A trace has a row of the cache for each position.
+    fn positions_in(&self, bytes: usize) -> u64 {
         let Manifest { image, context, .. } = *self.manifest;
         let row_bytes = (LEAF_BYTES << image.depths.cache).div_ceil(context as usize);
-        (self.hand_bytes / row_bytes).max(1) as u64
+        (bytes / row_bytes).max(1) as u64
     }
+}
+
+/// `engine` as a party uses it: its replays share so many `cores`, and it keeps prompts' prefixes in so
+/// many mebibytes, or else in a thirty-second of the memory.
+pub fn equip(engine: Engine, cores: NonZeroUsize, prefix_mib: Option<u32>) -> Engine {
+    let bytes = prefix_mib.map_or(memory_bytes(&engine) / 32, |mib| (mib as usize) << 20);
+    engine.with_shared_cores(cores.get()).with_prefixes(bytes)
+}
+
+fn memory_bytes(engine: &Engine) -> usize {
+    engine.device_bytes().map_or(*MEMORY_BYTES, |bytes| bytes.min(*MEMORY_BYTES))
 }
 
 /// News of the games.

@@ -8,7 +8,7 @@ use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::watch;
-use tollgate_player::{Line, Strategy, Trace};
+use tollgate_player::{Line, Strategy, Trace, prepare};
 use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript};
 
 use crate::scheduler::{Hands, Job, Scheduler};
@@ -160,7 +160,8 @@ impl Solver {
     /// is still there for this worker.
     fn respond(&self, mut job: Job) -> MutexGuard<'_, State> {
         let mut trace = job.trace.take().unwrap_or_else(|| self.strategy.trace(&job.transcript));
-        while trace.advance(job.duty.interval) {
+        let course = Course::new(&self.manifest.graph, self.arity);
+        while prepare(course, trace.as_mut(), &job.duty) {
             let mut state = self.lock();
             if state.scheduler.must_yield(&job) {
                 job.trace = Some(trace);
@@ -168,7 +169,6 @@ impl Solver {
                 return state;
             }
         }
-        let course = Course::new(&self.manifest.graph, self.arity);
         let Job { line, ref transcript, ref duty, .. } = job;
         if let Some(act) = self.strategy.respond(line, transcript, course, trace.as_mut(), duty) {
             (self.deliver)(duty.answer, line, duty.interval, act);

@@ -5,11 +5,10 @@
 //! after a restart seldom falls short of what the party is already held to.
 
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tollgate_model::Model;
+use tollgate_model::Engine;
 use tollgate_player::make_trial_move;
 use tollgate_protocol::{AccountView, Side, Speed};
 
@@ -44,14 +43,14 @@ impl Speeds {
     /// Times moves on all the threads that `side`'s deadlines can count on, at once and by the wall
     /// clock, so that shared cores and shared memory count against it. It blocks meanwhile. The
     /// machine must have passed [`check_fitness`](crate::check_fitness).
-    pub fn measure(model: &Arc<Model>, setup: &Setup, side: Side) -> Self {
+    pub fn measure(engine: &Engine, setup: &Setup, side: Side) -> Self {
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let start = Instant::now();
         let work = || {
             let before = thread_time();
-            let mut done = make_trial_move(model, &setup.manifest);
+            let mut done = make_trial_move(engine, &setup.manifest);
             while start.elapsed() < TRIAL {
-                done += make_trial_move(model, &setup.manifest);
+                done += make_trial_move(engine, &setup.manifest);
             }
             (done, done.div_duration_f64(thread_time() - before))
         };
@@ -61,7 +60,13 @@ impl Speeds {
             threads.into_iter().map(|thread| thread.join().expect("a trial does not panic")).unzip()
         });
         let together = done.iter().sum::<Duration>().div_duration_f64(start.elapsed()) as u64;
-        let measured = Speed::new(together.max(floors.iter().sum::<f64>() as u64));
+        // A thread that waits for a device uses no processor time, and checks keep half of the device.
+        let (together, by_threads) = match (engine.is_on_device(), side) {
+            (false, _) => (together, floors.iter().sum::<f64>() as u64),
+            (true, Side::Server) => (together, 0),
+            (true, Side::Challenger) => (together / 2, 0),
+        };
+        let measured = Speed::new(together.max(by_threads));
         Self { opening: Speed::new(together / 4), most: Speed::new(together / 2), measured }
     }
 

@@ -157,6 +157,8 @@ impl Stub {
 pub struct Spent {
     pub cpu_s: f64,
     pub replays: u64,
+    /// The positions that its checks and games have run.
+    pub replayed_positions: u64,
     pub batches: u64,
     /// Batches sent again because of a failover.
     pub resent_batches: u64,

@@ -74,7 +74,10 @@ pub fn floor(workload: Workload, arity: u8) -> Result<Floor> {
 impl Sale {
     fn new(plan: &Plan, model: &Arc<Model>, contest: &Contest) -> Option<Self> {
         let plot = Plot { lie: contest.cheat?.0, play: Play::Prompt };
-        let cheat = Cheat::new(model.clone(), plan.workload.seed, move |_, _| Some(plot));
+        let cheat =
+            Cheat::new(Engine::single_threaded(model.clone()), plan.workload.seed, move |_, _| {
+                Some(plot)
+            });
         let wish = plan.wish(contest.ticket, model.shape().vocabulary as u32);
         let id = AnswerId(*blake3::hash(&contest.ticket.nonce()).as_bytes());
         let output = cheat.forge(id, &wish.task, &wish.prompt)?.output;

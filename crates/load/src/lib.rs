@@ -20,6 +20,6 @@ pub use driver::{Options, Report, Venue, drive};
 pub use floor::{Floor, floor};
 pub use history::BATCH_PATIENCE;
 pub use plan::{Share, Split};
-pub use share::{ShareOptions, Solo, play};
+pub use share::{Replayed, ShareOptions, Solo, play};
 pub use site::{Cores, launch};
 pub use workload::Workload;

@@ -16,7 +16,8 @@ pub mod spec;
 mod weights;
 
 pub use engine::{
-    Boundary, Commitment, Engine, Format, Processor, Run, Saturation, Tally, TaskError,
+    BackendError, Boundary, Commitment, Engine, Format, Processor, Run, Saturation, Tally,
+    TaskError,
 };
 pub use kernels::Kernels;
 pub use model::Model;

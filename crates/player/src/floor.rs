@@ -112,7 +112,7 @@ pub fn check_fitness(
     let mut allowed = Duration::ZERO;
     for _ in 0..3 {
         let start = clock();
-        allowed = make_trial_move(model, registered);
+        allowed = make_trial_move(&Engine::single_threaded(model.clone()), registered);
         took = took.min(clock().saturating_sub(start));
         if took <= allowed {
             return Ok(allowed.div_duration_f64(took));
@@ -121,19 +121,22 @@ pub fn check_fitness(
     Err(Unfit::TooSlow { took, allowed })
 }
 
-/// Makes one move from nothing on this thread, and says how long it takes at floor speed.
+/// Makes one move from nothing, on this thread and on any device that `engine` has, and says how long it takes at floor speed.
 /// `registered` must describe `model`.
-pub fn make_trial_move(model: &Arc<Model>, registered: &Manifest) -> Duration {
+pub fn make_trial_move(engine: &Engine, registered: &Manifest) -> Duration {
+    let engine = engine.clone().with_threads(1).with_prefixes(0).with_own_count();
+    let model = engine.model();
     let output = 2.min(registered.context - 1);
     let prompt = (TRIAL_NS / floor_speed(model.shape()).prefill_ns).clamp(8, 256) as u32;
     let lengths = Lengths { prompt: prompt.min(registered.context - output), output };
     let steps = Course::new(model.graph(), 2).most_steps(lengths);
-    std::hint::black_box(trial(model, lengths, steps));
+    std::hint::black_box(trial(&engine, lengths, steps));
     Duration::from_micros(registered.floor.work(Side::Challenger, lengths, steps).0)
 }
 
 /// The costliest move of a game: a replay, and then all through the longest node of its last position.
-fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) -> Vec<Root> {
+fn trial(engine: &Engine, lengths: Lengths, steps: u32) -> Vec<Root> {
+    let model = engine.model();
     let (prompt, guess) = (vec![0; lengths.prompt as usize], vec![0; lengths.output as usize]);
     let task = Task {
         prompt_len: lengths.prompt,
@@ -142,8 +145,7 @@ fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) -> Vec<Root> {
         stop: Vec::new(),
         max_tokens: lengths.output,
     };
-    let engine = Engine::single_threaded(model.clone());
-    let mut replay = Replay::new(&engine, &task, &prompt, &guess).expect("the lengths fit");
+    let mut replay = Replay::new(engine, &task, &prompt, &guess).expect("the lengths fit");
     while replay.advance() {}
     let end = lengths.positions() * model.graph().nodes_per_position();
     let node = (0..end).rev().map(NodeIndex).find(|&node| model.graph().steps(node) == steps);
@@ -157,13 +159,13 @@ fn trial(model: &Arc<Model>, lengths: Lengths, steps: u32) -> Vec<Root> {
 mod tests {
     use std::cell::Cell;
 
-    use tollgate_model::{Kernels, Weights};
+    use tollgate_model::Weights;
 
     use super::*;
 
     #[test]
     fn a_replay_can_be_left_after_the_batch_that_deadlines_allow_for() {
-        let engine = Engine::new(narrow(), Kernels::best(), 1);
+        let engine = Engine::single_threaded(narrow());
         assert!(engine.replay_positions() <= FloorSpeed::BATCH_POSITIONS as usize);
     }
 
@@ -188,7 +190,11 @@ mod tests {
     #[test]
     fn the_trial_takes_most_of_the_steps_that_it_is_allowed_time_for() {
         let (model, lengths) = (narrow(), Lengths { prompt: 8, output: 2 });
-        let mut roots = trial(&model, lengths, Course::new(model.graph(), 2).most_steps(lengths));
+        let mut roots = trial(
+            &Engine::single_threaded(model.clone()),
+            lengths,
+            Course::new(model.graph(), 2).most_steps(lengths),
+        );
         let cuts = roots.len();
         roots.dedup();
         assert!(2 * roots.len() > cuts, "it halted before cut {} of {cuts}", roots.len());

@@ -14,6 +14,6 @@ mod vouching;
 
 pub use docket::{Defence, Docket, PartyNo, Prosecution, Request, Standby};
 pub use floor::{Unfit, check_fitness, make_trial_move, manifest, outline};
-pub use strategy::{Honest, Line, Strategy, respond};
+pub use strategy::{Honest, Line, Strategy, prepare, respond};
 pub use trace::Trace;
 pub use vouching::Vouching;

@@ -4,7 +4,7 @@ use std::iter;
 use std::sync::Arc;
 
 use tollgate_model::{Engine, Model, Replay};
-use tollgate_protocol::{Act, AnswerNo, Course, Duty, PartyKey, Transcript, Turn};
+use tollgate_protocol::{Act, AnswerNo, Course, Duty, Interval, PartyKey, Root, Transcript, Turn};
 
 use crate::Trace;
 
@@ -15,20 +15,49 @@ use crate::Trace;
 /// that a challenger reaches is one that it got right.
 pub fn respond(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option<Act> {
     let Duty { answer, interval, round, .. } = *duty;
-    let mut own_roots = || trace.roots(interval, &course.cuts(interval).collect::<Vec<_>>());
+    let cuts = || course.cuts(interval).collect::<Vec<_>>();
     Some(match &duty.turn {
         Turn::Wait => return None,
-        Turn::Dissect => Act::Dissect { answer, interval, roots: own_roots().into() },
+        Turn::Dissect => {
+            Act::Dissect { answer, interval, roots: trace.roots(interval, &cuts()).into() }
+        }
         Turn::Pick(stated) => {
+            while is_short_of(trace, interval) && prepare(course, trace, duty) {}
             // If every cut is right, the fault is in the last segment, whose end is disputed already.
-            let agreed = iter::zip(own_roots(), stated.iter()).take_while(|(own, its)| own == *its);
-            Act::Pick { answer, round, segment: agreed.count() as u8 }
+            let segment = early_fault(course, trace, duty)
+                .unwrap_or_else(|| agreed(trace, interval, &cuts(), stated));
+            Act::Pick { answer, round, segment: segment as u8 }
         }
         Turn::Prove => {
             let (node, step) = interval.lone_step()?;
             Act::Prove { answer, node, step, proof: trace.prove(node, step).into() }
         }
     })
+}
+
+/// Re-executes a further stretch of what the move for `duty` needs, and says whether more may be left.
+pub fn prepare(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> bool {
+    early_fault(course, trace, duty).is_none() && trace.advance(duty.interval)
+}
+
+/// The segment to pick, if the trace already shows a false root short of the interval's end.
+///
+/// A check stops at the first wrong token, and from there on the true run has to be decoded. Mostly the
+/// server's roots have gone wrong before that, and then it never is.
+fn early_fault(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option<usize> {
+    let Turn::Pick(stated) = &duty.turn else { return None };
+    let reached = is_short_of(trace, duty.interval).then(|| trace.reached())?;
+    let cuts: Vec<_> = course.cuts(duty.interval).take_while(|&cut| cut <= reached.0).collect();
+    Some(agreed(trace, duty.interval, &cuts, stated)).filter(|&agreed| agreed < cuts.len())
+}
+
+fn is_short_of(trace: &dyn Trace, interval: Interval) -> bool {
+    matches!(interval, Interval::Nodes { end, .. } if trace.reached() < end)
+}
+
+/// How many of the `stated` roots are the trace's own at `cuts`, before the first that is not.
+fn agreed(trace: &mut dyn Trace, interval: Interval, cuts: &[u32], stated: &[Root]) -> usize {
+    iter::zip(trace.roots(interval, cuts), stated).take_while(|(own, its)| own == *its).count()
 }
 
 /// A way through the games on one answer. Challengers that take the same line make the same picks,
@@ -72,9 +101,14 @@ pub trait Strategy: Send + Sync {
 
 /// Plays by the true runs of a model.
 #[derive(Clone)]
-pub struct Honest(pub Arc<Model>);
+pub struct Honest(pub Engine);
 
 impl Honest {
+    /// Works each move out on its caller's thread.
+    pub fn single_threaded(model: Arc<Model>) -> Self {
+        Self(Engine::single_threaded(model))
+    }
+
     /// The true run of the task in `transcript`.
     ///
     /// # Panics
@@ -82,8 +116,7 @@ impl Honest {
     /// passed [`check_fitness`](crate::check_fitness) gives out no such transcript.
     pub fn replay(&self, transcript: &Transcript) -> Replay {
         let Transcript { task, prompt, output, .. } = transcript;
-        Replay::new(&Engine::single_threaded(self.0.clone()), task, prompt, output)
-            .expect("the judge has admitted the claim")
+        Replay::new(&self.0, task, prompt, output).expect("the judge has admitted the claim")
     }
 }
 

@@ -18,6 +18,16 @@ pub trait Trace: Send {
         self.advance(ANY_RUN)
     }
 
+    /// The last node whose root takes no more re-execution than has been done.
+    fn reached(&self) -> NodeIndex {
+        NodeIndex(u32::MAX)
+    }
+
+    /// Whether it has produced a token that the claim lacks. The claim is then wrong, however the run ends.
+    fn refutes_claim(&self) -> bool {
+        false
+    }
+
     /// The roots at `cuts`, which are ascending node indexes or step indexes inside `interval`.
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root>;
 
@@ -26,9 +36,11 @@ pub trait Trace: Send {
         self.roots(ANY_RUN, &[u32::MAX])[0]
     }
 
-    /// Whether the run ends in `root`.
+    /// Whether the run ends in the claim's `root`. It is not taken past a wrong token, from where it would
+    /// have to decode.
     fn ends_in(&mut self, root: Root) -> bool {
-        self.root() == root
+        while !self.refutes_claim() && self.advance_to_end() {}
+        !self.refutes_claim() && self.root() == root
     }
 
     /// The proof of what `step` of `node` does.
@@ -64,6 +76,14 @@ impl Trace for Replay {
 
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
         Replay::prove(self, node, step)
+    }
+
+    fn reached(&self) -> NodeIndex {
+        Replay::reached(self)
+    }
+
+    fn refutes_claim(&self) -> bool {
+        self.run().has_left_expectation()
     }
 
     fn shed(&mut self) {

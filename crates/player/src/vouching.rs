@@ -3,9 +3,7 @@
 //! True roots cannot save a wrong answer, and would only put its verdict off.
 
 use tollgate_model::Replay;
-use tollgate_protocol::{
-    Act, Course, Duty, Interval, NodeIndex, Root, StepIndex, Token, Transcript,
-};
+use tollgate_protocol::{Act, Course, Duty, Interval, NodeIndex, Root, StepIndex, Transcript};
 
 use crate::{Honest, Line, Strategy, Trace, respond};
 
@@ -14,8 +12,7 @@ pub struct Vouching(pub Honest);
 
 impl Strategy for Vouching {
     fn trace(&self, transcript: &Transcript) -> Box<dyn Trace> {
-        let replay = self.0.replay(transcript);
-        Box::new(UntilWrong { replay, claimed: transcript.output.clone() })
+        Box::new(UntilWrong(self.0.replay(transcript)))
     }
 
     fn respond(
@@ -32,41 +29,31 @@ impl Strategy for Vouching {
 
 /// A replay that stops at the first wrong token. From there on it would have to decode, which takes
 /// longer than the batched replay that a server's deadlines allow for.
-struct UntilWrong {
-    replay: Replay,
-    claimed: Vec<Token>,
-}
-
-impl UntilWrong {
-    fn may_be_right(&self) -> bool {
-        self.claimed.starts_with(self.replay.run().output())
-    }
-}
+struct UntilWrong(Replay);
 
 impl Trace for UntilWrong {
+    /// Every move waits for the whole run, which says whether the claim is right.
     fn advance(&mut self, interval: Interval) -> bool {
-        // Every move waits for the whole run, which says whether the claim is right.
-        self.may_be_right() && (self.replay.advance() || Trace::advance(&mut self.replay, interval))
+        !self.refutes_claim() && (self.0.advance() || Trace::advance(&mut self.0, interval))
     }
 
-    fn ends_in(&mut self, root: Root) -> bool {
-        while self.advance_to_end() {}
-        self.may_be_right() && self.replay.root() == root
+    fn refutes_claim(&self) -> bool {
+        self.0.refutes_claim()
     }
 
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root> {
-        self.replay.roots(interval, cuts)
+        self.0.roots(interval, cuts)
     }
 
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
-        self.replay.prove(node, step)
+        self.0.prove(node, step)
     }
 
     fn shed(&mut self) {
-        self.replay.shed();
+        self.0.shed();
     }
 
     fn heap_bytes(&self) -> usize {
-        self.replay.bytes() + size_of_val(&self.claimed[..])
+        self.0.bytes()
     }
 }

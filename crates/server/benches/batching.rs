@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_catalog::Catalog;
+use tollgate_model::Engine;
 use tollgate_protocol::{
     AnswerId, Credits, LogTime, Order, PartyKey, Root, Sampling, Tariff, Task,
 };
@@ -30,7 +31,9 @@ async fn main() {
     let floor = tollgate_player::manifest(&model, &name).floor;
     let batchers = |count: usize| -> Vec<_> {
         let threads = NonZeroUsize::new(threads / count).unwrap();
-        (0..count).map(|_| Batcher::new(&model, floor, threads)).collect()
+        (0..count)
+            .map(|_| Batcher::new(&Engine::single_threaded(model.clone()), floor, threads))
+            .collect()
     };
     for (layout, runners) in [("as built", batchers(1)), ("a lane a thread", batchers(threads))] {
         let mut alone = None;

@@ -9,18 +9,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use tollgate_model::{Engine, Kernels, Model, Replay, Run};
+use tollgate_model::{Engine, Replay, Run};
 use tollgate_protocol::{FloorSpeed, Lengths, Side};
 
 use crate::{Finished, Job, Progress, Runner};
 
-/// The share of the weights that is worth a thread. The threads of a lane meet after every node,
-/// so each needs enough to do in between.
-const WEIGHT_BYTES_A_THREAD: usize = 16 << 20;
 /// The most runs in a lane. Beyond it a batch gains nothing, and every stream slows.
 const LANE_RUNS: u64 = 256;
 /// The most prompt reading that a lane takes on, at the floor speed. It is within a buyer's patience.
 const LANE_BACKLOG_US: u64 = 10_000_000;
+/// A device is taken to read prompts at so many times the floor speed, or faster.
+const DEVICE_FLOORS: u64 = 1000;
 /// The least time between two reports on a run. Each costs a signature and its check, which for a
 /// small model is more than a token does.
 const REPORT_INTERVAL: Duration = Duration::from_millis(20);
@@ -31,6 +30,8 @@ const PAUSE: Duration = Duration::from_millis(10);
 /// Runs orders on a model. Its threads end when it is dropped and their runs are done.
 pub struct Batcher {
     floor: FloorSpeed,
+    most_backlog_us: u64,
+    engine: Engine,
     lanes: Vec<Lane>,
 }
 
@@ -47,29 +48,44 @@ struct Load {
 
 impl Batcher {
     /// Splits `threads` into lanes as wide as the model can use: one thread each for a small model,
-    /// and a single lane for a large one.
-    pub fn new(model: &Arc<Model>, floor: FloorSpeed, threads: NonZeroUsize) -> Self {
-        let width = model.weights().bytes().len().div_ceil(WEIGHT_BYTES_A_THREAD);
-        let lanes = (threads.get() / width).max(1);
+    /// and a single lane for a large one or on a device. The lanes share the device and the prefixes of
+    /// `defence`, which is the engine that finished runs are left with.
+    pub fn new(defence: &Engine, floor: FloorSpeed, threads: NonZeroUsize) -> Self {
+        let is_on_device = defence.is_on_device();
+        let lanes =
+            if is_on_device { 1 } else { (threads.get() / defence.useful_threads()).max(1) };
         let lane = |_| {
-            let engine = Engine::new(model.clone(), Kernels::best(), threads.get() / lanes);
+            let defence = defence.clone();
+            let engine = defence.clone().with_threads(threads.get() / lanes);
             let ((jobs, inbox), load) = (mpsc::channel(), Arc::<Load>::default());
             let lane = Lane { jobs, load: load.clone() };
             let thread = std::thread::Builder::new().name("lane".to_owned());
-            thread.spawn(move || work(&engine, &inbox, &load)).expect("a thread can be started");
+            let work = move || work(&engine, &defence, &inbox, &load);
+            thread.spawn(work).expect("a thread can be started");
             lane
         };
-        Self { floor, lanes: (0..lanes).map(lane).collect() }
+        let most_backlog_us = LANE_BACKLOG_US * if is_on_device { DEVICE_FLOORS } else { 1 };
+        Self {
+            floor,
+            most_backlog_us,
+            engine: defence.clone(),
+            lanes: (0..lanes).map(lane).collect(),
+        }
     }
 }
 
 impl Runner for Batcher {
     fn start(&self, job: Job) -> bool {
+        // Its speed was declared for the device, so the processor has enough to do with the defence.
+        if self.engine.device_failure().is_some() {
+            return false;
+        }
         let load_of = |lane: &Lane| {
             (lane.load.runs.load(Ordering::Relaxed), lane.load.backlog_us.load(Ordering::Relaxed))
         };
-        let has_room =
-            |&(_, (runs, backlog_us)): &(_, _)| runs < LANE_RUNS && backlog_us < LANE_BACKLOG_US;
+        let has_room = |&(_, (runs, backlog_us)): &(_, _)| {
+            runs < LANE_RUNS && backlog_us < self.most_backlog_us
+        };
         let loads = self.lanes.iter().map(|lane| (lane, load_of(lane)));
         let Some((lane, _)) = loads.filter(has_room).min_by_key(|&(_, load)| load) else {
             return false;
@@ -93,7 +109,7 @@ struct Slot<'a> {
     reported_at: Instant,
 }
 
-fn work(engine: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, load: &Load) {
+fn work(engine: &Engine, defence: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, load: &Load) {
     let mut slots: Vec<Slot> = vec![];
     loop {
         let first = if slots.is_empty() { inbox.recv().ok() } else { None };
@@ -125,7 +141,7 @@ fn work(engine: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, load: &Load) {
         let now = Instant::now();
         slots.iter_mut().for_each(|slot| slot.report(now));
         let is_over = |slot: &mut Slot| slot.run.is_finished() || slot.job.progress.is_closed();
-        slots.extract_if(.., is_over).for_each(|slot| slot.leave(engine));
+        slots.extract_if(.., is_over).for_each(|slot| slot.leave(engine, defence));
     }
 }
 
@@ -145,7 +161,7 @@ impl Slot<'_> {
         }
     }
 
-    fn leave(self, engine: &Engine) {
+    fn leave(self, engine: &Engine, defence: &Engine) {
         let Self { run, job, load, reading_us, reported, .. } = self;
         load.runs.fetch_sub(1, Ordering::Relaxed);
         load.backlog_us.fetch_sub(reading_us, Ordering::Relaxed);
@@ -153,7 +169,7 @@ impl Slot<'_> {
             let mut trace = Box::new(Replay::of_run(engine, run));
             let (output, cache_root) = (trace.output().to_vec(), trace.cache_root());
             // A defence shares no thread with sales.
-            trace.move_to(&Engine::single_threaded(engine.model().clone()));
+            trace.move_to(defence);
             let _ = job.progress.send(Progress::Tokens(output[reported..].to_vec()));
             let _ = job.progress.send(Progress::Finished(Finished { output, cache_root, trace }));
         }

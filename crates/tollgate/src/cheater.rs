@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tollgate_adversary::{Cheat, Forger, Lie, Play, Plot};
 use tollgate_client::Client;
-use tollgate_model::Model;
+use tollgate_model::Engine;
 
 use crate::hooks::{Conduct, Hooks};
 use crate::server;
@@ -31,11 +31,11 @@ pub fn execute(Args { mut server, lie, play }: Args) -> anyhow::Result<()> {
 struct Cheater(Plot);
 
 impl Hooks for Cheater {
-    fn adapt_server(&self, _: &Client, model: &Arc<Model>, honest: Conduct) -> Conduct {
+    fn adapt_server(&self, _: &Client, engine: &Engine, honest: Conduct) -> Conduct {
         let Conduct { runner, setup, speeds } = honest;
         let plot = self.0;
         // Each answer's id is random already, and a fixed seed keeps its lie the same after a restart.
-        let cheat = Cheat::new(model.clone(), 0, move |_, _| Some(plot));
+        let cheat = Cheat::new(engine.clone(), 0, move |_, _| Some(plot));
         let runner = Arc::new(Forger::new(cheat.clone(), runner, setup.workers.clone()));
         Conduct { runner, setup: cheat.setup(setup), speeds }
     }

@@ -9,6 +9,8 @@ use tollgate_catalog::{Catalog, ModelName, Tokenizer};
 use tollgate_model::{Engine, Kernels, Model, TaskError};
 use tollgate_vm::{Sampling, Task, Token, tokens_root};
 
+use crate::device::DeviceArg;
+
 /// Which model to run, and on what. Only the model can change a result.
 #[derive(clap::Args)]
 pub struct EngineArgs {
@@ -19,6 +21,9 @@ pub struct EngineArgs {
     /// Threads to compute on [default: one for each core, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
+
+    #[command(flatten)]
+    device: DeviceArg,
 
     /// The processor instructions to use
     #[arg(long, value_enum, default_value_t = KernelChoice::Auto)]
@@ -48,7 +53,8 @@ impl EngineArgs {
         ensure!(kernels.is_available(), "this processor lacks AVX2; use --kernels auto");
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = self.threads.map_or(cores.min(8), usize::from);
-        Ok(Engine::new(Arc::new(Catalog::from_env().model(&self.model)?), kernels, threads))
+        let model = Arc::new(Catalog::from_env().model(&self.model)?);
+        self.device.device.attach(Engine::new(model, kernels, threads))
     }
 }
 

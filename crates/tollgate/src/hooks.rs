@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tollgate_advocate::{Advocate, Prosecution, Setup, Speeds};
 use tollgate_client::Client;
-use tollgate_model::Model;
+use tollgate_model::Engine;
 use tollgate_node::Probes;
 use tollgate_server::{Filing, Runner};
 use tollgate_wire::Directory;
@@ -26,7 +26,7 @@ pub trait Hooks: Send + Sync + 'static {
         Client::follow(directory)
     }
 
-    fn adapt_server(&self, _client: &Client, _model: &Arc<Model>, honest: Conduct) -> Conduct {
+    fn adapt_server(&self, _client: &Client, _engine: &Engine, honest: Conduct) -> Conduct {
         honest
     }
 
@@ -34,7 +34,7 @@ pub trait Hooks: Send + Sync + 'static {
     fn handle_filing(&self, _filing: Filing<'_>) {}
 
     /// How a watcher plays its games.
-    fn adapt_games(&self, _client: &Client, _model: &Arc<Model>, setup: Setup) -> Setup {
+    fn adapt_games(&self, _client: &Client, _engine: &Engine, setup: Setup) -> Setup {
         setup
     }
 

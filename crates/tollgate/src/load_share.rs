@@ -9,8 +9,8 @@ use clap::Parser;
 use rustix::process::{Signal, getpid, kill_process};
 use tollgate_advocate::{Advocate, Prosecution, Setup};
 use tollgate_client::Client;
-use tollgate_load::{Share, ShareOptions, Solo};
-use tollgate_model::Model;
+use tollgate_load::{Replayed, Share, ShareOptions, Solo};
+use tollgate_model::Engine;
 use tollgate_node::Probes;
 use tollgate_server::Filing;
 use tollgate_watcher::Config;
@@ -71,7 +71,10 @@ impl Hooks for Solo {
     fn start(self: Arc<Self>, probes: &Probes) {
         let probes = probes.clone();
         tokio::spawn(async move {
-            let replays = || REPLAY_COUNTERS.iter().filter_map(|name| probes.total(name)).sum();
+            let replays = || Replayed {
+                runs: REPLAY_COUNTERS.iter().filter_map(|name| probes.total(name)).sum(),
+                positions: probes.total("replayed_positions").unwrap_or(0),
+            };
             if let Err(error) = self.attend(|| probes.readiness().is_ok(), replays).await {
                 tracing::error!("{error:#}");
             }
@@ -83,9 +86,9 @@ impl Hooks for Solo {
         self.connect(directory)
     }
 
-    fn adapt_server(&self, client: &Client, model: &Arc<Model>, honest: Conduct) -> Conduct {
+    fn adapt_server(&self, client: &Client, engine: &Engine, honest: Conduct) -> Conduct {
         let Conduct { mut runner, mut setup, .. } = honest;
-        let speeds = self.adapt_server(client, model, &mut setup, &mut runner);
+        let speeds = self.adapt_server(client, engine, &mut setup, &mut runner);
         Conduct { runner, setup, speeds }
     }
 
@@ -93,8 +96,8 @@ impl Hooks for Solo {
         self.note_filing(filing);
     }
 
-    fn adapt_games(&self, client: &Client, model: &Arc<Model>, setup: Setup) -> Setup {
-        self.adapt_games(client, model, setup)
+    fn adapt_games(&self, client: &Client, engine: &Engine, setup: Setup) -> Setup {
+        self.adapt_games(client, engine, setup)
     }
 
     fn adapt_checks(&self, advocate: &Advocate<Prosecution>, config: Config) -> Config {

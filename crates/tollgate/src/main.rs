@@ -5,6 +5,7 @@ mod buy;
 mod cheater;
 mod check;
 mod demo;
+mod device;
 mod duel;
 mod engine;
 mod explorer;

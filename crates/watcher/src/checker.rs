@@ -93,10 +93,9 @@ impl Checker {
         }
     }
 
-    /// Whoever makes claims chooses their lengths, and a long run on every worker might not fit.
     fn has_room(&self) -> bool {
-        let positions = || self.in_hand.values().map(|handful| handful.positions).sum::<u64>();
-        self.in_hand.len() < self.workers() && positions() < self.advocate.hand_positions()
+        let positions = self.in_hand.values().map(|handful| handful.positions).sum();
+        self.advocate.setup().has_room_to_check(self.in_hand.len(), positions)
     }
 
     fn workers(&self) -> usize {

@@ -31,10 +31,10 @@ impl Handful {
         let Some(transcript) = self.unchecked.pop_front() else { return false };
         let strategy = &self.advocate.setup().strategy;
         let mut trace = self.trace.take().unwrap_or_else(|| strategy.trace(&transcript));
-        if trace.advance_to_end() {
+        if trace.advance_to_end() && !trace.refutes_claim() {
             self.trace = Some(trace);
             self.unchecked.push_front(transcript);
-        } else if trace.root() != transcript.root {
+        } else if !trace.ends_in(transcript.root) {
             self.liars.push(transcript.server);
             self.advocate.keep(transcript.clone(), trace);
             (self.accuse)(transcript);

@@ -15,7 +15,7 @@ const FOUL: Weather =
     Weather { delay_ms: 300, loss_percent: 15, replay_percent: 20, silent_loss_percent: 0 };
 
 fn watchers(world: &mut World, size: u32) -> Side<Prosecution> {
-    world.prosecution("watcher", size, Arc::new(Honest(TINY.clone())))
+    world.prosecution("watcher", size, Arc::new(Honest::single_threaded(TINY.clone())))
 }
 
 /// False challengers who have challenged every answer.
@@ -223,7 +223,7 @@ fn accomplices_who_lead_and_then_throw_or_stall_hold_the_verdict_up_only_briefly
 fn a_latecomer_runs_down_the_dissections_that_it_has_overheard_without_asking() {
     let mut world = World::new(0, 1, 0);
     let (mut server, mut first) = (world.defence(), watchers(&mut world, 1));
-    let mut late = world.prosecution("late", 1, Arc::new(Honest(TINY.clone())));
+    let mut late = world.prosecution("late", 1, Arc::new(Honest::single_threaded(TINY.clone())));
     first.challenge(&world.transcripts);
     while server.sent.len() < 3 {
         step(&mut world, &mut server, &mut [&mut first, &mut late]);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use tollgate_adversary::{Arena, Assignment, Cheat, Dice, Lie, Play, Plot};
-use tollgate_model::Model;
+use tollgate_model::{Engine, Model};
 use tollgate_player::{Defence, Docket, PartyNo, Prosecution, Request, Strategy, Trace, manifest};
 use tollgate_protocol::{
     Act, AnswerNo, AnswerRef, AnswerView, Course, Event, Identity, LogTime, Query, Refusal, Reply,
@@ -74,14 +74,18 @@ impl World {
         let mut arena = Arena::new(manifest(&TINY, "tiny"), settings);
         let plot = Plot { lie: Lie::Anywhere, play: Play::Prompt };
         let plan = move |_, task: &Task| (task.sampling.seed < wrong).then_some(plot);
-        let (cheat, server) = (Cheat::new(TINY.clone(), seed, plan), arena.enlist("server"));
+        let (cheat, server) =
+            (Cheat::new(Engine::single_threaded(TINY.clone()), seed, plan), arena.enlist("server"));
         let sell = |seed| {
             let (prompt, sampling) = (&[1, 2, 3][..], Sampling { seed, ..Sampling::GREEDY });
             let prompt_root = tokens_root(prompt);
             let task = &Task { prompt_len: 3, prompt_root, sampling, stop: vec![], max_tokens: 2 };
             let order = arena.order(server.key(), task);
             let answer = (cheat.forge(order.id(arena.genesis.cluster), task, prompt))
-                .unwrap_or_else(|| Assignment { model: &TINY, task, prompt }.truth());
+                .unwrap_or_else(|| {
+                    Assignment { engine: &Engine::single_threaded(TINY.clone()), task, prompt }
+                        .truth()
+                });
             arena.claim(&server, order, prompt, &answer).unwrap()
         };
         let transcripts = (0..wrong + right).map(sell).collect();

@@ -1,6 +1,7 @@
 //! However the dishonest side plays, it loses.
 
 use tollgate_adversary::{Cheat, Lie, Mob, Play, Plot};
+use tollgate_model::Engine;
 use tollgate_protocol::{By, Side, Verdict};
 
 use crate::table::{ARITIES, TINY, Table};
@@ -38,7 +39,7 @@ fn an_honest_server_beats_false_challengers_in_every_play() {
     for arity in ARITIES {
         let mut table = Table::new(arity);
         let mut sale = table.sell_truth();
-        let mob = Mob::new(Cheat::new(TINY.clone(), 5, |_, _| None));
+        let mob = Mob::new(Cheat::new(Engine::single_threaded(TINY.clone()), 5, |_, _| None));
         let mut upheld = Vec::new();
         for play in Play::ALL {
             let (mut spots, mut ends) = (Vec::new(), Vec::new());

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use tollgate_adversary::{Arena, Assignment, Cheat, Chronicle, Duellist, Forgery, Play, Plot};
-use tollgate_model::Model;
+use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, Strategy, Trace, manifest};
 use tollgate_protocol::{
     By, Course, Interval, MAX_ACT_BYTES, NodeIndex, Refusal, Root, Sampling, Settings, Side,
@@ -12,6 +12,8 @@ use tollgate_protocol::{
 use tollgate_vm::tokens_root;
 
 pub static TINY: LazyLock<Arc<Model>> = LazyLock::new(|| Arc::new(Model::tiny()));
+
+pub static ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine::single_threaded(TINY.clone()));
 
 /// The textbook game and the default one.
 pub const ARITIES: [u8; 2] = [2, 32];
@@ -53,7 +55,7 @@ impl Table {
     }
 
     pub fn assignment(&self) -> Assignment<'_> {
-        Assignment { model: &TINY, task: &self.task, prompt: &self.prompt }
+        Assignment { engine: &ENGINE, task: &self.task, prompt: &self.prompt }
     }
 
     pub fn course(&self) -> Course<'static> {
@@ -75,8 +77,9 @@ impl Table {
 
     /// Has a cheat claim an answer. It defends it as if it had been restarted since.
     pub fn cheat(&mut self, seed: u64, plot: Plot) -> Result<(Sale, Arc<Cheat>), Refusal> {
-        let [seller, cheat] =
-            [(); 2].map(|()| Cheat::new(TINY.clone(), seed, move |_, _| Some(plot)));
+        let [seller, cheat] = [(); 2].map(|()| {
+            Cheat::new(Engine::single_threaded(TINY.clone()), seed, move |_, _| Some(plot))
+        });
         let identity = self.arena.enlist("server");
         let order = self.arena.order(identity.key(), &self.task);
         let answer = seller.forge(order.id(self.arena.genesis.cluster), &self.task, &self.prompt);
@@ -125,7 +128,7 @@ impl Table {
 }
 
 pub fn honest() -> Arc<dyn Strategy> {
-    Arc::new(Honest(TINY.clone()))
+    Arc::new(Honest::single_threaded(TINY.clone()))
 }
 
 pub fn last_step(node: NodeIndex) -> StepIndex {

@@ -21,7 +21,7 @@ struct Recorder {
 impl Strategy for Recorder {
     fn trace(&self, transcript: &Transcript) -> Box<dyn Trace> {
         self.replayed.lock().unwrap().push(transcript.answer.0);
-        Honest(TINY.clone()).trace(transcript)
+        Honest::single_threaded(TINY.clone()).trace(transcript)
     }
 }
 

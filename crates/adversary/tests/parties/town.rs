@@ -9,7 +9,7 @@ use tollgate_adversary::{Assignment, Cheat, Plot};
 use tollgate_advocate::{Advocate, Defence, PartyNo, Prosecution, Setup, Threads};
 use tollgate_client::{Client, Party};
 use tollgate_judge::LocalJudge;
-use tollgate_model::Model;
+use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, manifest};
 use tollgate_protocol::{
     AnswerNo, AnswerRef, AnswerView, Claim, Credits, LogTime, Order, Sampling, Settings, Tariff,
@@ -42,7 +42,7 @@ impl Town {
         operator.register(manifest(&TINY, "tiny")).await.unwrap();
         let plan = move |_, task: &Task| plots.get(task.sampling.seed as usize).copied();
         let (server, user) = (enlist(&operator).await, enlist(&operator).await);
-        let cheat = Cheat::new(TINY.clone(), 1, plan);
+        let cheat = Cheat::new(Engine::single_threaded(TINY.clone()), 1, plan);
         Self { judge, client, cheat, server, operator, user, _directory: directory }
     }
 
@@ -75,7 +75,9 @@ impl Town {
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let answer = (self.cheat.forge(order.id(self.client.cluster()), task, prompt))
-            .unwrap_or_else(|| Assignment { model: &TINY, task, prompt }.truth());
+            .unwrap_or_else(|| {
+                Assignment { engine: &Engine::single_threaded(TINY.clone()), task, prompt }.truth()
+            });
         let claim = Claim::new(order, TINY.image(), &answer.output, answer.cache_root);
         self.server.claim(&claim, prompt, &answer.output).await.unwrap().body.answer
     }
@@ -123,7 +125,10 @@ impl Town {
 
 pub fn setup() -> Setup {
     let workers = Arc::new(Threads::new(NonZeroUsize::new(2).unwrap()));
-    Setup { workers, ..Setup::new(manifest(&TINY, "tiny"), Arc::new(Honest(TINY.clone()))) }
+    Setup {
+        workers,
+        ..Setup::new(manifest(&TINY, "tiny"), Arc::new(Honest::single_threaded(TINY.clone())))
+    }
 }
 
 pub fn everyone(parties: &[Party]) -> Vec<PartyNo> {

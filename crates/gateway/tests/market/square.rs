@@ -91,7 +91,7 @@ impl Square {
     }
 
     pub fn setup(&self) -> Setup {
-        Setup::new(self.manifest.clone(), Arc::new(Honest(self.model.clone())))
+        Setup::new(self.manifest.clone(), Arc::new(Honest::single_threaded(self.model.clone())))
     }
 
     /// An honest server's parts, on the current runtime.
@@ -105,7 +105,11 @@ impl Square {
             ),
             manifest: self.manifest.clone(),
             endpoint: provider.name.clone(),
-            runner: Arc::new(Batcher::new(&self.model, self.manifest.floor, NonZeroUsize::MIN)),
+            runner: Arc::new(Batcher::new(
+                &Engine::single_threaded(self.model.clone()),
+                self.manifest.floor,
+                NonZeroUsize::MIN,
+            )),
             outbox: Arc::new(FileOutbox::open(self.dir.path().join(&provider.name)).unwrap()),
             limits: Limits::for_model(&self.manifest),
             on_filing: Box::new(|_| {}),

@@ -184,6 +184,7 @@ impl Tally {
             let (total, spent) = (shares.entry(life.share).or_default(), life.spent);
             total.cpu_s += spent.cpu_s;
             total.replays += spent.replays;
+            total.replayed_positions += spent.replayed_positions;
             total.batches += spent.batches;
             total.resent_batches += spent.resent_batches;
             total.busy_claims += spent.busy_claims;

@@ -42,7 +42,7 @@ pub async fn start_watchers(stage: &Arc<Stage>) -> Troupe {
 /// The watchers share their replays, so each opens at what `tollgate watcher` would on this machine.
 async fn declare_speeds(stage: &Stage, advocate: &Advocate<Prosecution>) {
     let speeds =
-        block_in_place(|| Speeds::measure(&stage.model, advocate.setup(), Side::Challenger));
+        block_in_place(|| Speeds::measure(&stage.engine, advocate.setup(), Side::Challenger));
     // After a restart the judge may refuse to lower a speed, and the old one then stands.
     join_all(stage.parties().iter().map(|party| advocate.declare(party, speeds.opening))).await;
 }

@@ -15,8 +15,8 @@ use tollgate_client::Client;
 use tollgate_protocol::Lane;
 use tollgate_wire::Directory;
 
-use super::ShareOptions;
 use super::timekeeper::Timekeeper;
+use super::{Replayed, ShareOptions};
 use crate::clock::Clock;
 use crate::control::{Briefing, Cue, Note, Phase, Spent};
 use crate::history::{Scribe, Tap};
@@ -90,7 +90,7 @@ impl Link {
     }
 
     /// Tells the driver that the share is ready, and from then on how it fares.
-    pub async fn keep_reporting(&self, replays: impl Fn() -> u64) -> Infallible {
+    pub async fn keep_reporting(&self, replays: impl Fn() -> Replayed) -> Infallible {
         self.scribe.note(Note::Ready);
         tokio::select! {
             never = self.report_spending(replays) => never,
@@ -98,7 +98,7 @@ impl Link {
         }
     }
 
-    async fn report_spending(&self, replays: impl Fn() -> u64) -> Infallible {
+    async fn report_spending(&self, replays: impl Fn() -> Replayed) -> Infallible {
         // What a share spends on a restart counts, and what it spends on its first start does not.
         let is_restart = self.phase.borrow().zero.is_some();
         let cpu_before_s = if is_restart { 0.0 } else { cpu_s() };
@@ -108,9 +108,11 @@ impl Link {
             sleep(interval).await;
             let stats: Vec<_> = self.clients.lock().iter().map(Client::stats).collect();
             let busy = |lane| stats.iter().map(|it| it.busy(lane)).sum();
+            let Replayed { runs, positions } = replays();
             self.scribe.note(Note::Spent(Spent {
                 cpu_s: cpu_s() - cpu_before_s,
-                replays: replays(),
+                replays: runs,
+                replayed_positions: positions,
                 batches: stats.iter().map(|it| it.batches).sum(),
                 resent_batches: stats.iter().map(|it| it.unanswered).sum(),
                 busy_claims: busy(Lane::Claims),

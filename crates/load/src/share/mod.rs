@@ -13,6 +13,7 @@ mod users;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,11 +22,10 @@ use anyhow::{Context, Result, bail};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tollgate_adversary::{Cheat, Plot};
-use tollgate_advocate::Setup;
+use tollgate_advocate::{Setup, equip};
 use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Party};
-use tollgate_model::Model;
-use tollgate_player::Honest;
+use tollgate_model::Engine;
 use tollgate_protocol::{AnswerId, Manifest, Settings};
 
 use self::link::Link;
@@ -53,7 +53,7 @@ struct Stage {
     briefing: Briefing,
     plan: Plan,
     members: Vec<Member>,
-    model: Arc<Model>,
+    engine: Engine,
     manifest: Manifest,
     client: Client,
     /// The clients that the parties take in turn. The first is `client`.
@@ -63,6 +63,15 @@ struct Stage {
     scribe: Scribe,
     /// This machine, as the driver sees it.
     host: IpAddr,
+}
+
+/// What a share's parties have re-executed.
+#[derive(Clone, Copy, Default)]
+pub struct Replayed {
+    /// The times that a check or a move began without the whole of its run at hand.
+    pub runs: u64,
+    /// The positions that those ran.
+    pub positions: u64,
 }
 
 /// Keeps a share's parties alive, and tells how many runs they have re-executed.
@@ -87,10 +96,18 @@ pub async fn play(options: ShareOptions) -> Result<()> {
     link.attend(async {
         let manifest = clients[0].models().await.into_iter().find(|it| it.root() == model.root());
         let manifest = manifest.context("this build's model is not the driver's")?;
-        let stage = Stage::new(&link, plan, members, model, manifest, clients);
-        Ok(link.keep_reporting(stage.start(&options).await?).await)
+        let engine = equip(Engine::single_threaded(model), cores(), None);
+        let stage = Stage::new(&link, plan, members, engine.clone(), manifest, clients);
+        let runs = stage.start(&options).await?;
+        Ok(link
+            .keep_reporting(|| Replayed { runs: runs(), positions: engine.positions_run() })
+            .await)
     })
     .await
+}
+
+fn cores() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
 }
 
 impl Stage {
@@ -98,7 +115,7 @@ impl Stage {
         link: &Link,
         plan: Plan,
         members: Vec<Member>,
-        model: Arc<Model>,
+        engine: Engine,
         manifest: Manifest,
         clients: Vec<Client>,
     ) -> Arc<Self> {
@@ -111,7 +128,7 @@ impl Stage {
             host: link.host,
             plan,
             members,
-            model,
+            engine,
             manifest,
             clients,
         })
@@ -159,7 +176,7 @@ impl Stage {
     }
 
     fn honest_setup(&self) -> Setup {
-        let setup = Setup::new(self.manifest.clone(), Arc::new(Honest(self.model.clone())));
+        let setup = Setup::honest(self.manifest.clone(), &self.engine, cores());
         setup.with_cache(self.briefing.conduct.cache_mib)
     }
 
@@ -179,6 +196,6 @@ impl Stage {
             let contest = contests.get(&id)?;
             contest.cheat.map(|(lie, play)| Plot { lie, play })
         };
-        Cheat::new(self.model.clone(), self.plan.workload.seed, plot)
+        Cheat::new(self.engine.clone(), self.plan.workload.seed, plot)
     }
 }

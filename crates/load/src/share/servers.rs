@@ -31,7 +31,7 @@ pub async fn start(stage: &Stage, options: &ShareOptions, storm: Option<u32>) ->
     let mut setup = stage.honest_setup();
     let measure = measurer(stage, storm, &setup);
     let speeds = measure.as_ref().map_or_else(Speeds::least_admitted, |measure| measure());
-    let batcher = Batcher::new(&stage.model, stage.manifest.floor, setup.workers.count());
+    let batcher = Batcher::new(&stage.engine, stage.manifest.floor, setup.workers.count());
     let mut runner: Arc<dyn Runner> = Arc::new(batcher);
     if let Some(storm) = storm {
         join_storm(stage, storm, &mut setup, &mut runner);
@@ -95,7 +95,7 @@ pub fn start_standbys(stage: &Stage) -> Troupe {
     };
     let servers = stage.members.iter().map(server).zip(stage.parties()).collect();
     let mut setup = stage.honest_setup();
-    setup.strategy = Arc::new(Vouching(Honest(stage.model.clone())));
+    setup.strategy = Arc::new(Vouching(Honest(stage.engine.clone())));
     let advocate = Advocate::stand_by(&stage.client, servers, setup);
     Box::new(move || advocate.stats().replays)
 }
@@ -111,9 +111,9 @@ fn measurer(
     // A standby takes over only at a deadline, which at the floor speed is minutes away in a siege.
     let has_standby = stage.plan.standby_of(stage.members[0]).is_some();
     let servers = stage.members.len() as u64;
-    let (model, setup) = (stage.model.clone(), setup.clone());
+    let (engine, setup) = (stage.engine.clone(), setup.clone());
     let measure = move || {
-        let speeds = Speeds::measure(&model, &setup, Side::Server);
+        let speeds = Speeds::measure(&engine, &setup, Side::Server);
         // They share the process, so the others declare no more than their load calls for.
         let opening = if has_standby { speeds.opening.floors() / servers } else { 1 };
         Speeds { opening: Speed::new(opening), ..speeds }

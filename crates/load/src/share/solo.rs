@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use tollgate_advocate::{Advocate, Prosecution, Setup, Speeds};
 use tollgate_client::Client;
 use tollgate_cluster::{Node, Role};
-use tollgate_model::Model;
+use tollgate_model::Engine;
 use tollgate_server::{Filing, Runner};
 use tollgate_watcher::Config;
 use tollgate_wire::Directory;
@@ -21,7 +21,7 @@ use tollgate_wire::Directory;
 use super::files::Files;
 use super::link::Link;
 use super::targets::Targets;
-use super::{ShareOptions, Stage, challengers, servers};
+use super::{Replayed, ShareOptions, Stage, challengers, servers};
 use crate::plan::{Member, Plan, STAKE};
 
 const READINESS_POLL: Duration = Duration::from_millis(100);
@@ -91,7 +91,7 @@ impl Solo {
     pub async fn attend(
         &self,
         is_ready: impl Fn() -> bool,
-        replays: impl Fn() -> u64,
+        replays: impl Fn() -> Replayed,
     ) -> Result<()> {
         let report = async {
             while !is_ready() {
@@ -106,13 +106,13 @@ impl Solo {
     pub fn adapt_server(
         &self,
         client: &Client,
-        model: &Arc<Model>,
+        engine: &Engine,
         setup: &mut Setup,
         runner: &mut Arc<dyn Runner>,
     ) -> Option<Speeds> {
         let Member::Server(server) = self.member else { return None };
         let storm = self.plan.storm_of(server)?;
-        servers::join_storm(&self.stage(client, model, setup), storm, setup, runner);
+        servers::join_storm(&self.stage(client, engine, setup), storm, setup, runner);
         self.plan.has_lies(storm).then(Speeds::least_admitted)
     }
 
@@ -122,8 +122,8 @@ impl Solo {
     }
 
     /// Has the driver hear of a watcher's verdicts.
-    pub fn adapt_games(&self, client: &Client, model: &Arc<Model>, setup: Setup) -> Setup {
-        let targets = || challengers::honest_targets(&self.stage(client, model, &setup));
+    pub fn adapt_games(&self, client: &Client, engine: &Engine, setup: Setup) -> Setup {
+        let targets = || challengers::honest_targets(&self.stage(client, engine, &setup));
         self.targets.get_or_init(targets).overhear(setup)
     }
 
@@ -137,13 +137,13 @@ impl Solo {
         challengers::on_schedule(targets, config)
     }
 
-    fn stage(&self, client: &Client, model: &Arc<Model>, setup: &Setup) -> Arc<Stage> {
+    fn stage(&self, client: &Client, engine: &Engine, setup: &Setup) -> Arc<Stage> {
         let (plan, manifest) = (self.plan.clone(), (*setup.manifest).clone());
         Stage::new(
             &self.link,
             plan,
             vec![self.member],
-            model.clone(),
+            engine.clone(),
             manifest,
             vec![client.clone()],
         )

@@ -3,6 +3,8 @@
 //! Reading a prompt, checking a claimed output, decoding, and making a lost cache again are all the
 //! same work: writing the next rows of a cache from tokens that are known or expected.
 
+use std::sync::atomic::Ordering;
+
 use super::{Engine, Run};
 use crate::backend::{Batch, DeviceError, Slot};
 
@@ -10,9 +12,9 @@ use crate::backend::{Batch, DeviceError, Slot};
 pub(super) type Goal<'a> = (&'a mut Run, usize);
 
 /// A run's part in a batch.
-struct Share<'a> {
-    run: &'a mut Run,
-    slots: Vec<Slot>,
+pub(super) struct Share<'a> {
+    pub run: &'a mut Run,
+    pub slots: Vec<Slot>,
 }
 
 impl Engine {
@@ -35,7 +37,20 @@ impl Engine {
     /// Takes the cache of `run` one batch further toward so many `rows`. Positions that the run has done
     /// before sample nothing, so they are as quick as a prompt.
     pub(crate) fn extend(&self, run: &mut Run, rows: usize) {
-        self.run_batch(vec![(run, rows)], self.replay_positions());
+        let before = run.positions_run;
+        match self.working_device() {
+            None => self.with_crew(|it| it.run_batch(vec![(run, rows)], it.replay_positions())),
+            Some(device) => match self.plan(run, rows, self.replay_positions()) {
+                Ok(slots) if slots.is_empty() => {}
+                // It has been turned out, and must not hold up the device's runs.
+                Ok(_) if !run.is_on_device() => {
+                    return self.without_device().with_prefixes(0).extend(run, rows);
+                }
+                Ok(slots) => device.merger.submit(self, Share { run, slots }),
+                Err(error) => self.evacuate(run, &error),
+            },
+        }
+        self.positions_run.fetch_add(run.positions_run - before, Ordering::Relaxed);
     }
 
     fn run_batch(&self, goals: Vec<Goal>, max_positions: usize) {
@@ -46,34 +61,44 @@ impl Engine {
                 Ok(slots) if slots.is_empty() => {}
                 Ok(slots) => {
                     spare -= slots.len() - 1;
-                    let is_on_device = run.cache.as_ref().is_some_and(|it| it.device.is_some());
-                    let shares = if is_on_device { &mut on_device } else { &mut on_processor };
+                    let shares =
+                        if run.is_on_device() { &mut on_device } else { &mut on_processor };
                     shares.push(Share { run, slots });
                 }
                 Err(error) => self.evacuate(run, &error),
             }
         }
-        for mut shares in [on_device, on_processor].into_iter().filter(|it| !it.is_empty()) {
-            if let Err(error) = self.forward(&mut shares) {
-                shares.iter_mut().for_each(|share| self.evacuate(share.run, &error));
-            }
+        self.run_shares(&mut on_device);
+        self.run_shares(&mut on_processor);
+    }
+
+    /// Takes `shares`, which are all on one backend, through the graph, or else moves them off it.
+    pub(super) fn run_shares(&self, shares: &mut [Share]) {
+        if !shares.is_empty()
+            && let Err(error) = self.forward(shares)
+        {
+            shares.iter_mut().for_each(|share| self.evacuate(share.run, &error));
         }
     }
 
     /// Chooses at `most` so many slots that take `run` toward `rows`, and makes room for them.
     fn plan(&self, run: &mut Run, rows: usize, most: usize) -> Result<Vec<Slot>, DeviceError> {
-        self.place(run);
+        let placed = self.place(run);
+        // A run that a full device has just turned out must not go back there.
+        if placed.rows == 0 && placed.device.is_some() == self.is_on_device() {
+            self.reuse_prefix(run);
+        }
         run.restore_given_rows(self.model().cache_layout())?;
         let positions = run.cache_rows()..rows.min(run.next_given_row());
         let slot = |(position, token)| Slot { run: 0, position, token };
         let slots: Vec<_> = positions.zip(run.upcoming()).take(most).map(slot).collect();
         if let (Some(last), Some(placed)) = (slots.last(), &mut run.cache) {
-            placed.cache.reserve(last.position + 1)?;
+            placed.cache_mut()?.reserve(last.position + 1)?;
         }
         Ok(slots)
     }
 
-    /// Takes `shares`, which are all on one backend, through the graph. No run changes if it fails.
+    /// No run changes if it fails.
     fn forward(&self, shares: &mut [Share]) -> Result<(), DeviceError> {
         let (mut slots, mut others, mut samplers) = (Vec::new(), Vec::new(), Vec::new());
         for (index, share) in shares.iter().enumerate() {
@@ -88,10 +113,15 @@ impl Engine {
         slots.append(&mut others);
 
         let device = shares[0].run.cache.as_ref().and_then(|placed| placed.device.clone());
+        // Another run may have found that out since these were planned.
+        if let Some(why) = device.as_ref().and(self.device_failure()) {
+            return Err(DeviceError::Failed(why.to_owned()));
+        }
         let placed = shares.iter_mut().filter_map(|share| share.run.cache.as_mut());
-        let caches = &mut placed.map(|placed| &mut *placed.cache).collect::<Vec<_>>();
+        let caches = &mut placed.map(|placed| placed.cache_mut()).collect::<Result<Vec<_>, _>>()?;
         let batch = Batch { caches, slots: &slots, samplers: &samplers };
         let tokens = self.backend(device.as_ref()).forward(batch)?;
+        shares.iter_mut().for_each(|share| share.run.positions_run += share.slots.len() as u64);
 
         for slot in &slots[samplers.len()..] {
             shares[slot.run].run.finish_position(slot.position, None);

@@ -98,7 +98,7 @@ impl Engine {
                 at.finished = sampling::is_complete(run.task(), &at.output);
                 at.scratch = Scratch::zero(model.scratch_layout());
             }
-            op => self.compute(op, run, at),
+            op => self.with_crew(|engine| engine.compute(op, run, at)),
         }
     }
 
@@ -108,7 +108,8 @@ impl Engine {
         let earlier = if op.cache_layer().is_some() { position } else { 0 };
         // A device that fails may leave scratch half written.
         let before = self.working_device().map(|_| at.scratch.clone());
-        self.with_rows(run, earlier, |backend, cache, rows| {
+        self.with_rows(run, earlier, |backend, placed| {
+            let (rows, cache) = (placed.rows, placed.cache_mut()?);
             before.iter().for_each(|before| at.scratch.clone_from(before));
             let Some(layer) = op.cache_layer() else {
                 return backend.apply(op, slot, cache, &mut at.scratch);

@@ -8,7 +8,9 @@ use std::ops::Range;
 use tollgate_merkle::{Root, Tree};
 use tollgate_vm::tokens_root;
 
+use super::placement::Placed;
 use super::{Engine, Run};
+use crate::backend::Backend;
 
 /// What a server claims of a finished run, besides its tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,12 +25,7 @@ impl Engine {
     /// The roots that `run` has once it is finished.
     pub fn commit(&self, run: &Run) -> Commitment {
         let (image, output) = (self.model().image(), run.output());
-        let all = 0..run.position();
-        let whole = run.cache.as_ref().filter(|it| self.can_use(it) && it.rows == all.end);
-        let hashed = whole.and_then(|placed| {
-            self.backend(placed.device.as_ref()).row_roots(&*placed.cache, all.clone()).ok()
-        });
-        let rows = hashed.unwrap_or_else(|| self.row_roots(&mut run.clone(), all));
+        let rows = self.row_roots(&mut run.clone(), 0..run.position());
         let row_depth = self.model().cache_layout().row_depth();
         let cache_root = Tree::from_floor(rows, image.depths.cache, row_depth).root();
         let root =
@@ -38,6 +35,9 @@ impl Engine {
 
     /// The root of each of some of the cache's rows. A row never changes once its position is done.
     pub(crate) fn row_roots(&self, run: &mut Run, rows: Range<usize>) -> Vec<Root> {
-        self.with_rows(run, rows.end, |backend, cache, _| backend.row_roots(cache, rows.clone()))
+        let hash = |backend: &dyn Backend, placed: &mut Placed| {
+            backend.row_roots(placed.cache(), rows.clone())
+        };
+        self.with_crew(|engine| engine.with_rows(run, rows.end, hash))
     }
 }

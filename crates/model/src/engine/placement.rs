@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use super::merging::Merger;
 use super::{Engine, Run};
 use crate::backend::{Backend, Cache, DeviceError};
 
@@ -13,27 +14,49 @@ use crate::backend::{Backend, Cache, DeviceError};
 pub(super) struct Device {
     backend: Arc<dyn Backend>,
     failure: OnceLock<String>,
+    pub merger: Merger,
 }
 
-/// A run's cache, on some backend.
+/// A run's cache, on some backend. Clones share it until one of them writes.
+#[derive(Clone)]
 pub(super) struct Placed {
-    pub cache: Box<dyn Cache>,
+    cache: Arc<dyn Cache>,
     /// None for the processor.
     pub device: Option<Arc<Device>>,
-    /// How many rows have been written.
+    /// How many rows, from the first, are the run's.
     pub rows: usize,
 }
 
 impl Device {
     pub fn new(backend: Arc<dyn Backend>) -> Self {
-        Self { backend, failure: OnceLock::new() }
+        Self { backend, failure: OnceLock::new(), merger: Merger::default() }
+    }
+
+    pub fn failed(backend: Arc<dyn Backend>, why: String) -> Self {
+        Self { failure: why.into(), ..Self::new(backend) }
     }
 }
 
 impl Placed {
-    /// A copy of its first `rows`, if there is room for one.
-    pub fn fork(&self, rows: usize) -> Option<Self> {
-        Some(Self { cache: self.cache.fork(rows).ok()?, device: self.device.clone(), rows })
+    /// The same cache, for a run that shares only its first `rows`.
+    pub fn first(&self, rows: usize) -> Self {
+        Self { rows, ..self.clone() }
+    }
+
+    pub fn cache(&self) -> &dyn Cache {
+        &*self.cache
+    }
+
+    /// The cache, which is forked first if anyone else has it.
+    pub fn cache_mut(&mut self) -> Result<&mut dyn Cache, DeviceError> {
+        if Arc::get_mut(&mut self.cache).is_none() {
+            self.cache = self.cache.fork(self.rows)?.into();
+        }
+        Ok(Arc::get_mut(&mut self.cache).expect("nobody else has a fork"))
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.cache.bytes()
     }
 }
 
@@ -41,6 +64,16 @@ impl Engine {
     /// Why the processor has taken over from the device, if it has.
     pub fn device_failure(&self) -> Option<&str> {
         self.device.as_ref()?.failure.get().map(String::as_str)
+    }
+
+    /// The memory that a working device has for caches, if that is not the host's.
+    pub fn device_bytes(&self) -> Option<usize> {
+        self.working_device()?.backend.cache_bytes()
+    }
+
+    /// Whether a device does its work.
+    pub fn is_on_device(&self) -> bool {
+        self.working_device().is_some()
     }
 
     pub(super) fn working_device(&self) -> Option<&Arc<Device>> {
@@ -79,7 +112,7 @@ impl Engine {
         &self,
         run: &mut Run,
         rows: usize,
-        mut work: impl FnMut(&dyn Backend, &mut dyn Cache, usize) -> Result<T, DeviceError>,
+        mut work: impl FnMut(&dyn Backend, &mut Placed) -> Result<T, DeviceError>,
     ) -> T {
         assert!(rows <= run.position(), "row {rows} of a run at position {}", run.position());
         loop {
@@ -88,7 +121,7 @@ impl Engine {
                 self.extend(run, rows);
                 continue;
             }
-            match work(self.backend(placed.device.as_ref()), &mut *placed.cache, placed.rows) {
+            match work(self.backend(placed.device.clone().as_ref()), placed) {
                 Ok(result) => return result,
                 Err(error) => self.evacuate(run, &error),
             }
@@ -101,10 +134,10 @@ impl Engine {
         if rows.is_empty() {
             return Vec::new();
         }
-        self.with_rows(run, rows.end, |_, cache, _| cache.read(rows.clone(), layers.clone()))
+        self.with_rows(run, rows.end, |_, placed| placed.cache().read(rows.clone(), layers.clone()))
     }
 
     fn empty_cache(&self, device: Option<&Arc<Device>>) -> Placed {
-        Placed { cache: self.backend(device).new_cache(), device: device.cloned(), rows: 0 }
+        Placed { cache: self.backend(device).new_cache().into(), device: device.cloned(), rows: 0 }
     }
 }

@@ -56,6 +56,11 @@ impl Processor {
         self.threads.count().div_ceil(2).min(4)
     }
 
+    /// The same kernels, on so many other threads.
+    pub(super) fn with_threads(&self, threads: usize) -> Self {
+        Self { threads: Threads::new(threads), ..self.clone() }
+    }
+
     /// Begins to take so many `slots` through the graph.
     pub(super) fn begin_pass(&self, slots: usize) -> Pass<'_> {
         self.threads.begin_pass(product_cycles(self.model.weights().bytes().len(), slots))

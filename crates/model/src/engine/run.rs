@@ -54,6 +54,7 @@ impl Shape {
 /// A run's tokens and cache. It takes memory for the positions done, whatever the context.
 ///
 /// The cache may be dropped at any time, and the engine makes again as much of it as it needs.
+#[derive(Clone)]
 pub struct Run {
     task: Task,
     /// The prompt, then the output.
@@ -63,6 +64,8 @@ pub struct Run {
     /// What someone says that the output is.
     claimed: Option<Vec<Token>>,
     pub(super) cache: Option<Placed>,
+    /// How many of its positions have gone through a batch, each as often as it has.
+    pub(super) positions_run: u64,
     /// The rows that came from outside, and so may not follow from the tokens.
     given: BTreeMap<usize, Vec<i16>>,
 }
@@ -91,9 +94,9 @@ impl Run {
         Self { finished: memory.finished, position, given, ..start }
     }
 
-    fn start(task: Task, tokens: Vec<Token>) -> Self {
+    pub(super) fn start(task: Task, tokens: Vec<Token>) -> Self {
         let (claimed, cache, given) = Default::default();
-        Self { task, tokens, finished: false, position: 0, claimed, cache, given }
+        Self { task, tokens, finished: false, position: 0, positions_run: 0, claimed, cache, given }
     }
 
     /// What the order asks for.
@@ -126,11 +129,16 @@ impl Run {
         self.cache.as_ref().map_or(0, |placed| placed.rows)
     }
 
+    /// Whether a device has its cache.
+    pub fn is_on_device(&self) -> bool {
+        self.cache.as_ref().is_some_and(|placed| placed.device.is_some())
+    }
+
     /// The memory that the run holds, on the host or on a device.
     pub fn heap_bytes(&self) -> usize {
         let tokens = self.tokens.capacity() + self.claimed.as_ref().map_or(0, Vec::capacity);
         let given = self.given.values().map(|row| size_of_val(&row[..])).sum::<usize>();
-        let cache = self.cache.as_ref().map_or(0, |placed| placed.cache.bytes());
+        let cache = self.cache.as_ref().map_or(0, Placed::bytes);
         tokens * size_of::<Token>() + given + cache
     }
 
@@ -138,6 +146,23 @@ impl Run {
     /// proves right. This changes the run's speed, and never its result.
     pub fn expect(&mut self, claimed: Vec<Token>) {
         self.claimed = Some(claimed);
+    }
+
+    /// Whether it has sampled a token that is not the one [expected](Self::expect).
+    pub fn has_left_expectation(&self) -> bool {
+        self.claimed.as_ref().is_some_and(|claimed| !claimed.starts_with(self.output()))
+    }
+
+    /// The tokens of its first `rows`, as far as those rows follow from tokens alone.
+    pub(super) fn reusable_tokens(&self, rows: usize) -> &[Token] {
+        let given = self.given.keys().next().copied();
+        &self.tokens[..given.map_or(rows, |given| given.min(rows))]
+    }
+
+    /// Takes over the rows of another run that started with the same tokens.
+    pub(super) fn adopt(&mut self, cache: Placed) {
+        self.position = self.position.max(cache.rows);
+        self.cache = Some(cache);
     }
 
     /// Gives up all memory that is not needed to go on.
@@ -197,14 +222,15 @@ impl Run {
 
     /// Writes the given rows that the cache has come to.
     pub(super) fn restore_given_rows(&mut self, layout: &CacheLayout) -> Result<(), DeviceError> {
-        while let Some(Placed { cache, rows, .. }) = &mut self.cache
-            && let Some(row) = self.given.get(rows)
+        while let Some(placed) = &mut self.cache
+            && let Some(row) = self.given.get(&placed.rows)
         {
-            cache.reserve(*rows + 1)?;
+            let (position, cache) = (placed.rows, placed.cache_mut()?);
+            cache.reserve(position + 1)?;
             for (layer, part) in row.chunks(layout.layer_bytes / size_of::<i16>()).enumerate() {
-                cache.write(*rows, layer, part)?;
+                cache.write(position, layer, part)?;
             }
-            *rows += 1;
+            placed.rows += 1;
         }
         Ok(())
     }
@@ -212,19 +238,6 @@ impl Run {
     /// The first given row that the cache lacks, or a row that no run reaches.
     pub(super) fn next_given_row(&self) -> usize {
         self.given.range(self.cache_rows()..).next().map_or(usize::MAX, |(&row, _)| row)
-    }
-}
-
-impl Clone for Run {
-    fn clone(&self) -> Self {
-        Self {
-            task: self.task.clone(),
-            tokens: self.tokens.clone(),
-            claimed: self.claimed.clone(),
-            cache: self.cache.as_ref().and_then(|placed| placed.fork(placed.rows)),
-            given: self.given.clone(),
-            ..*self
-        }
     }
 }
 

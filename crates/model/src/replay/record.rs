@@ -6,7 +6,7 @@ use tollgate_vm::{Header, MemoryRoots, NodeIndex, TOKEN_DEPTH};
 
 use crate::{Boundary, Engine, Model, Run};
 
-/// Rows wait until there are so many to hash, or until their roots are needed.
+/// Rows wait until there are so many to hash, unless their roots may be needed sooner.
 const HASHED_TOGETHER: usize = 128;
 
 pub struct Record {
@@ -48,9 +48,14 @@ impl Record {
             self.engine.extend(&mut self.run, positions.min(self.limit));
         }
         let (written, wanted) = (self.run.cache_rows(), self.within_run(positions));
-        if written > hashed && written >= wanted.min(hashed + HASHED_TOGETHER) {
+        // Beyond a wrong token each position is dear, and any may be the last that is asked about.
+        let together = if self.run.has_left_expectation() { 1 } else { HASHED_TOGETHER };
+        if written > hashed && written >= wanted.min(hashed + together) {
             let roots = self.engine.row_roots(&mut self.run, hashed..written);
             self.row_roots().extend(roots);
+            if written >= self.within_run(usize::MAX) {
+                self.engine.keep_prefix(&self.run);
+            }
         }
         self.hashed_rows() < wanted
     }

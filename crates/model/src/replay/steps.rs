@@ -91,7 +91,8 @@ impl Replay {
         };
         let checkpoint = self.machine_before(node, at);
         let mut prover = self.checkpoint.insert(checkpoint).prover.clone();
-        let rom = self.rom(node);
+        let engine = self.record.engine.clone();
+        let (rom, _core) = (self.rom(node), engine.occupy_core());
         let legs = steps.iter().map(|step| {
             let leg = step.0 - std::mem::replace(&mut at, step.0);
             move |prover: &mut Prover| _ = prover.run(rom, leg)
@@ -167,7 +168,9 @@ impl Replay {
             Checkpoint { node, step: 0, prover: Prover { machine: Machine::entering(node), ram } }
         });
         let mut prover = from.prover;
-        prover.run(self.rom(node), step - from.step);
+        let engine = self.record.engine.clone();
+        let (rom, _core) = (self.rom(node), engine.occupy_core());
+        prover.run(rom, step - from.step);
         Checkpoint { node, step, prover }
     }
 }

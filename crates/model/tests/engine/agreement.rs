@@ -3,15 +3,14 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use tollgate_merkle::root_of;
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch, Shape};
 use tollgate_vm::{NodeIndex, Sampling};
 
 use crate::cases::{
-    self, Recipe, boundary, by_reference, finished, hostile_bytes, prompt, recipes, rows,
-    samplings, task,
+    self, Recipe, boundary, by_reference, cache_root, finished, hostile_bytes, prompt, recipes,
+    rows, samplings, task,
 };
 
 proptest! {
@@ -89,13 +88,6 @@ fn wide_hostile_models_agree_with_the_reference_in_large_batches() {
             assert_eq!(root, cache_root(&model, &memory), "{kernels} on {threads} threads");
         }
     }
-}
-
-fn cache_root(model: &Model, memory: &Memory) -> tollgate_merkle::Root {
-    let stride = model.cache_layout().row_stride / 2;
-    let padded = |row: &Vec<i16>| [row.clone(), vec![0; stride - row.len()]].concat();
-    let rows: Vec<_> = memory.cache.iter().flat_map(padded).collect();
-    root_of(bytemuck::cast_slice(&rows), model.image().depths.cache)
 }
 
 #[test]

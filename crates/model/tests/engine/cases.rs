@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
+use tollgate_merkle::{Root, root_of};
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{Boundary, Engine, ImportError, Kernels, Memory, Model, Rope, Run};
@@ -36,6 +37,14 @@ pub fn by_reference(model: &Model, task: &Task, prompt: &[Token]) -> Memory {
         reference::apply(model.weights(), &mut memory, indexes.next().unwrap());
     }
     memory
+}
+
+/// The root of the cache in `memory`, hashed as one array.
+pub fn cache_root(model: &Model, memory: &Memory) -> Root {
+    let stride = model.cache_layout().row_stride / 2;
+    let padded = |row: &Vec<i16>| [row.clone(), vec![0; stride - row.len()]].concat();
+    let rows: Vec<_> = memory.cache.iter().flat_map(padded).collect();
+    root_of(bytemuck::cast_slice(&rows), model.image().depths.cache)
 }
 
 /// The rows of the positions that `run` has done.

@@ -3,10 +3,13 @@
 mod agreement;
 mod arithmetic;
 mod cases;
+mod devices;
+mod faulty;
 mod fidelity;
 mod files;
 mod hand_over;
 mod past;
+mod prefixes;
 mod replay;
 mod routines;
 mod runs;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tollgate_model::{Commitment, Engine, Kernels, Model, Run, Shape, Weights};
-use tollgate_vm::Sampling;
+use tollgate_model::{Commitment, Engine, Kernels, Model, Replay, Run, Shape, Weights};
+use tollgate_vm::{NodeIndex, Sampling};
 
 use crate::cases::{self, Recipe, prompt, task};
 
@@ -62,6 +62,24 @@ fn a_lone_position_gives_the_same_bits_on_many_threads_whatever_the_weights() {
         let engine = Engine::new(model.clone(), Kernels::best(), 3);
         assert!(finished(&engine, 1) == finished(&cases::engine(&model), 1), "{shape:?}");
     }
+}
+
+#[test]
+fn replays_that_borrow_each_other_s_cores_give_the_same_roots() {
+    // Enough weights for two threads.
+    let model = Arc::new(
+        Model::new(Weights::seeded(Shape { vocabulary: 9000, ..SHAPE }, 0).unwrap()).unwrap(),
+    );
+    let (alone, tokens) = (cases::engine(&model), prompt(0, 40, SHAPE.vocabulary));
+    let (shared, task) = (alone.clone().with_shared_cores(4), task(&tokens, WARM, 4));
+    assert_eq!(shared.threads_a_replay(), 2);
+    let nodes = [17, 1000, u32::MAX].map(NodeIndex);
+    let roots = |engine| Replay::new(engine, &task, &tokens, &[0; 4]).unwrap().node_roots(&nodes);
+    let expected = roots(&alone);
+    std::thread::scope(|scope| {
+        let callers = [(); 3].map(|()| scope.spawn(|| roots(&shared)));
+        assert!(callers.into_iter().all(|caller| caller.join().unwrap() == expected));
+    });
 }
 
 #[test]

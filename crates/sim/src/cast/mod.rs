@@ -153,7 +153,7 @@ impl Actor {
         Setup {
             workers: Processor::new(&self.world, self.node),
             cache_bytes: self.world.luck.choose(&[0, 1 << 30, 1 << 30, 1 << 30]),
-            ..Setup::new(manifest, Arc::new(Honest(MODEL.clone())))
+            ..Setup::new(manifest, Arc::new(Honest::single_threaded(MODEL.clone())))
         }
     }
 }

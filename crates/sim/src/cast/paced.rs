@@ -23,7 +23,7 @@ pub struct Paced {
 
 impl Strategy for Paced {
     fn trace(&self, transcript: &Transcript) -> Box<dyn Trace> {
-        let trace = Honest(MODEL.clone()).trace(transcript);
+        let trace = Honest::single_threaded(MODEL.clone()).trace(transcript);
         let lengths = transcript.lengths();
         Box::new(PacedTrace { pace: *self, lengths, trace, stretches_left: STRETCHES })
     }

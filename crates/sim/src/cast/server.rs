@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tollgate_adversary::{Assignment, Forger, Forgery};
 use tollgate_advocate::{Advocate, Speeds, Workers};
+use tollgate_model::Engine;
 use tollgate_protocol::{Identity, Side};
 use tollgate_server::{Config, Finished, Job, Limits, Progress, Provider, Runner, Server};
 
@@ -65,7 +66,8 @@ impl Runner for Dripper {
     fn start(&self, Job { order, prompt, progress, .. }: Job) -> bool {
         let token_ms = self.0.luck.choose(&[0, 20, 100]);
         tokio::spawn(async move {
-            let assignment = Assignment { model: &MODEL, task: &order.task, prompt: &prompt };
+            let engine = &Engine::single_threaded(MODEL.clone());
+            let assignment = Assignment { engine, task: &order.task, prompt: &prompt };
             let Forgery { output, cache_root, trace, .. } = assignment.truth();
             for &token in &output {
                 sleep_ms(token_ms).await;

@@ -26,7 +26,7 @@ impl Actor {
         // A standby that is only as fast as one server has no time for another.
         if scenario.party_machine.is_none() {
             servers.extend(keys(Node::CHEATER));
-            setup.strategy = Arc::new(Vouching(Honest(MODEL.clone())));
+            setup.strategy = Arc::new(Vouching(Honest::single_threaded(MODEL.clone())));
         }
         let servers = servers.into_iter().map(|server| (server, party.clone())).collect();
         let _advocate = Advocate::stand_by(&client, servers, setup);

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use tollgate_model::Engine;
 use tollgate_player::Trace;
 use tollgate_protocol::{
     Act, AnswerId, AnswerNo, AnswerRef, Done, Event, Interval, LogTime, Outcome, PartyKey, Query,
@@ -63,7 +64,8 @@ impl History {
     pub fn new(scenario: &Scenario) -> Self {
         let truths = scenario.errands.iter().map(|errand| {
             let ((id, task), prompt) = (scenario.order(&errand.purchase), &errand.purchase.prompt);
-            let assignment = tollgate_adversary::Assignment { model: &MODEL, task: &task, prompt };
+            let engine = &Engine::single_threaded(MODEL.clone());
+            let assignment = tollgate_adversary::Assignment { engine, task: &task, prompt };
             (id, assignment.truth().trace.root())
         });
         Self {

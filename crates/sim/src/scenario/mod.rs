@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tollgate_adversary::{Cheat, Lie, Play, Plot};
 use tollgate_gateway::buyer::{Listing, Purchase};
-use tollgate_model::{Model, Shape, Weights};
+use tollgate_model::{Engine, Model, Shape, Weights};
 use tollgate_protocol::{
     AnswerId, ClusterId, Course, Credits, Genesis, Identity, Lengths, Manifest, Sampling, Settings,
     Side, Speed, Tariff, Task, Terms, Token,
@@ -151,7 +151,7 @@ impl Scenario {
     /// Lies in the answers whose sampling seed is odd, which are the ones ordered from the cheater.
     pub fn cheat(&self) -> Arc<Cheat> {
         let (lies, plays) = (self.lies.clone(), self.plays.clone());
-        Cheat::new(MODEL.clone(), self.seed, move |_, task| {
+        Cheat::new(Engine::single_threaded(MODEL.clone()), self.seed, move |_, task| {
             let luck = Luck::new(task.sampling.seed, "plot");
             let plot = Plot { lie: luck.choose(&lies), play: luck.choose(&plays) };
             (task.sampling.seed % 2 == 1).then_some(plot)

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use tollgate_advocate::{Advocate, Setup, check_fitness};
 use tollgate_client::Party;
-use tollgate_model::Model;
+use tollgate_model::Engine;
 use tollgate_player::Honest;
 use tollgate_protocol::{
     Act, AnswerNo, AnswerRef, Credits, Duty, Funds, Manifest, Refusal, Scope, Status, Transcript,
@@ -29,14 +29,15 @@ const STILL_STAKED: &str = "no game is open, but credits may be staked; see `tol
 /// Challenges a wrong answer, unless `party` has done so, and says where it stands after the game.
 pub async fn challenge(
     party: &Party,
-    model: Arc<Model>,
+    engine: Engine,
     manifest: Manifest,
     transcript: &Transcript,
 ) -> anyhow::Result<Status> {
     let (client, answer) = (party.client(), transcript.answer);
     let (before, terms) = (funds(party).await?, patiently(client.overview()).await?.terms);
     if duty(party, answer).await?.is_none() {
-        check_fitness(&model, &manifest)?;
+        check_fitness(engine.model(), &manifest)?;
+        engine.self_test()?;
         let server = patiently(client.account(transcript.server)).await?;
         let speed = server.map(|server| server.speed).unwrap_or_default();
         let settings = &client.genesis().settings;
@@ -56,7 +57,7 @@ pub async fn challenge(
         }
     }
     // It asks the judge which games are open, and plays them until it is dropped.
-    let setup = Setup::new(manifest, Arc::new(Honest(model)));
+    let setup = Setup::new(manifest, Arc::new(Honest(engine)));
     let _advocate = Advocate::prosecute(client, vec![party.clone()], setup);
     follow(party, answer).await.context(MAY_BE_OPEN)?;
     take_back(party, before, terms.min_stake).await?;

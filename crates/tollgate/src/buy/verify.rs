@@ -78,7 +78,9 @@ async fn verify(
     );
 
     let Transcript { task, prompt, output: claimed, .. } = &transcript;
-    let mut replay = Replay::new(&Engine::single_threaded(model.clone()), task, prompt, claimed)?;
+    let cores = std::thread::available_parallelism()?.get();
+    let engine = Engine::single_threaded(model).with_shared_cores(cores);
+    let mut replay = Replay::new(&engine, task, prompt, claimed)?;
     let (root, true_output) = (replay.root(), replay.output());
     let agreed =
         claimed.iter().zip(true_output).take_while(|(claimed, right)| claimed == right).count();
@@ -97,7 +99,7 @@ async fn verify(
     let is_wanted = args.challenge && view.status == Status::Pending;
     if !right && (is_wanted || report.can_be_challenged && output == Output::Text && agrees()?) {
         let challenger = client.party(args.place.identity(args.key.clone())?);
-        let status = challenge(&challenger, model, manifest, &transcript).await?;
+        let status = challenge(&challenger, engine, manifest, &transcript).await?;
         (report.challenged, report.can_be_challenged, report.status) =
             (true, false, status.to_string());
     }

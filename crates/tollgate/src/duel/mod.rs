@@ -9,7 +9,7 @@ use clap::ValueEnum;
 use serde::Serialize;
 use tollgate_adversary::{Arena, Assignment, Cheat, Duellist, Lie, Mob, Play, Plot};
 use tollgate_catalog::{Catalog, Message, ModelName};
-use tollgate_model::Model;
+use tollgate_model::{Engine, Model};
 use tollgate_player::{Honest, Strategy, manifest};
 use tollgate_protocol::{Course, Interval, Settings};
 use tollgate_story::Legend;
@@ -83,8 +83,15 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let (seller, accuser) = (arena.enlist("server"), arena.enlist("challenger"));
     let order = arena.order(seller.key(), &task);
     let (cheat, attack) = strategies(&args, &model);
-    let answer = (cheat.forge(order.id(arena.genesis.cluster), &task, &prompt))
-        .unwrap_or_else(|| Assignment { model: &model, task: &task, prompt: &prompt }.truth());
+    let answer =
+        (cheat.forge(order.id(arena.genesis.cluster), &task, &prompt)).unwrap_or_else(|| {
+            Assignment {
+                engine: &Engine::single_threaded(model.clone()),
+                task: &task,
+                prompt: &prompt,
+            }
+            .truth()
+        });
     let transcript = arena.claim(&seller, order, &prompt, &answer).context("the claim failed")?;
 
     let (edit, text, play) = (answer.edit, tokenizer.decode(&answer.output)?, Play::Prompt);
@@ -121,9 +128,9 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
 fn strategies(args: &Args, model: &Arc<Model>) -> (Arc<Cheat>, Arc<dyn Strategy>) {
     let plot = Plot { lie: Lie::Anywhere, play: Play::Prompt };
     let plot = (args.liar == Liar::Server).then_some(plot);
-    let cheat = Cheat::new(model.clone(), args.seed, move |_, _| plot);
+    let cheat = Cheat::new(Engine::single_threaded(model.clone()), args.seed, move |_, _| plot);
     match args.liar {
-        Liar::Server => (cheat, Arc::new(Honest(model.clone()))),
+        Liar::Server => (cheat, Arc::new(Honest::single_threaded(model.clone()))),
         Liar::Challenger => (cheat.clone(), Mob::new(cheat)),
     }
 }

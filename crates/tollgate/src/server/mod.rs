@@ -4,25 +4,25 @@ mod sales;
 
 use std::future::pending;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
 use futures::FutureExt;
 use futures::future::try_join;
-use tollgate_advocate::{Advocate, Notice, Setup, Threads};
+use tollgate_advocate::{Advocate, Notice, Setup};
 use tollgate_catalog::ModelName;
 use tollgate_client::Party;
-use tollgate_model::Model;
+use tollgate_model::Engine;
 use tollgate_node::Probes;
-use tollgate_player::{Docket, Honest};
-use tollgate_protocol::{Credits, Manifest, PartyKey, Side, Status};
+use tollgate_player::Docket;
+use tollgate_protocol::{Credits, PartyKey, Side, Status};
 use tollgate_server::{Batcher, Provider};
 use tollgate_wire::read_key;
 
 use self::sales::{Meters, Sales};
 use crate::account::{self, Account};
+use crate::device::Hardware;
 use crate::hooks::{Conduct, Hooks};
 use crate::link;
 use crate::obligations::Obligations;
@@ -61,12 +61,8 @@ pub struct Args {
     stake: u64,
     #[command(flatten)]
     pub prices: Prices,
-    /// Threads for running orders, and as many for defending answers [default: one for each core]
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZeroUsize>,
-    /// Memory for runs kept in case they are challenged [default: a sixteenth of all]
-    #[arg(long, value_name = "MIB")]
-    cache_mib: Option<u32>,
+    #[command(flatten)]
+    hardware: Hardware,
     /// The key of a `tollgate standby` that defends its answers if it is lost [default: none]
     #[arg(long, value_name = "KEY")]
     standby: Option<PartyKey>,
@@ -90,9 +86,12 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             Obligations { client: client.clone(), key: party.key(), side: Side::Server };
         obligations.check(&manifest, args.retire).await?;
 
+        let has_duties = async || obligations.open().await.is_some();
+        let (engine, setup) = args.hardware.open(model, &manifest, has_duties, probes).await?;
+
         // Deadlines on earlier answers are running, so defence starts before anything can fail.
         let Conduct { runner, setup, speeds } =
-            hooks.adapt_server(&client, &model, args.honest(&model, &manifest)?);
+            hooks.adapt_server(&client, &engine, honest(&engine, setup));
         let advocate = Advocate::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &advocate);
         party.name_standby(args.standby).await.context("cannot name the standby")?;
@@ -100,13 +99,13 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         let provider =
             Provider { identity, name: args.name.clone(), tariff, stake: Credits(args.stake) };
         let sales = (!args.retire).then(|| Sales {
-            meters: Meters::publish(probes, account.clone()),
+            meters: Meters::publish(probes, account.clone(), engine.clone()),
             advocate: advocate.clone(),
             listen: args.listen,
             data: args.data.clone(),
             directory,
             provider,
-            model,
+            engine,
             manifest,
             runner,
             account,
@@ -119,7 +118,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             let _defending = advocate;
             let work = async {
                 match sales {
-                    Some(sales) => sales.run(&obligations, stop.clone()).await,
+                    Some(sales) => sales.run(&party, &obligations, stop.clone()).await,
                     None => tokio::select! {
                         () = stop.clone() => Ok(()),
                         () = retire(&party, &obligations, &probes) => Ok(()),
@@ -152,21 +151,11 @@ impl Args {
         let default = is_reachable.then(|| format!("http://{}", self.listen));
         self.endpoint.clone().or(default).context("buyers cannot dial --listen; give --endpoint")
     }
+}
 
-    fn honest(&self, model: &Arc<Model>, manifest: &Manifest) -> anyhow::Result<Conduct> {
-        let threads = self.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-        let setup = Setup {
-            workers: Arc::new(Threads::new(threads)),
-            notify: Arc::new(log),
-            ..Setup::new(manifest.clone(), Arc::new(Honest(model.clone())))
-                .with_cache(self.cache_mib)
-        };
-        Ok(Conduct {
-            runner: Arc::new(Batcher::new(model, manifest.floor, threads)),
-            setup,
-            speeds: None,
-        })
-    }
+fn honest(engine: &Engine, setup: Setup) -> Conduct {
+    let runner = Arc::new(Batcher::new(engine, setup.manifest.floor, setup.workers.count()));
+    Conduct { runner, setup: Setup { notify: Arc::new(log), ..setup }, speeds: None }
 }
 
 pub fn log(notice: Notice) {

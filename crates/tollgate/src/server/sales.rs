@@ -3,6 +3,7 @@
 //! It has threads of its own and its own connections to the judge, so no flood of orders can get in
 //! the way of a move. If it fails, it is made anew while the defence goes on.
 
+use std::future::pending;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,13 +13,15 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tokio::sync::watch;
 use tollgate_advocate::{Advocate, Defence, Speeds, check_fitness};
-use tollgate_model::Model;
+use tollgate_client::Party;
+use tollgate_model::Engine;
 use tollgate_node::{Probes, Stop, in_bulkhead};
 use tollgate_protocol::{Manifest, Side};
 use tollgate_server::{Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
 use tollgate_wire::Directory;
 
 use crate::account::Account;
+use crate::device;
 use crate::hooks::Hooks;
 use crate::obligations::Obligations;
 use crate::party::RETRY;
@@ -30,7 +33,7 @@ const CORES_A_THREAD: usize = 4;
 pub struct Sales {
     pub directory: Directory,
     pub provider: Provider,
-    pub model: Arc<Model>,
+    pub engine: Engine,
     pub manifest: Manifest,
     pub runner: Arc<dyn Runner>,
     pub advocate: Advocate<Defence>,
@@ -54,14 +57,19 @@ pub struct Meters {
 
 impl Sales {
     /// Sells until `stop`. A failure ends this only if the server has nothing to defend.
-    pub async fn run(self, obligations: &Obligations, stop: Stop) -> anyhow::Result<()> {
+    pub async fn run(
+        self,
+        party: &Party,
+        obligations: &Obligations,
+        stop: Stop,
+    ) -> anyhow::Result<()> {
         let sales = Arc::new(self);
         let threads = std::thread::available_parallelism()?.get().div_ceil(CORES_A_THREAD);
         let attempts = async {
             sales.wait_until_fit().await?;
             let measurer = sales.clone();
             let speeds = tokio::task::spawn_blocking(move || measurer.measure()).await?;
-            loop {
+            while sales.engine.device_failure().is_none() {
                 let selling = sales.clone().sell(speeds, stop.clone());
                 let Err(error) = in_bulkhead("sales", threads, selling).await else {
                     return Ok(());
@@ -72,13 +80,23 @@ impl Sales {
                 }
                 tokio::time::sleep(RETRY).await;
             }
+            pending().await
         };
         let stopped_with_no_sales = async {
             stop.clone().await;
             let _ = sales.meters.server.subscribe().wait_for(Result::is_err).await;
         };
+        // The runner takes no more orders by then, and those that it has are finished on the processor.
+        let device_lost = async {
+            device::failure(&sales.engine).await;
+            if let Err(refusal) = party.offer(None).await {
+                tracing::warn!("cannot withdraw the offer: {refusal}");
+            }
+            pending().await
+        };
         tokio::select! {
             result = attempts => result,
+            never = device_lost => never,
             () = stopped_with_no_sales => Ok(()),
         }
     }
@@ -86,7 +104,7 @@ impl Sales {
     async fn wait_until_fit(self: &Arc<Self>) -> anyhow::Result<()> {
         loop {
             let sales = self.clone();
-            let check = move || check_fitness(&sales.model, &sales.manifest);
+            let check = move || check_fitness(sales.engine.model(), &sales.manifest);
             let Err(unfit) = tokio::task::spawn_blocking(check).await? else { return Ok(()) };
             self.stand_by(unfit.to_string());
             tokio::time::sleep(RETRY).await;
@@ -98,7 +116,7 @@ impl Sales {
             return speeds;
         }
         let speeds @ Speeds { measured, most, .. } =
-            Speeds::measure(&self.model, self.advocate.setup(), Side::Server);
+            Speeds::measure(&self.engine, self.advocate.setup(), Side::Server);
         tracing::info!("measured {measured} times the floor speed, and declares at most {most}");
         speeds
     }
@@ -138,8 +156,8 @@ impl Sales {
 }
 
 impl Meters {
-    /// Publishes them, and makes readiness depend on the sales and on `account`.
-    pub fn publish(probes: &Probes, account: Account) -> Self {
+    /// Publishes them, and makes readiness depend on the sales, on `account` and on any device.
+    pub fn publish(probes: &Probes, account: Account, engine: Engine) -> Self {
         let meters = Self {
             server: watch::Sender::new(Err("starting".to_owned())),
             receipt_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 16)),
@@ -155,6 +173,9 @@ impl Meters {
         });
         let server = meters.server.subscribe();
         probes.ready_when(move || {
+            if let Some(why) = engine.device_failure() {
+                return Err(format!("defending, but not selling: {why}"));
+            }
             if let Some(why) = server.borrow().as_ref().map_err(String::clone)?.why_full() {
                 return Err(format!("defending, but not selling: {why}"));
             }

@@ -5,12 +5,11 @@ mod coverage;
 use std::collections::BTreeSet;
 use std::future::pending;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use tokio::task::block_in_place;
-use tollgate_advocate::{Advocate, Setup, Speeds, Threads};
+use tollgate_advocate::{Advocate, Speeds};
 use tollgate_catalog::ModelName;
 use tollgate_node::Probes;
 use tollgate_player::{Honest, Vouching};
@@ -19,8 +18,10 @@ use tollgate_wire::read_key;
 
 use self::coverage::Coverage;
 use crate::account::Account;
+use crate::device::Hardware;
 use crate::hooks::Hooks;
 use crate::link;
+use crate::obligations::Obligations;
 use crate::party::{fitness, load, stake};
 use crate::server::{log, publish_defence};
 
@@ -44,12 +45,8 @@ pub struct Args {
     /// The most credits to have staked, in all. None is ever at risk [default: its whole balance]
     #[arg(long, value_name = "CREDITS")]
     stake: Option<u64>,
-    /// Answers to work on at once [default: one for each core]
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZeroUsize>,
-    /// Memory for runs that are in dispute [default: a sixteenth of all]
-    #[arg(long, value_name = "MIB")]
-    cache_mib: Option<u32>,
+    #[command(flatten)]
+    hardware: Hardware,
 }
 
 pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
@@ -79,10 +76,23 @@ async fn start(
     let (model, manifest) = load(&client, args.model).await?;
     let servers = Vec::from_iter(BTreeSet::from_iter(args.server));
 
+    let has_duties = async || {
+        for &key in &servers {
+            if (Obligations { client: client.clone(), key, side: Side::Server })
+                .open()
+                .await
+                .is_some()
+            {
+                return true;
+            }
+        }
+        false
+    };
+    let (engine, mut setup) =
+        args.hardware.open(model.clone(), &manifest, has_duties, probes).await?;
+
     // Deadlines may be running, so defence starts before anything can fail or wait.
-    let strategy = Arc::new(Vouching(Honest(model.clone())));
-    let mut setup = Setup::new(manifest.clone(), strategy).with_cache(args.cache_mib);
-    setup.workers = args.threads.map_or(setup.workers, |count| Arc::new(Threads::new(count)));
+    setup.strategy = Arc::new(Vouching(Honest(engine.clone())));
     setup.notify = Arc::new(log);
     let signers = servers.iter().map(|&server| (server, party.clone())).collect();
     let advocate = Advocate::stand_by(&client, signers, setup);
@@ -95,7 +105,8 @@ async fn start(
     account.refresh();
     // Its own games would count against it.
     advocate.idle().await;
-    let speed = block_in_place(|| Speeds::measure(&model, advocate.setup(), Side::Server)).measured;
+    let speed =
+        block_in_place(|| Speeds::measure(&engine, advocate.setup(), Side::Server)).measured;
     let help = "What it has measured of itself, in floor speeds";
     probes.gauge("standby_speed", help, move || speed.floors() as f64);
     tracing::info!(key = %party.key(), "standing by, at {speed} times the floor speed");

@@ -3,24 +3,23 @@
 mod bookmark;
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::task::block_in_place;
 use tokio::time::sleep;
-use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Setup, Speeds, Threads};
+use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Speeds};
 use tollgate_catalog::ModelName;
 use tollgate_client::Party;
 use tollgate_node::Probes;
-use tollgate_player::Honest;
-use tollgate_protocol::{Credits, Refusal, Side, Status, Transcript};
+use tollgate_protocol::{Credits, Refusal, Side, Speed, Status, Transcript};
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::read_key;
 
 use self::bookmark::Bookmark;
 use crate::account::Account;
+use crate::device::Hardware;
 use crate::hooks::Hooks;
 use crate::link;
 use crate::obligations::Obligations;
@@ -61,13 +60,8 @@ pub struct Args {
     #[arg(long, value_name = "CREDITS")]
     stake: Option<u64>,
 
-    /// Answers to work on at once [default: one for each core]
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZeroUsize>,
-
-    /// Memory for runs that are in dispute [default: a sixteenth of all]
-    #[arg(long, value_name = "MIB")]
-    cache_mib: Option<u32>,
+    #[command(flatten)]
+    hardware: Hardware,
 }
 
 pub fn share(text: &str) -> Result<f64, &'static str> {
@@ -104,17 +98,18 @@ async fn start(
         Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
     obligations.check(&manifest, args.share == 0.0).await?;
 
+    let has_duties = async || obligations.open().await.is_some();
+    let (engine, mut setup) =
+        args.hardware.open(model.clone(), &manifest, has_duties, probes).await?;
+
     // Games left over from before a restart must be played, whatever else is wrong.
-    let strategy = Arc::new(Honest(model.clone()));
-    let mut setup = Setup::new(manifest.clone(), strategy).with_cache(args.cache_mib);
-    setup.workers = args.threads.map_or(setup.workers, |count| Arc::new(Threads::new(count)));
     setup.notify = Arc::new(listener(bookmark.clone(), probes));
-    let setup = hooks.adapt_games(&client, &model, setup);
+    let setup = hooks.adapt_games(&client, &engine, setup);
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
 
     fitness(&model, &manifest, probes).await?;
     stake(&party, args.stake.map(Credits), REFUND_PERCENT, probes).await;
-    let speeds = block_in_place(|| Speeds::measure(&model, advocate.setup(), Side::Challenger));
+    let speeds = block_in_place(|| Speeds::measure(&engine, advocate.setup(), Side::Challenger));
     adjust_speed(&party, &advocate, speeds).await;
     account.refresh();
 
@@ -134,6 +129,8 @@ async fn start(
     tokio::spawn(async move {
         loop {
             sleep(RETRY).await;
+            // What it measured of a device says nothing of the processor that has taken over.
+            let speeds = engine.device_failure().map_or(speeds, |_| Speeds::exactly(Speed::FLOOR));
             adjust_speed(&party, &advocate, speeds).await;
         }
     });

@@ -70,7 +70,8 @@ impl Hand {
 
     /// Sells the local user a wrong answer.
     pub fn cheat(self, local: &Local) -> Game {
-        let assignment = Assignment { model: &self.model, task: &task(8), prompt: PROMPT };
+        let engine = &Engine::single_threaded(self.model.clone());
+        let assignment = Assignment { engine, task: &task(8), prompt: PROMPT };
         let lie = assignment.forge(Lie::Anywhere, || unreachable!(), &mut Dice::new(1, &[]));
         let receipt = self.sell(local, &lie.output, lie.cache_root);
         Game { hand: self, id: receipt.id, answer: receipt.answer, trace: lie.trace }

@@ -7,6 +7,7 @@ mod explorer;
 mod failover;
 mod floods;
 mod games;
+mod gpus;
 mod local;
 mod monitoring;
 mod moves;

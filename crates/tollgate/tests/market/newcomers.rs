@@ -31,12 +31,23 @@ pub struct Service {
 
 impl Service {
     pub fn start(dir: &Path, ports: &mut Ports, role: &str, settings: &str) -> Self {
+        Self::start_with(dir, ports, role, settings, &[])
+    }
+
+    pub fn start_with(
+        dir: &Path,
+        ports: &mut Ports,
+        role: &str,
+        settings: &str,
+        environment: &[(&str, &Path)],
+    ) -> Self {
         let (http, log) = (ports.take().unwrap().to_string(), dir.join(format!("{role}.log")));
         let shared = "cluster = 'cluster.toml'\nmodel = 'tiny'\nhttp = 'overridden'";
         fs::write(dir.join(format!("{role}.toml")), format!("{shared}\n{settings}")).unwrap();
         let mut command = tollgate(dir, &format!("{role} --config {role}.toml"));
         command.env(format!("TOLLGATE_{}_HTTP", role.to_uppercase()), &http);
         command.env("TOLLGATE_LOG_FORMAT", "json").stderr(File::create(&log).unwrap());
+        command.envs(environment.iter().copied());
         Self { process: command.spawn().unwrap(), http, log }
     }
 

@@ -43,11 +43,11 @@ async fn dispute_on_another_model(dir: &Path) {
     watcher.act(Act::challenge(answer)).await.unwrap();
 }
 
-fn seller(listen: impl std::fmt::Display) -> String {
+pub fn seller(listen: impl std::fmt::Display) -> String {
     format!("key = 'me.key'\ndata = 'me'\nname = 'me'\nlisten = '{listen}'\nstake = 5_000_000")
 }
 
-fn buy(dir: &Path) -> String {
+pub fn buy(dir: &Path) -> String {
     eventually("the gateway has heard of it", || {
         Some(run(dir, "ask Hello --server me --max-tokens 4").ok()?["id"].as_str()?.to_owned())
     })

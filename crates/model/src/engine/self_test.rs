@@ -1,0 +1,150 @@
+//! Showing that a backend gets the reference's roots, on this machine and for this model.
+//!
+//! Tests show that for the source. They cannot speak for a driver, a faulty chip or a copy of the weights
+//! that went wrong, and a party that stakes on one of those loses every game.
+//!
+//! The reference would take hours over a run of a large model. So the backend makes the runs, and the
+//! reference checks the nodes of one position, each from the backend's own memory before it. That position
+//! must then give the row and the token that the batch gave. A device must also agree with the processor on
+//! the whole of each run, which reads every weight.
+
+use bytemuck::cast_slice;
+use tollgate_merkle::root_of;
+use tollgate_vm::{Sampling, Task, Token, tokens_root};
+
+use super::{Boundary, Engine, Run};
+use crate::spec::graph::Node;
+use crate::spec::memory::Memory;
+use crate::spec::reference;
+use crate::spec::sampling::random;
+
+/// Long enough for the kernels of a batch, and for more than two panels of the cache.
+const PROMPTS: [usize; 2] = [70, 19];
+
+const OUTPUT: usize = 3;
+
+/// It takes every branch of the sampler.
+const SAMPLING: Sampling = Sampling { temperature_q16: 50_000, top_p_q16: 60_000, seed: 7 };
+
+/// The reference reads about so many weights in a second. In a larger model it skips the middle layers.
+const REFERENCE_BYTES: usize = 256 << 20;
+
+/// Why a party must not stake on a backend.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum BackendError {
+    #[error(
+        "{name} has {has_mib} MiB left beside the weights, and a full context needs {needs_mib}; \
+         use a larger device"
+    )]
+    TooSmall { name: String, has_mib: usize, needs_mib: usize },
+    #[error("{0}; use another device")]
+    Failed(String),
+    #[error("{name} gets {what} wrong, and would lose its games; use other hardware")]
+    Wrong { name: String, what: String },
+}
+
+impl Engine {
+    /// Checks the processor, and the device if there is one. It takes about as long as reading a prompt
+    /// of a hundred tokens on the processor.
+    pub fn self_test(&self) -> Result<(), BackendError> {
+        let engine = self.clone().with_prefixes(0).with_own_count();
+        let processor = engine.without_device();
+        let expected = processor.with_crew(Self::test_backend)?;
+        let Some(device) = &self.device else { return Ok(()) };
+
+        let (shape, layout) = (self.model().shape(), self.model().cache_layout());
+        let (name, needs) = (self.backend(Some(device)).name(), shape.context * layout.row_bytes);
+        if let Some(has) = self.device_bytes().filter(|&has| has < needs) {
+            let (has_mib, needs_mib) = (has >> 20, needs.div_ceil(1 << 20));
+            return Err(BackendError::TooSmall { name, has_mib, needs_mib });
+        }
+        let verdict = engine.test_backend().and_then(|runs| {
+            if !runs.iter().all(Run::is_on_device) {
+                return Err(BackendError::Failed(format!("{name} ran out of memory")));
+            }
+            let agrees = |(run, expected)| engine.commit(run) == processor.commit(expected);
+            runs.iter()
+                .zip(&expected)
+                .all(agrees)
+                .then_some(())
+                .ok_or_else(|| engine.wrong("a run's root"))
+        });
+        // After a failure it was the processor that went on with the test.
+        self.device_failure().map_or(verdict, |why| Err(BackendError::Failed(why.to_owned())))
+    }
+
+    /// Makes some runs, and checks the first of them.
+    fn test_backend(&self) -> Result<[Run; 2], BackendError> {
+        let mut runs = PROMPTS.map(|length| self.test_run(length));
+        while !runs.iter().all(Run::is_finished) {
+            self.advance(&mut runs.each_mut(), PROMPTS.iter().sum());
+            // One run then decodes alone.
+            if runs[0].output().len() + 1 >= OUTPUT {
+                runs.iter_mut().for_each(|run| self.finish(run));
+            }
+        }
+        // The clone shares its cache, so this has the backend fork one too.
+        let run = &mut runs[0].clone();
+        self.test_position(run, run.prompt().len() - 1, true)?;
+        self.test_position(run, run.position() - 1, false)?;
+        Ok(runs)
+    }
+
+    fn test_run(&self, length: usize) -> Run {
+        let shape = self.model().shape();
+        let output = OUTPUT.min(shape.context.saturating_sub(1)).max(1);
+        let token =
+            |index| (random(length as u64, index as u64) % shape.vocabulary as u64) as Token;
+        let prompt: Vec<_> = (0..length.min(shape.context - output).max(1)).map(token).collect();
+        let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(&prompt));
+        let (sampling, max_tokens) = (SAMPLING, output as u32);
+        Run::start(Task { prompt_len, prompt_root, sampling, stop: Vec::new(), max_tokens }, prompt)
+    }
+
+    /// Goes through a position that samples node by node, and holds the result against the run's.
+    fn test_position(
+        &self,
+        run: &mut Run,
+        position: usize,
+        by_reference: bool,
+    ) -> Result<(), BackendError> {
+        let (model, shape) = (self.model(), self.model().shape());
+        let mut memory = Memory::start(shape, run.task().clone(), run.prompt().to_vec());
+        memory.cache =
+            (0..=position).map(|row| self.read(run, row..row + 1, 0..shape.layers)).collect();
+        let row = memory.cache[position].clone();
+        let is_large = model.weights().bytes().len() > REFERENCE_BYTES;
+        let is_checked =
+            |node: Node| by_reference && !(is_large && (1..shape.layers - 1).contains(&node.layer));
+
+        let mut at = Boundary::start(model, run, position);
+        while at.next < shape.first_node(position + 1) {
+            let (index, before) = (at.next, is_checked(shape.node(at.next)).then(|| at.clone()));
+            self.apply(run, &mut at);
+            let Some(Boundary { output, row, scratch, .. }) = before else { continue };
+            (memory.output, memory.cache[position], memory.scratch) = (output, row, scratch);
+            reference::apply(model.weights(), &mut memory, index);
+            if (&memory.output, &memory.cache[position], &memory.scratch)
+                != (&at.output, &at.row, &at.scratch)
+            {
+                return Err(self.wrong(shape.node(index)));
+            }
+        }
+        if at.row != row || !run.output().starts_with(&at.output) {
+            return Err(self.wrong("a batch"));
+        }
+        let root = root_of(cast_slice(&row), model.cache_layout().row_depth());
+        match self.row_roots(run, 0..position + 1)[position] == root {
+            true => Ok(()),
+            false => Err(self.wrong("the root of a row")),
+        }
+    }
+
+    fn wrong(&self, what: impl ToString) -> BackendError {
+        BackendError::Wrong {
+            name: self.backend(self.working_device()).name(),
+            what: what.to_string(),
+        }
+    }
+}
