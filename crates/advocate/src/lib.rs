@@ -98,7 +98,7 @@ impl Advocate<Prosecution> {
     pub fn challenge(&self, transcript: Arc<Transcript>, challengers: Vec<PartyNo>) {
         let (answer, solver) = (transcript.answer, self.0.shared.solver.clone());
         let call = move |docket: &mut Prosecution| {
-            docket.challenge(answer, transcript.lengths(), &challengers);
+            docket.challenge(&transcript, &challengers);
             solver.expect_duties(transcript);
         };
         self.0.shared.inboxes.send(answer, Message::Call(Box::new(call)));

@@ -90,7 +90,7 @@ pub trait Strategy: Send + Sync {
     /// How long a challenger lets a game stand still before it moves, when `ahead` games reached its
     /// interval before it.
     ///
-    /// The first win ends every game, and those on the way to it share the reward equally, so one who
+    /// The first win ends every game, and the reward does not go by who made the moves, so one who
     /// follows loses nothing by letting the leader go on alone. Each of the next few in line steps
     /// in a little later than the one before. Leaders that dawdle on purpose can therefore hold a
     /// round up by a tenth of the response window, and no more.

@@ -29,6 +29,9 @@ impl Batch {
     /// What checking one signature adds to a batch's [cost](Self::cost).
     pub const SIGNATURE_COST: u64 = 8 << 10;
 
+    /// What each answer of a challenge of many [costs](Self::cost): a quarter of a pick.
+    pub const CHALLENGE_COST: u64 = 256;
+
     /// The [cost](Self::cost) that a bonded party is served in the log time of the longest tick, in
     /// each of the timed lanes, however overloaded the judge is. It is a full batch of dissections.
     pub const GUARANTEED_COST: u64 = Self::ROOM as u64 + Self::SIGNATURE_COST;
@@ -54,7 +57,7 @@ impl Batch {
     /// guaranteed rate are all counted in it.
     pub fn cost(&self) -> u64 {
         let cost = |act: &Act| {
-            let for_checks = act.checks() as u64 * Self::cost_for(0) / 4;
+            let for_checks = act.checks() as u64 * Self::CHALLENGE_COST;
             let for_signatures = act.signatures() * Self::SIGNATURE_COST;
             Self::cost_for(encoded_len(act)).max(for_checks) + for_signatures
         };

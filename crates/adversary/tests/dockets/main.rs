@@ -3,11 +3,12 @@
 mod order;
 mod world;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tollgate_adversary::{Mob, Play};
 use tollgate_player::{Defence, Docket, Honest, PartyNo, Prosecution};
-use tollgate_protocol::{Act, By, Side as Winner, Status, Verdict};
+use tollgate_protocol::{Act, AnswerNo, By, LogTime, Side as Winner, Status, Transcript, Verdict};
 
 use crate::world::{Side, TINY, WINDOW_MS, Weather, World};
 
@@ -85,8 +86,7 @@ fn the_other_challenges_are_played_even_if_the_first_is_never_answered() {
 fn long_game(may_follow: bool) -> (World, Side<Defence>, Side<Prosecution>) {
     let mut world = World::with_arity(2, 0, 1, 0);
     let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 20));
-    let transcript = world.transcripts[0].clone();
-    watchers.docket.challenge(transcript.answer, transcript.lengths(), &[PartyNo(0)]);
+    watchers.docket.challenge(&world.transcripts[0], &[PartyNo(0)]);
     watchers.step(&mut world, &[]);
     if !may_follow {
         world.stop_following();
@@ -125,6 +125,37 @@ fn games_behind_the_first_pick_just_often_enough_to_keep_their_deadlines() {
     assert!(picks[..19].iter().all(|picks| due.contains(picks)), "{picks:?}");
     assert_eq!(picks[19], server.sent.len() as u64, "one pick for each dissection");
     assert!(picks[19] > 2 * due.end(), "the limit must be far below keeping up");
+}
+
+#[test]
+fn followers_do_not_take_a_proof_that_waits_for_a_challenge_for_a_dead_leader() {
+    let mut world = World::new(0, 1, 0);
+    let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 8));
+    watchers.challenge(&world.transcripts);
+    watchers.docket.poll_acts();
+    play_out(&mut world, &mut server, &mut [&mut watchers]);
+    let picks = watchers.sent.iter().filter(|act| matches!(act, Act::Pick { .. }));
+    assert_eq!(picks.count(), server.sent.len(), "the leader's, one for each dissection");
+}
+
+#[test]
+fn watchers_begin_a_storm_at_different_answers_but_first_take_those_whose_windows_are_closing() {
+    let mut world = World::new(0, 1, 0);
+    let sold = world.transcripts[0].clone();
+    let openings = (0..8).map(|watcher| {
+        let mut side = world.prosecution(&watcher.to_string(), 1, Arc::new(Honest(TINY.clone())));
+        for answer in (0..8192).map(AnswerNo) {
+            let window_closes_at = if answer.0 < 3 { LogTime(1000) } else { sold.window_closes_at };
+            let transcript = Transcript { answer, window_closes_at, ..sold.clone() };
+            side.docket.challenge(&transcript, &[PartyNo(0)]);
+        }
+        let (_, acts) = side.docket.poll_acts().unwrap();
+        let parts = acts.iter().filter_map(Act::parts).flatten();
+        let answers = Vec::from_iter(parts.filter_map(|part| part.answer()).map(|it| it.0));
+        assert!(answers[..3] == [0, 1, 2] && acts.len() < 16);
+        answers[3]
+    });
+    assert!(BTreeSet::from_iter(openings).len() > 4);
 }
 
 #[test]

@@ -144,7 +144,7 @@ impl Side<Prosecution> {
     pub fn challenge(&mut self, transcripts: &[Transcript]) {
         let everyone: Vec<_> = (0..self.parties.len() as u32).map(PartyNo).collect();
         for transcript in transcripts {
-            self.docket.challenge(transcript.answer, transcript.lengths(), &everyone);
+            self.docket.challenge(transcript, &everyone);
         }
     }
 }

@@ -18,6 +18,10 @@ pub(super) struct Dispute {
     pub games: Vec<Game>,
     /// Whether the judge has accepted one of our challenges.
     pub has_begun: bool,
+    /// How many of them have yet to be accepted, or refused for good.
+    pub unanswered_challenges: u32,
+    /// Whether a line has been worked out to its end.
+    pub has_proof: bool,
     /// The sequence number of its followers' picks, once they have been called.
     pub called: Option<SequenceNo>,
     /// When its latest move was worked out.
@@ -115,10 +119,12 @@ impl Dispute {
         self.games.binary_search_by_key(&party, |game| game.party)
     }
 
-    /// Whether the move at `place` would end the dispute before all our challenges are in.
+    /// Whether the line from `place` would end the dispute before all our challenges are in.
     pub fn would_shut_out(&self, place: PlaceNo) -> bool {
-        matches!(self[place].next_move, NextMove::Proof(_))
-            && self.games.iter().any(|game| game.state == GameState::Challenging)
+        let is_proof = |place| matches!(self[place].next_move, NextMove::Proof(_));
+        self.has_proof
+            && self.unanswered_challenges > 0
+            && is_proof(self.after_pick(place, u8::MAX))
     }
 
     /// Whether the move at `place` is to be worked out as soon as the dissection is known. Working

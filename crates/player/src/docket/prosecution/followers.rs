@@ -41,14 +41,14 @@ impl Followers {
     /// For a game that has had a move to make `since` then.
     pub fn advise(&self, dispute: &Dispute, game: Game, since: LogTime, now: LogTime) -> Advice {
         let stagger_ms = self.strategy.stagger_ms(game.ahead, self.window_ms);
-        let stalls_at = dispute.decided_at.after(stagger_ms);
+        // A proof gives our other challenges a moment to get in, and that is no stall.
+        let is_held = dispute.would_shut_out(game.place);
+        let held_ms = if is_held { self.window_ms / 10 } else { 0 };
+        let stalls_at = dispute.decided_at.after(held_ms + stagger_ms);
         let owed_since = if game.is_follower { since.max(self.heard_at) } else { since };
         let limit = owed_since.after(self.window_ms / 5 * 2);
         if now < stalls_at.min(limit) {
             Advice::Stay(stalls_at.min(limit))
-        } else if now < since.after(self.window_ms / 10) && dispute.would_shut_out(game.place) {
-            // Only those who are in the game when it is won share the reward.
-            Advice::Stay(now.after(1))
         } else if stalls_at <= now && (stagger_ms == 0 || dispute.awaits_challengers(game.place)) {
             Advice::MakeAll
         } else if limit <= now {

@@ -12,6 +12,7 @@ mod outcomes;
 mod overheard;
 mod planner;
 mod review;
+mod shuffle;
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
@@ -20,14 +21,15 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tollgate_protocol::{
-    Act, AnswerNo, Answers, Duty, Event, Interval, Lengths, LogTime, Outcome, PartyKey, Scope,
-    Settings, Status, Topics,
+    Act, AnswerNo, Answers, Duty, Event, Interval, LogTime, Outcome, PartyKey, Scope, Settings,
+    Status, Topics, Transcript,
 };
 use tollgate_vm::Graph;
 
-use self::dispute::{Dispute, Game, GameState};
+use self::dispute::{Dispute, GameState};
 use self::overheard::Dissection;
 use self::planner::Planner;
+use self::shuffle::{Shuffle, Waiting};
 use super::outbox::Outbox;
 use super::settled::Settled;
 use crate::{Docket, Line, PartyNo, Request, Strategy};
@@ -37,9 +39,9 @@ pub struct Prosecution {
     keys: Vec<PartyKey>,
     parties: BTreeMap<PartyKey, PartyNo>,
     disputes: FxHashMap<AnswerNo, Dispute>,
-    /// Windows close in the order of the answers. Challenges have an outbox of their own, so that
-    /// neither they nor moves can crowd the other out.
-    challenges: Outbox<AnswerNo>,
+    /// Challenges have an outbox of their own, so that neither they nor moves can crowd the other out.
+    challenges: Outbox<Waiting>,
+    shuffle: Shuffle,
     planner: Planner,
     settled: Settled,
     reviewed_at: LogTime,
@@ -60,6 +62,7 @@ impl Prosecution {
             parties: iter::zip(challengers.iter().copied(), (0..).map(PartyNo)).collect(),
             disputes: FxHashMap::default(),
             challenges: Outbox::new(challengers.len()),
+            shuffle: Shuffle::new(challengers.first(), &settings),
             planner: Planner::new(challengers.len(), graph, settings, strategy),
             settled: Settled::default(),
             reviewed_at: LogTime(0),
@@ -69,38 +72,22 @@ impl Prosecution {
 
     /// Has each of `parties` challenge an answer, and keep trying while its window is open. Each
     /// offers the user a refund out of its balance.
-    pub fn challenge(&mut self, answer: AnswerNo, lengths: Lengths, parties: &[PartyNo]) {
-        let (whole, now) = (self.planner.course().whole(lengths), self.planner.now);
-        if !parties.is_empty() {
-            let dispute = self.disputes.entry(answer).or_insert_with(|| Dispute::new(answer));
-            dispute.games.reserve_exact(parties.len());
+    pub fn challenge(&mut self, transcript: &Transcript, parties: &[PartyNo]) {
+        if parties.is_empty() {
+            return;
         }
+        let (answer, now) = (transcript.answer, self.planner.now);
+        let whole = self.planner.course().whole(transcript.lengths());
+        let waiting = self.shuffle.place(transcript, now);
+        let dispute = self.disputes.entry(answer).or_insert_with(|| self.planner.open(answer));
+        dispute.games.reserve_exact(parties.len());
         for &party in parties {
-            if self.admit(party, answer, whole, 0, GameState::Challenging) {
-                self.challenges.push(party, now, answer);
+            let challenger = (party, self.keys[party.index()]);
+            if self.planner.admit(dispute, challenger, whole, 0, GameState::Challenging) {
+                dispute.unanswered_challenges += 1;
+                self.challenges.push(party, now, waiting);
             }
         }
-    }
-
-    /// Gives a party a game on an answer, unless it has one. Says whether it is new.
-    fn admit(
-        &mut self,
-        party: PartyNo,
-        answer: AnswerNo,
-        interval: Interval,
-        round: u8,
-        state: GameState,
-    ) -> bool {
-        let dispute = self.disputes.entry(answer).or_insert_with(|| Dispute::new(answer));
-        let Err(index) = dispute.game_of(party) else { return false };
-        let line = self.planner.strategy.line(self.keys[party.index()], answer);
-        let place = self.planner.reach(dispute, line, interval, round);
-        dispute.games.insert(index, Game { party, place, ahead: 0, state, is_follower: false });
-        if dispute.games.len() == 1 {
-            dispute.called = self.planner.overheard.call(answer);
-            dispute.review_at = self.planner.now.after(self.planner.patience_ms());
-        }
-        true
     }
 
     fn leave(&mut self, party: PartyNo, answer: AnswerNo) {
@@ -221,7 +208,7 @@ impl Docket for Prosecution {
 
     fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)> {
         self.planner.poll_moves(&mut self.disputes).or_else(|| {
-            let (party, answers) = self.challenges.poll(|_, answer, answers| {
+            let (party, answers) = self.challenges.poll(|_, Waiting { answer, .. }, answers| {
                 answers.extend(self.disputes.contains_key(&answer).then_some(answer));
             })?;
             let challenge = |answers| Act::ChallengeMany { answers, refunds: true };

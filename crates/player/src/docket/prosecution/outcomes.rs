@@ -6,6 +6,7 @@ use tollgate_protocol::{Act, AnswerNo, Answers, Done, Outcome, Refusal};
 
 use super::Prosecution;
 use super::dispute::{Game, GameState};
+use super::shuffle::Waiting;
 use crate::PartyNo;
 
 impl Prosecution {
@@ -32,10 +33,11 @@ impl Prosecution {
         if let Err(Refusal::Settled(status)) = outcome {
             return self.close(answer, Some(status));
         }
-        let Ok(index) = dispute.game_of(party) else { return };
-        let Game { place, state: GameState::Challenging, .. } = dispute.games[index] else {
-            return;
+        let is_challenging = |&index: &usize| dispute.games[index].state == GameState::Challenging;
+        let Some(index) = dispute.game_of(party).ok().filter(is_challenging) else {
+            return planner.challenge_answered(dispute);
         };
+        let (place, again) = (dispute.games[index].place, Waiting::urgent(answer));
         match outcome {
             Ok(Done::Arrived { ahead, sequence }) => {
                 planner.counted(dispute, place, sequence);
@@ -46,18 +48,24 @@ impl Prosecution {
                 (dispute.games[index].state, dispute.review_at) = (GameState::Astray, planner.now);
             }
             Err(Refusal::Busy { retry_after_ms }) => {
-                self.challenges.push(party, planner.now.after(retry_after_ms.into()), answer);
+                return self.challenges.push(
+                    party,
+                    planner.now.after(retry_after_ms.into()),
+                    again,
+                );
             }
             // Stake comes back as other games end.
             Err(refusal @ (Refusal::Unfunded { .. } | Refusal::NotBonded { .. })) => {
-                self.challenges.push(party, planner.now.after(planner.patience_ms() / 4), answer);
-                planner.report(party, answer, refusal);
+                self.challenges.push(party, planner.now.after(planner.patience_ms() / 4), again);
+                return planner.report(party, answer, refusal);
             }
             Err(refusal) => {
                 planner.report(party, answer, refusal);
-                self.leave(party, answer);
+                planner.challenge_answered(dispute);
+                return self.leave(party, answer);
             }
         }
+        planner.challenge_answered(dispute);
     }
 
     pub(super) fn handle_moved(

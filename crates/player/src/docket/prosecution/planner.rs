@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tollgate_protocol::{
-    Act, AnswerNo, Course, Duty, Interval, LogTime, Refusal, SequenceNo, Settings, Turn,
+    Act, AnswerNo, Course, Duty, Interval, LogTime, PartyKey, Refusal, SequenceNo, Settings, Turn,
 };
 use tollgate_vm::Graph;
 
@@ -69,6 +69,29 @@ impl Planner {
     /// window for the move, should that turn out to have been owed all along.
     pub fn patience_ms(&self) -> u64 {
         self.settings.response_window_ms / 4
+    }
+
+    /// A dispute in which we have no game yet.
+    pub fn open(&self, answer: AnswerNo) -> Dispute {
+        let mut dispute = Dispute::new(answer);
+        dispute.called = self.overheard.call(answer);
+        dispute.review_at = self.now.after(self.patience_ms());
+        dispute
+    }
+
+    /// Gives a challenger a game, unless it has one. Says whether it is new.
+    pub fn admit(
+        &mut self,
+        dispute: &mut Dispute,
+        (party, key): (PartyNo, PartyKey),
+        interval: Interval,
+        round: u8,
+        state: GameState,
+    ) -> bool {
+        let Err(index) = dispute.game_of(party) else { return false };
+        let place = self.reach(dispute, self.strategy.line(key, dispute.answer), interval, round);
+        dispute.games.insert(index, Game { party, place, ahead: 0, state, is_follower: false });
+        true
     }
 
     /// The place at `interval` on `line`. If it is new, its move is asked for as soon as can be.
@@ -143,6 +166,7 @@ impl Planner {
             let next = next.expect("a strategy picks one of the interval's segments");
             NextMove::Pick(act, self.reach(dispute, line, next, round + 1))
         } else {
+            dispute.has_proof = true;
             NextMove::Proof(act)
         };
         dispute.decided_at = self.now;
@@ -152,6 +176,15 @@ impl Planner {
             }
         }
         self.reconsider(dispute);
+    }
+
+    /// One of our challenges has had its outcome. A proof may have been waiting for the last.
+    pub fn challenge_answered(&mut self, dispute: &mut Dispute) {
+        dispute.unanswered_challenges = dispute.unanswered_challenges.saturating_sub(1);
+        if dispute.unanswered_challenges == 0 && dispute.has_proof {
+            dispute.decided_at = self.now;
+            self.reconsider(dispute);
+        }
     }
 
     /// Looks again at every game that stays behind.

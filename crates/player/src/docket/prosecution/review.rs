@@ -62,10 +62,10 @@ impl Prosecution {
 
     fn handle_duty(&mut self, party: PartyNo, duty: Duty) {
         let Duty { answer, interval, round, turn, sequence, is_following, .. } = duty;
-        self.admit(party, answer, interval, round, GameState::Astray);
-        let (planner, Some(dispute)) = (&mut self.planner, self.disputes.get_mut(&answer)) else {
-            return;
-        };
+        let planner = &mut self.planner;
+        let dispute = self.disputes.entry(answer).or_insert_with(|| planner.open(answer));
+        let challenger = (party, self.keys[party.index()]);
+        planner.admit(dispute, challenger, interval, round, GameState::Astray);
         let Ok(index) = dispute.game_of(party) else { return };
         let game = dispute.games[index];
         let line = dispute[game.place].line;
