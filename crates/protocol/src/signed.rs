@@ -1,8 +1,7 @@
 //! Signatures, each bound to one purpose and one cluster.
 
-use std::fmt;
-use std::io::{BufWriter, Write};
 use std::sync::LazyLock;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;
@@ -57,14 +56,44 @@ fn is_strictly_valid(key: &VerifyingKey, message: &[u8], signature: &Signature) 
         && key.verify(message, signature).is_ok()
 }
 
+fn digest<T: Signable>(cluster: ClusterId, signer: PartyKey, body: &T) -> [u8; 32] {
+    let mut digester = Digester {
+        hasher: blake3::Hasher::new_derive_key(T::PURPOSE),
+        waiting: Vec::with_capacity(Digester::RUN_BYTES),
+    };
+    (cluster, signer, body).serialize(&mut digester).expect("hashing cannot fail");
+    let hasher = digester.hasher.update(&digester.waiting);
+    charge_hashes(1, hasher.count() as usize);
+    hasher.finalize().into()
+}
+
 /// Hashes through a buffer of one size, which the allocator has at hand. To encode a whole batch first
 /// would touch up to 16 fresh pages, and a virtual machine can take a millisecond to find those.
-fn digest<T: Signable>(cluster: ClusterId, signer: PartyKey, body: &T) -> [u8; 32] {
-    let mut hasher = BufWriter::with_capacity(8 << 10, blake3::Hasher::new_derive_key(T::PURPOSE));
-    let hashed = (cluster, signer, body).serialize(&mut hasher).and_then(|()| hasher.flush());
-    hashed.expect("hashing cannot fail");
-    charge_hashes(1, hasher.get_ref().count() as usize);
-    hasher.get_ref().finalize().into()
+struct Digester {
+    hasher: blake3::Hasher,
+    waiting: Vec<u8>,
+}
+
+impl Digester {
+    /// BLAKE3 hashes chunks side by side only in runs that begin at a multiple of their length.
+    const RUN_BYTES: usize = 8 << 10;
+}
+
+impl io::Write for Digester {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.waiting.len() == Self::RUN_BYTES {
+            self.hasher.update(&self.waiting);
+            self.waiting.clear();
+        }
+        let taken = bytes.len().min(Self::RUN_BYTES - self.waiting.len());
+        self.waiting.extend_from_slice(&bytes[..taken]);
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A party's secret key.

@@ -6,9 +6,9 @@ use std::time::SystemTime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::Genesis;
-use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+use tonic::transport::{Certificate, ClientTlsConfig};
 
-use crate::{BadCluster, FileError, Relocation, ReplicaId, ReplicaSecrets, file, tls};
+use crate::{BadCluster, FileError, Relocation, ReplicaId, file, tls};
 
 /// How many replicas a cluster has. Any two can be lost.
 pub const REPLICAS: usize = 5;
@@ -83,11 +83,6 @@ impl Cluster {
     pub fn party_tls(&self, replica: ReplicaId) -> ClientTlsConfig {
         tls::prefer_cheap_key_exchange();
         ClientTlsConfig::new().ca_certificate(self.certificate()).domain_name(tls_name(replica))
-    }
-
-    /// For the replica that holds `secrets`, to call the replica `to`.
-    pub fn peer_tls(&self, secrets: &ReplicaSecrets, to: ReplicaId) -> ClientTlsConfig {
-        self.party_tls(to).identity(Identity::from_pem(&secrets.certificate, &secrets.tls_key))
     }
 
     pub(crate) fn certificate(&self) -> Certificate {

@@ -15,17 +15,24 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Channel, Endpoint, Uri};
 
 use crate::cluster::tls_name;
 use crate::remote::tuned;
-use crate::{ReplicaId, TicketKey};
+use crate::{Cluster, ReplicaId, ReplicaSecrets, TicketKey};
 
 /// A flooded port's kernel drops some requests to connect, and the hellos of some that it seemed to
 /// grant. TCP would repeat them ever more slowly, so further attempts are started beside the first.
 const ATTEMPT_SPACING: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 10;
+
+/// The most that TLS encrypts ahead of the socket, and so writes at once. Every write is a system call
+/// that may wake the receiver, and by default a full entry would take five.
+const WRITE_BYTES: usize = 512 << 10;
+
+type Failure = Box<dyn Error + Send + Sync>;
 
 /// Connects to `replica` at `address`, and shows a ticket if there is a `key` to make one with.
 pub(crate) async fn channel(
@@ -33,32 +40,49 @@ pub(crate) async fn channel(
     tls: TlsConnector,
     replica: ReplicaId,
     key: Option<TicketKey>,
-) -> Result<Channel, Box<dyn Error + Send + Sync>> {
-    // With `https` here, tonic would add TLS of its own.
-    let endpoint = tuned(Endpoint::from_shared(format!("http://{address}"))?);
-    let endpoint = endpoint.origin(format!("https://{address}").parse()?);
-    let (name, address) = (ServerName::try_from(tls_name(replica))?, Arc::<str>::from(address));
-    let connector = tower::service_fn(move |_| {
-        first_attempt(|| {
-            let socket = Socket::open(address.clone(), replica, key.clone());
-            let (tls, name) = (tls.clone(), name.clone());
-            async move { tls.connect(name, socket.await?).await }
-        })
-    });
-    Ok(endpoint.connect_with_connector(connector).await?)
+) -> Result<Channel, Failure> {
+    let connector = tower::service_fn(connect(address, tls, replica, key));
+    Ok(tuned(endpoint(address)?).connect_with_connector(connector).await?)
 }
 
-/// A channel to `replica` that connects whenever it is needed, each time with a ticket. The TLS is
-/// `endpoint`'s own.
-pub fn channel_with_tickets(
-    endpoint: &Endpoint,
+/// A channel from the holder of `secrets` to the replica `to`, with the settings that `tune` gives it.
+/// It connects whenever it is needed, each time with a ticket.
+pub fn peer_channel(
+    cluster: &Cluster,
+    secrets: &ReplicaSecrets,
+    to: ReplicaId,
+    key: Option<TicketKey>,
+    tune: impl FnOnce(Endpoint) -> Endpoint,
+) -> io::Result<Channel> {
+    let address = &cluster.replicas[to as usize].peers;
+    let connector = tower::service_fn(connect(address, cluster.peer_connector(secrets)?, to, key));
+    Ok(tune(endpoint(address).map_err(io::Error::other)?).connect_with_connector_lazy(connector))
+}
+
+fn endpoint(address: &str) -> Result<Endpoint, Failure> {
+    // With `https` here, tonic would add TLS of its own.
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
+    Ok(endpoint.origin(format!("https://{address}").parse()?))
+}
+
+fn connect(
     address: &str,
+    tls: TlsConnector,
     replica: ReplicaId,
     key: Option<TicketKey>,
-) -> Channel {
+) -> impl Fn(Uri) -> BoxFuture<'static, io::Result<TokioIo<TlsStream<Socket>>>> + use<> {
     let address = Arc::<str>::from(address);
-    let connect = move |_| first_attempt(|| Socket::open(address.clone(), replica, key.clone()));
-    endpoint.connect_with_connector_lazy(tower::service_fn(connect))
+    move |_| {
+        first_attempt(|| {
+            let (socket, tls) = (Socket::open(address.clone(), replica, key.clone()), tls.clone());
+            async move {
+                let name = ServerName::try_from(tls_name(replica)).map_err(io::Error::other)?;
+                let mut stream = tls.connect(name, socket.await?).await?;
+                stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
+                Ok(stream)
+            }
+        })
+    }
 }
 
 /// What comes of whichever attempt ends first.

@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
+use tokio_rustls::rustls::client::WantsClientCert;
 use tokio_rustls::rustls::crypto::CryptoProvider;
 use tokio_rustls::rustls::crypto::ring::{self, kx_group};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Cluster, ReplicaSecrets};
@@ -33,28 +34,42 @@ fn certificate(pem: &str) -> io::Result<CertificateDer<'static>> {
 impl Cluster {
     /// For a party, to know a replica from an impostor.
     pub(crate) fn connector(&self) -> io::Result<TlsConnector> {
+        Ok(for_http2(self.trusting()?.with_no_client_auth()))
+    }
+
+    /// For the replica that holds `secrets`, to call another.
+    pub(crate) fn peer_connector(&self, secrets: &ReplicaSecrets) -> io::Result<TlsConnector> {
+        let chain = vec![certificate(&secrets.certificate)?];
+        let config = self.trusting()?.with_client_auth_cert(chain, secrets.private_key()?);
+        config.map(for_http2).map_err(io::Error::other)
+    }
+
+    fn trusting(&self) -> io::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
         let mut roots = RootCertStore::empty();
         roots.add(certificate(&self.authority)?).map_err(io::Error::other)?;
-        let mut config = ClientConfig::builder_with_provider(provider().into())
-            .with_safe_default_protocol_versions()
-            .map_err(io::Error::other)?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        config.alpn_protocols = vec![HTTP2.to_vec()];
-        Ok(Arc::new(config).into())
+        let builder = ClientConfig::builder_with_provider(provider().into());
+        let builder = builder.with_safe_default_protocol_versions().map_err(io::Error::other)?;
+        Ok(builder.with_root_certificates(roots))
     }
 }
 
+fn for_http2(mut config: ClientConfig) -> TlsConnector {
+    config.alpn_protocols = vec![HTTP2.to_vec()];
+    Arc::new(config).into()
+}
+
 impl ReplicaSecrets {
+    fn private_key(&self) -> io::Result<PrivateKeyDer<'static>> {
+        PrivateKeyDer::from_pem_slice(self.tls_key.as_bytes()).map_err(io::Error::other)
+    }
+
     /// For the port that parties call. Anyone may connect.
     pub fn party_tls(&self) -> io::Result<TlsAcceptor> {
-        let key =
-            PrivateKeyDer::from_pem_slice(self.tls_key.as_bytes()).map_err(io::Error::other)?;
         let mut config = ServerConfig::builder_with_provider(provider().into())
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?
             .with_no_client_auth()
-            .with_single_cert(vec![certificate(&self.certificate)?], key)
+            .with_single_cert(vec![certificate(&self.certificate)?], self.private_key()?)
             .map_err(io::Error::other)?;
         config.alpn_protocols = vec![HTTP2.to_vec()];
         // No client resumes a session.

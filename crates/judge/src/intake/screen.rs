@@ -1,7 +1,7 @@
 //! All that is decided about a batch before the log, on the replica that it was sent to. The
 //! cheapest questions come first.
 
-use tollgate_protocol::{Act, Batch, Lane, Outcome, Refusal, Signed, encode};
+use tollgate_protocol::{Act, Batch, Lane, Outcome, Refusal, Signed, encoded_len};
 use tollgate_rules::Entry;
 
 use super::checked::Checked;
@@ -60,9 +60,16 @@ pub fn check(
         flow,
         cost,
         acts: acts.iter().map(|act| act.checks().div_ceil(4)).sum(),
-        command: encode(&Command::Rules(Entry::Acts { signer, acts })),
+        command: encode_exactly(&Command::Rules(Entry::Acts { signer, acts })),
     });
     Ok(Screened { refusals: Refusals(refusals), rest })
+}
+
+/// A vector that doubled its way up to a full batch would copy it twice over.
+fn encode_exactly(command: &Command) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(encoded_len(command));
+    borsh::to_writer(&mut bytes, command).expect("writing to memory cannot fail");
+    bytes
 }
 
 /// Checks the signature, and then each act.

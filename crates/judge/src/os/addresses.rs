@@ -5,6 +5,7 @@
 //! the one at the newest address that it knows of. That is the address for parties, since peers may
 //! each reach a replica through a tunnel of their own.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tollgate_wire::{Addresses, Cluster, Directory, ReplicaSecrets};
-use tonic::transport::Error;
 
 use super::gossip;
 use super::route::{Route, connect};
@@ -33,9 +33,10 @@ pub struct AddressBook {
 
 impl AddressBook {
     /// The connections will be driven by the calling runtime.
-    pub fn new(cluster: &Cluster, secrets: &ReplicaSecrets) -> Result<Self, Error> {
+    pub fn new(cluster: &Cluster, secrets: &ReplicaSecrets) -> io::Result<Self> {
         let peers = 0..cluster.replicas.len() as ReplicaId;
-        let routes = peers.map(|peer| connect(cluster, secrets, peer)).collect::<Result<_, _>>()?;
+        let routes =
+            peers.map(|peer| connect(cluster, secrets, peer)).collect::<io::Result<_>>()?;
         Ok(Self { routes: watch::Sender::new(routes), turned_away: Mutex::default() })
     }
 

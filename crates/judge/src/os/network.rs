@@ -53,7 +53,7 @@ impl GrpcNetwork {
 impl Peers {
     /// The replicas of `cluster`, over mutual TLS as the holder of `secrets`. Needs a runtime.
     pub fn dial(cluster: &Cluster, secrets: &ReplicaSecrets) -> io::Result<Self> {
-        let book = AddressBook::new(cluster, secrets).map_err(io::Error::other)?;
+        let book = AddressBook::new(cluster, secrets)?;
         Ok(Self::new(Arc::new(GrpcNetwork::new(Arc::new(book), None))))
     }
 }

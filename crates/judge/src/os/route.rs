@@ -1,8 +1,9 @@
 //! The connections to one peer.
 
+use std::io;
 use std::time::Duration;
 
-use tollgate_wire::{Addresses, Cluster, ReplicaSecrets, channel_with_tickets};
+use tollgate_wire::{Addresses, Cluster, ReplicaSecrets, peer_channel};
 use tonic::transport::{Channel, Endpoint};
 
 use super::peer_port;
@@ -23,23 +24,21 @@ pub struct Route {
     pub channels: [Channel; 3],
 }
 
-pub fn connect(
-    cluster: &Cluster,
-    secrets: &ReplicaSecrets,
-    peer: ReplicaId,
-) -> Result<Route, tonic::transport::Error> {
+pub fn connect(cluster: &Cluster, secrets: &ReplicaSecrets, peer: ReplicaId) -> io::Result<Route> {
     let at = cluster.replicas[peer as usize].clone();
-    let endpoint = Endpoint::from_shared(format!("https://{}", at.peers))?
-        .tls_config(cluster.peer_tls(secrets, peer))?
-        .connect_timeout(PING)
-        .http2_keep_alive_interval(PING)
-        .keep_alive_timeout(PING_TIMEOUT)
-        // Or one that fell idle in a partition would be used after it, with TCP still backing off.
-        .keep_alive_while_idle(true)
-        .initial_stream_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES)
-        .max_frame_size(MAX_FRAME_BYTES);
+    let tune = |endpoint: Endpoint| {
+        endpoint
+            .connect_timeout(PING)
+            .http2_keep_alive_interval(PING)
+            .keep_alive_timeout(PING_TIMEOUT)
+            // Or one that fell idle in a partition would be used after it, with TCP still backing off.
+            .keep_alive_while_idle(true)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(2 * WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES)
+    };
     let key = peer_port::ticket_key(secrets);
-    let channels = [(); 3].map(|()| channel_with_tickets(&endpoint, &at.peers, peer, key.clone()));
+    let channel = || peer_channel(cluster, secrets, peer, key.clone(), tune);
+    let channels = [channel()?, channel()?, channel()?];
     Ok(Route { at, channels })
 }
