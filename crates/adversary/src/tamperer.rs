@@ -51,7 +51,8 @@ async fn dawdle(
     answers.sort();
     answers.dedup();
     let duties = client.duties(party.key(), Scope::Only(answers)).await;
-    let send_by = client.now().after(margin_ms(&client.genesis().settings));
+    let settings = &client.genesis().settings;
+    let send_by = client.now().after(margin_ms(settings));
 
     let (mut due, mut held) = (Vec::new(), Vec::new());
     for act in acts {
@@ -59,6 +60,9 @@ async fn dawdle(
         let mut own = duties[from..].iter().take_while(|duty| Some(duty.answer) == act.answer());
         let duty = own.find(|duty| holds_up(duty, &act));
         let wait_ms = duty.and_then(|duty| duty.deadline).map_or(0, |at| at.since(send_by));
+        // A follower has no deadline until it is called, and then at least a window.
+        let is_following = duty.is_some_and(|duty| duty.is_following);
+        let wait_ms = if is_following { settings.response_window_ms / 2 } else { wait_ms };
         let is_a_later_move = duty.is_some_and(|duty| is_after(&act, duty));
         if wait_ms == 0 && !is_a_later_move {
             due.push(act);

@@ -1,4 +1,5 @@
-//! What a storm costs the rules alone: 8,000 wrong answers with 50 watchers each, all in lockstep.
+//! What a storm costs the rules alone: 8,000 wrong answers with 50 watchers each, of whom the
+//! first plays and the rest follow.
 //!
 //! `cargo bench -p tollgate-rules`
 
@@ -11,7 +12,7 @@ mod toy;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tollgate_protocol::{Act, AnswerNo, Settings, encoded_len};
+use tollgate_protocol::{Act, AnswerNo, Answers, Settings, encoded_len};
 
 use crate::courtroom::{Courtroom, Party, SERVER, SETTINGS, WATCHER};
 use crate::toy::Run;
@@ -34,14 +35,16 @@ fn main() {
         let mut tallies = BTreeMap::<_, Tally>::new();
         let mut next = Some(Act::challenge(AnswerNo(0)));
         while let Some(act) = next {
-            let (kind, parties) = match act {
-                Act::Challenge { .. } => ("challenge", 3..3 + WATCHERS),
-                Act::Dissect { .. } => ("dissect", 2..3),
-                Act::Pick { .. } => ("pick", 3..3 + WATCHERS),
-                _ => ("prove", 3..4),
+            let (kind, party) = match act {
+                Act::Challenge { .. } => ("challenge", WATCHER),
+                Act::Dissect { .. } => ("dissect", SERVER),
+                Act::Pick { .. } => ("pick", WATCHER),
+                _ => ("prove", WATCHER),
             };
-            let tally = tallies.entry(kind).or_default();
-            parties.for_each(|party| for_every_answer(&mut room, Party(party), act.clone(), tally));
+            for_every_answer(&mut room, party, act, tallies.entry(kind).or_default());
+            if kind == "challenge" {
+                follow(&mut room, tallies.entry("follow").or_default());
+            }
             next = room.next_move(SERVER, AnswerNo(0), &lie);
             next = next.or_else(|| room.next_move(WATCHER, AnswerNo(0), &honest));
         }
@@ -51,6 +54,18 @@ fn main() {
             println!("arity {arity:2} {kind:9} {acts:7} acts {bytes:9} bytes {each_ns:6} ns each");
         }
     }
+}
+
+fn follow(room: &mut Courtroom, tally: &mut Tally) {
+    let challenge = |answers| Act::ChallengeMany { answers, refunds: true };
+    let acts = Vec::from_iter(Answers::pack((0..ANSWERS).map(AnswerNo)).into_iter().map(challenge));
+    let started = Instant::now();
+    for key in (WATCHER.0 + 1..WATCHER.0 + WATCHERS).map(|party| Party(party).key()) {
+        acts.iter().for_each(|act| _ = room.rules.act(key, act));
+        tally.acts += ANSWERS;
+        tally.bytes += acts.iter().map(encoded_len).sum::<usize>();
+    }
+    tally.time += started.elapsed();
 }
 
 fn for_every_answer(room: &mut Courtroom, party: Party, mut act: Act, tally: &mut Tally) {

@@ -120,16 +120,7 @@ impl<S: Store> Rules<S> {
                     .play(*answer, observer, |court, d| court.challenge(d, party, *refunds));
             }
             Act::ChallengeMany { answers, refunds } => {
-                let mut outcomes = Vec::with_capacity(answers.count());
-                for answer in answers.iter() {
-                    if !outcomes.is_empty() {
-                        observer.checked();
-                    }
-                    outcomes.push(
-                        self.play(answer, observer, |court, d| court.challenge(d, party, *refunds)),
-                    );
-                }
-                return Ok(Done::Each(outcomes));
+                return Ok(self.challenge_many(party, answers, *refunds, observer));
             }
             Act::Pick { answer, round, segment } => {
                 return self

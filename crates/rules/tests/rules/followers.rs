@@ -1,7 +1,7 @@
 //! Challengers behind the first: each has its own bond, and can always play for itself.
 
 use tollgate_protocol::{
-    Act, AnswerNo, Answers, By, Done, Event, LogTime, Refusal, Settings, Side, Status, Turn,
+    Act, AnswerNo, Answers, Batch, By, Done, Event, LogTime, Refusal, Settings, Side, Status, Turn,
     Verdict,
 };
 
@@ -222,4 +222,16 @@ fn a_follower_at_floor_speed_has_time_for_all_the_picks_that_it_is_called_to_at_
             picks += 1;
         }
     }
+}
+
+#[test]
+fn a_challenge_of_many_answers_gets_no_more_free_reads_than_it_has_paid_for() {
+    let mut room = Courtroom::new();
+    let answers = Answers::pack((0..256).map(AnswerNo)).remove(0);
+    let act = Act::ChallengeMany { answers, refunds: false };
+    let Done::Each(outcomes) = room.must(WATCHER, act.clone()) else { panic!("one for each") };
+    let read = outcomes.iter().take_while(|it| **it == Err(Refusal::UnknownAnswer)).count();
+    let [many, singles] = [vec![act], vec![Act::challenge(AnswerNo(0)); read]];
+    assert_eq!(Batch { acts: many }.cost(), Batch { acts: singles }.cost());
+    assert_eq!(outcomes[read..], vec![Err(Refusal::Busy { retry_after_ms: 0 }); 256 - read]);
 }
