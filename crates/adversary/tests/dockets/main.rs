@@ -143,7 +143,11 @@ fn watchers_begin_a_storm_at_different_answers_but_first_take_those_whose_window
     let mut world = World::new(0, 1, 0);
     let sold = world.transcripts[0].clone();
     let openings = (0..8).map(|watcher| {
-        let mut side = world.prosecution(&watcher.to_string(), 1, Arc::new(Honest(TINY.clone())));
+        let mut side = world.prosecution(
+            &watcher.to_string(),
+            1,
+            Arc::new(Honest::single_threaded(TINY.clone())),
+        );
         for answer in (0..8192).map(AnswerNo) {
             let window_closes_at = if answer.0 < 3 { LogTime(1000) } else { sold.window_closes_at };
             let transcript = Transcript { answer, window_closes_at, ..sold.clone() };
