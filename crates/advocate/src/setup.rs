@@ -111,11 +111,17 @@ impl Setup {
     }
 }
 
-/// `engine` as a party uses it: its replays share so many `cores`, and it keeps prompts' prefixes in so
-/// many mebibytes, or else in a thirty-second of the memory.
-pub fn equip(engine: Engine, cores: NonZeroUsize, prefix_mib: Option<u32>) -> Engine {
-    let bytes = prefix_mib.map_or(memory_bytes(&engine) / 32, |mib| (mib as usize) << 20);
-    engine.with_shared_cores(cores.get()).with_prefixes(bytes)
+/// `engine` as a party uses it: its replays share so many `cores`, and it keeps prompts' prefixes in
+/// `prefix_mib`, or else in half as much memory as its [cache](Setup::with_cache) has.
+pub fn equip(
+    engine: Engine,
+    cores: NonZeroUsize,
+    cache_mib: Option<u32>,
+    prefix_mib: Option<u32>,
+) -> Engine {
+    let bytes = |mib: u32| (mib as usize) << 20;
+    let cache_bytes = cache_mib.map_or(memory_bytes(&engine) / 16, bytes);
+    engine.with_shared_cores(cores.get()).with_prefixes(prefix_mib.map_or(cache_bytes / 2, bytes))
 }
 
 fn memory_bytes(engine: &Engine) -> usize {

@@ -64,7 +64,7 @@ pub struct Hardware {
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<u32>,
     /// Memory for the starts of recent runs, which later prompts need not run again; 0 keeps none
-    /// [default: a thirty-second of all]
+    /// [default: half of --cache-mib]
     #[arg(long, value_name = "MIB")]
     prefix_mib: Option<u32>,
 }
@@ -89,7 +89,7 @@ impl Hardware {
             }
             engine => engine?,
         };
-        let engine = equip(engine, threads, self.prefix_mib);
+        let engine = equip(engine, threads, self.cache_mib, self.prefix_mib);
         publish(probes, &engine);
         let setup = Setup::honest(manifest.clone(), &engine, threads).with_cache(self.cache_mib);
         Ok((engine, setup))

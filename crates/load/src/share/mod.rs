@@ -96,7 +96,7 @@ pub async fn play(options: ShareOptions) -> Result<()> {
     link.attend(async {
         let manifest = clients[0].models().await.into_iter().find(|it| it.root() == model.root());
         let manifest = manifest.context("this build's model is not the driver's")?;
-        let engine = equip(Engine::single_threaded(model), cores(), None);
+        let engine = equip(Engine::single_threaded(model), cores(), conduct.cache_mib, None);
         let stage = Stage::new(&link, plan, members, engine.clone(), manifest, clients);
         let runs = stage.start(&options).await?;
         Ok(link
