@@ -54,6 +54,7 @@ and [rejoining](rejoining.md).
 | [client-batching](client-batching.md) | When acts are sent, and how many together |
 | [moving-replicas](moving-replicas.md) | How parties learn that a replica has a new address |
 | [client-failover](client-failover.md) | Finding a replica that works, without a clock |
+| [idle-parties](idle-parties.md) | One connection and one slow pulse for each of 4,000 servers |
 | [players-and-dockets](players-and-dockets.md) | Playing thousands of games at once |
 | [order-of-work](order-of-work.md) | Keeping deadlines without knowing them |
 | [staggered-moves](staggered-moves.md) | Why most challengers can wait |

@@ -1,5 +1,7 @@
 # How a client finds a working replica
 
+Clients no longer listen to all five replicas: see [idle-parties](idle-parties.md). The rule of evidence below still holds.
+
 ## The problem
 
 A client must leave a paused or cut-off replica well inside a response window, which is 2 s in `smoke.json`. It must

@@ -75,15 +75,18 @@ impl<D: Docket + 'static> Shard<D> {
     }
 
     pub async fn run(mut self, mut messages: mpsc::UnboundedReceiver<Message<D>>) {
-        let lag_ms = self.shared.client.genesis().settings.response_window_ms / 10;
+        let window_ms = self.shared.client.genesis().settings.response_window_ms;
+        let lag_ms = window_ms / 10;
         let mut timer = tokio::time::interval(Duration::from_millis(lag_ms.div_ceil(4)));
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // The clock is followed for a window after the docket last waited for anything.
+        let (mut clock, mut waited_at) = (None, LogTime(0));
         loop {
             tokio::select! {
                 biased;
                 // Time comes from the feed, so that nothing is given up on while news of it is still
                 // on its way. But a feed that lags far behind must not stop the docket's timers.
-                _ = timer.tick() => {
+                _ = timer.tick(), if clock.is_some() => {
                     let now = self.shared.client.now();
                     self.docket.handle_time(LogTime(now.0.saturating_sub(lag_ms)));
                 }
@@ -93,6 +96,13 @@ impl<D: Docket + 'static> Shard<D> {
                 messages.try_recv().into_iter().for_each(|message| self.handle_message(message));
             }
             self.flush();
+            let now = self.shared.client.now();
+            if !self.docket.is_idle() {
+                clock.get_or_insert_with(|| self.shared.client.clock());
+                waited_at = now;
+            } else if now.since(waited_at) > window_ms {
+                clock = None;
+            }
         }
     }
 

@@ -8,10 +8,9 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 use tollgate_protocol::{Event, LogTime, Topics};
-use tollgate_wire::{Bulletin, Cursor};
+use tollgate_wire::{Bulletin, Cursor, Pace};
 
 use crate::line::Line;
-use crate::routes::Prefer;
 use crate::{Client, RETRY_PAUSE};
 
 /// Lets decoding run ahead of the reader. One that falls further behind holds up its own stream and
@@ -31,7 +30,8 @@ pub enum News {
         /// The log time from which the feed goes on.
         now: LogTime,
     },
-    /// What happened next, each event once and in log order. Every tick brings one, even if empty.
+    /// What happened next, each event once and in log order. While somebody follows the
+    /// [clock](Client::clock) one comes ten times a second, even if empty.
     Events {
         /// The log time after the last of them.
         now: LogTime,
@@ -92,12 +92,12 @@ impl Follower {
                 self.client.ready().await;
                 sleep(SETTLING).await;
             }
-            let route = self.client.0.router.route(Prefer::Follower).await;
-            self.follow(&route.line).await;
+            let line = self.client.0.router.best().await;
+            self.follow(&line).await;
         }
     }
 
-    /// Returns when the stream ends, or another replica would serve it better.
+    /// Returns when the stream ends, another replica would serve it better, or the pace changes.
     async fn follow(&mut self, line: &Arc<Line>) {
         let router = self.client.0.router.clone();
         let mut bettered = std::pin::pin!(async {
@@ -109,11 +109,16 @@ impl Follower {
                 }
             }
         });
-        let mut bulletins = line.judge.feed(self.cursor, self.topics.clone());
+        let mut pace = router.pace.subscribe();
+        // Whoever asks for no events wants the time.
+        let resting =
+            *pace.borrow_and_update() == Pace::Resting && self.topics != Topics::default();
+        let mut bulletins = line.judge.feed(self.cursor, Topics { resting, ..self.topics.clone() });
         loop {
             let bulletin = tokio::select! {
                 biased;
                 () = &mut bettered => return,
+                _ = pace.changed() => return,
                 bulletin = bulletins.next() => bulletin,
             };
             match bulletin {
@@ -124,6 +129,7 @@ impl Follower {
     }
 
     async fn pass_on(&mut self, Bulletin { cursor, now, gap, events }: Bulletin) {
+        self.client.0.router.handle_time(now);
         let gap = (gap || self.cursor.is_none()).then_some(News::Gap { now });
         for news in gap.into_iter().chain([News::Events { now, events }]) {
             // A reader that has gone has aborted this task too.

@@ -1,7 +1,7 @@
 //! Reaching the judge.
 //!
-//! A process needs one [`Client`] for a cluster, however many identities it hosts. The client listens
-//! to every replica's pulse, and sends work only to those that keep up with the rest. Each identity
+//! A process needs one [`Client`] for a cluster, however many identities it hosts. The client keeps
+//! one connection while it is idle, and turns to another replica when that one falls behind. Each identity
 //! is a [`Party`], which gathers its acts into batches and sends them again until the judge has done
 //! or refused them. Nothing here gives up: a caller that cannot wait for ever sets a timeout, or
 //! says that it no longer wants an act.
@@ -9,9 +9,12 @@
 //! Only tokio's clock is read, and only a [`Dial`] touches the network.
 
 mod credit;
+mod dialling;
 mod feed;
 mod line;
+mod listening;
 mod party;
+mod plan;
 mod query;
 mod queues;
 mod routes;
@@ -19,6 +22,7 @@ mod stats;
 mod survey;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,12 +30,14 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
 use tollgate_protocol::{Batch, ClusterId, Genesis, Identity, Lane, LogTime, Outcome, Refusal};
-use tollgate_wire::{Cluster, Dial, Directory, MAX_QUERIES, MAX_REQUEST_BYTES, Response};
+use tollgate_wire::{
+    Cluster, Dial, Directory, MAX_QUERIES, MAX_REQUEST_BYTES, ReplicaId, Response,
+};
 
 use crate::credit::Slot;
 pub use crate::feed::{Feed, News};
 pub use crate::party::{Listener, Party};
-use crate::routes::{Prefer, Route, Router};
+use crate::routes::{Route, Router};
 use crate::stats::Counters;
 pub use crate::stats::Stats;
 pub use crate::survey::Standing;
@@ -50,7 +56,7 @@ struct Shared {
     counters: Counters,
     queries: Semaphore,
     runtime: Handle,
-    _lines: JoinSet<()>,
+    lines: Arc<JoinSet<()>>,
 }
 
 impl Client {
@@ -86,16 +92,24 @@ impl Client {
     /// Outside a tokio runtime.
     pub fn new(genesis: Genesis, network: impl Dial, seed: u64) -> Self {
         let network: Arc<dyn Dial> = Arc::new(network);
-        let router = Arc::new(Router::new(network.replicas(), &genesis.settings, seed));
-        let patience_ms = genesis.settings.response_window_ms;
-        let lines = (0..network.replicas())
-            .map(|replica| {
-                line::maintain(replica, network.clone(), router.clone(), patience_ms, seed)
-            })
-            .collect();
+        let router = Arc::new(Router::new(network.replicas(), genesis.settings, seed));
+        let keeping = dialling::keep_lines(network, router.clone(), genesis.settings, seed);
+        Self::over(genesis, router, JoinSet::from_iter([keeping]).into())
+    }
+
+    /// A client on the same connections that shares no queue with this one. It has its own line of
+    /// queries, and its parties' batches are made and signed on the calling runtime.
+    ///
+    /// # Panics
+    /// Outside a tokio runtime.
+    pub fn apart(&self) -> Self {
+        Self::over(self.0.genesis.clone(), self.0.router.clone(), self.0.lines.clone())
+    }
+
+    fn over(genesis: Genesis, router: Arc<Router>, lines: Arc<JoinSet<()>>) -> Self {
         let (counters, runtime) = (Counters::default(), Handle::current());
         let queries = Semaphore::new(MAX_QUERIES);
-        Self(Arc::new(Shared { genesis, router, counters, queries, runtime, _lines: lines }))
+        Self(Arc::new(Shared { genesis, router, counters, queries, runtime, lines }))
     }
 
     /// The cluster's keys and settings.
@@ -108,25 +122,38 @@ impl Client {
         self.0.genesis.cluster
     }
 
-    /// The latest log time that any replica has told of; zero until one has.
+    /// The latest log time that any replica has told of; zero until one has. It may be a
+    /// [rest](tollgate_protocol::Settings::rest_ms) old, unless somebody follows the [clock](Self::clock).
     pub fn now(&self) -> LogTime {
-        *self.0.router.clock.borrow()
+        self.0.router.now()
     }
 
-    /// Follows [`now`](Self::now).
+    /// Follows [`now`](Self::now). While the result is kept, the time is told ten times a second,
+    /// in feeds too. That costs the judge, so keep it only while something waits for a time.
     pub fn clock(&self) -> watch::Receiver<LogTime> {
-        self.0.router.clock.subscribe()
+        self.0.router.follow_clock()
     }
 
     /// Waits until some replica is serving, and tells the log time.
     pub async fn ready(&self) -> LogTime {
-        self.0.router.route(Prefer::Leader).await;
+        self.0.router.best().await;
         self.now()
     }
 
     /// Whether some replica is serving, as far as the client knows.
     pub fn is_ready(&self) -> bool {
         self.0.router.is_ready()
+    }
+
+    /// The replica that was last said to lead.
+    pub fn leader(&self) -> Option<ReplicaId> {
+        self.0.router.leader()
+    }
+
+    /// Keeps a connection to every replica from now on, so that each has a [standing](Self::standings).
+    pub fn watch_all_replicas(&self) {
+        self.0.router.wants_all.store(true, Ordering::Relaxed);
+        self.0.router.changed.notify_one();
     }
 
     /// How each replica looks from here. It costs the judge nothing.

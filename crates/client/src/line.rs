@@ -1,32 +1,19 @@
 //! One connection to one replica, which every identity in the process shares.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::channel::mpsc;
-use rand::rngs::ChaCha8Rng;
-use rand::{RngExt, SeedableRng};
-use tokio::sync::oneshot;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
 use tollgate_protocol::{Lane, LogTime};
-use tollgate_wire::{Ack, Dial, Judge, ReplicaId, Response, Submission, Unavailable};
+use tollgate_wire::{Ack, Judge, ReplicaId, Response, Submission};
 
 use crate::credit::{Credit, Slot, Spent};
 use crate::lock;
-use crate::routes::Router;
-
-const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
-const FIRST_REDIAL: Duration = Duration::from_millis(25);
-const SLOWEST_REDIAL: Duration = Duration::from_millis(400);
-
-/// A connection that has been silent for this many beats is replaced, because after a partition
-/// TCP's own backoff would keep it silent for much longer. Beats are counted in place of time so
-/// that a process which was itself paused or starved does not blame its connections.
-const SILENT_BEATS: u32 = 20;
-const BEAT: Duration = Duration::from_millis(100);
 
 pub(crate) struct Line {
     pub(crate) replica: ReplicaId,
@@ -35,6 +22,33 @@ pub(crate) struct Line {
     submissions: mpsc::UnboundedSender<Submission>,
     credits: [Arc<Credit>; Lane::ALL.len()],
     unanswered: Mutex<Unanswered>,
+    /// How many batches and queries wait for it.
+    waiting: AtomicUsize,
+    /// How long the last of them did.
+    last_wait_ms: AtomicU64,
+    /// Whether somebody follows the clock through it.
+    keeps_time: AtomicBool,
+    /// Tells the line's task that it has come to be waited for, or to keep time.
+    pub(crate) needed: Notify,
+}
+
+/// A line that is waited for, until this is dropped.
+pub(crate) struct Awaited(Arc<Line>, Instant);
+
+impl Awaited {
+    pub(crate) fn new(line: &Arc<Line>) -> Self {
+        if line.waiting.fetch_add(1, Relaxed) == 0 {
+            line.needed.notify_one();
+        }
+        Self(line.clone(), Instant::now())
+    }
+}
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        self.0.note_wait(self.1.elapsed());
+        self.0.waiting.fetch_sub(1, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -65,6 +79,51 @@ impl PartialEq for Line {
 }
 
 impl Line {
+    pub(crate) fn new(
+        replica: ReplicaId,
+        judge: Arc<dyn Judge>,
+        submissions: mpsc::UnboundedSender<Submission>,
+    ) -> Self {
+        Self {
+            replica,
+            judge,
+            submissions,
+            credits: Lane::ALL.map(Credit::new),
+            unanswered: Mutex::default(),
+            waiting: 0.into(),
+            last_wait_ms: 0.into(),
+            keeps_time: false.into(),
+            needed: Notify::new(),
+        }
+    }
+
+    pub(crate) fn is_awaited(&self) -> bool {
+        self.waiting.load(Relaxed) > 0
+    }
+
+    pub(crate) fn last_wait(&self) -> Duration {
+        Duration::from_millis(self.last_wait_ms.load(Relaxed))
+    }
+
+    pub(crate) fn note_wait(&self, wait: Duration) {
+        self.last_wait_ms.store(wait.as_millis() as u64, Relaxed);
+    }
+
+    pub(crate) fn keeps_time(&self) -> bool {
+        self.keeps_time.load(Relaxed)
+    }
+
+    pub(crate) fn set_keeps_time(&self, keeps_time: bool) {
+        if self.keeps_time.swap(keeps_time, Relaxed) != keeps_time {
+            self.needed.notify_one();
+        }
+    }
+
+    /// Ends its stream of submissions.
+    pub(crate) fn close(&self) {
+        self.submissions.close_channel();
+    }
+
     /// Waits for leave to send one batch in `lane`.
     pub(crate) fn slot(&self, lane: Lane) -> impl Future<Output = Slot> {
         self.credits[lane as usize].slot()
@@ -90,7 +149,7 @@ impl Line {
         async { responded.await.ok() }
     }
 
-    fn handle_ack(&self, Ack { id, credit, response }: Ack, now: LogTime) {
+    pub(crate) fn handle_ack(&self, Ack { id, credit, response }: Ack, now: LogTime) {
         let mut unanswered = lock(&self.unanswered);
         unanswered.heard_at = now;
         let sent = unanswered.by_id.remove(&id);
@@ -108,7 +167,7 @@ impl Line {
     /// has passed a batch over. One that is working through a long queue must be left to it. Each
     /// batch would be sent again before its turn came, and no response would ever be heeded. The same
     /// goes for one that takes longer than `patience_ms` over each batch, once it has been seen to.
-    fn forget_neglected(&self, now: LogTime, patience_ms: u64) {
+    pub(crate) fn forget_neglected(&self, now: LogTime, patience_ms: u64) {
         let Unanswered { by_id, heard_at, reached, forgotten, trip_ms, .. } =
             &mut *lock(&self.unanswered);
         let patience_ms = patience_ms.max(trip_ms.saturating_mul(2));
@@ -122,66 +181,4 @@ impl Line {
             sent.spent.refund(None);
         }
     }
-}
-
-/// Keeps a line open to `replica`, and tells `router` how it is.
-pub(crate) async fn maintain(
-    replica: ReplicaId,
-    network: Arc<dyn Dial>,
-    router: Arc<Router>,
-    patience_ms: u64,
-    seed: u64,
-) {
-    let mut pause = FIRST_REDIAL;
-    let mut jitter = ChaCha8Rng::seed_from_u64(seed ^ replica.rotate_right(8));
-    loop {
-        let dialled = timeout(DIAL_TIMEOUT, network.dial(replica)).await;
-        match dialled.unwrap_or_else(|_| Err(Unavailable("it does not answer".into()))) {
-            Ok(judge) => {
-                listen(replica, judge, &router, patience_ms).await;
-                router.handle_loss(replica);
-                pause = FIRST_REDIAL;
-            }
-            // Once for each outage, and not for a replica that is only slow to start.
-            Err(error) if pause == SLOWEST_REDIAL / 2 => {
-                tracing::warn!(replica, %error, "a judge replica is out of reach; still trying");
-            }
-            Err(_) => {}
-        }
-        // Or all who lost a replica together would come back together, again and again.
-        sleep(jitter.random_range(pause / 2..pause * 3 / 2)).await;
-        pause = SLOWEST_REDIAL.min(2 * pause);
-    }
-}
-
-/// Returns when the connection has broken or fallen silent.
-async fn listen(replica: ReplicaId, judge: Arc<dyn Judge>, router: &Router, patience_ms: u64) {
-    let (submissions, outgoing) = mpsc::unbounded();
-    let (mut pulses, mut acks) = (judge.pulses(), judge.submit(outgoing.boxed()));
-    let credits = Lane::ALL.map(Credit::new);
-    let line =
-        Arc::new(Line { replica, judge, submissions, credits, unanswered: Mutex::default() });
-    let (mut beats, mut silent_beats) = (interval(BEAT), 0);
-    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    while silent_beats < SILENT_BEATS {
-        tokio::select! {
-            biased;
-            pulse = pulses.next() => {
-                let Some(pulse) = pulse else { break };
-                router.handle_pulse(&line, pulse);
-                line.forget_neglected(pulse.now, patience_ms);
-                silent_beats = 0;
-            }
-            ack = acks.next() => {
-                let Some(ack) = ack else { break };
-                line.handle_ack(ack, *router.clock.borrow());
-                silent_beats = 0;
-            }
-            _ = beats.tick() => {
-                router.handle_beat(replica);
-                silent_beats += 1;
-            }
-        }
-    }
-    line.submissions.close_channel();
 }

@@ -1,14 +1,15 @@
 //! Choosing a replica, and noticing when the choice has gone bad.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tollgate_protocol::{Lane, LogTime, Settings};
-use tollgate_wire::{Pulse, ReplicaId};
+use tollgate_wire::{Pace, Pulse, ReplicaId};
 
-use crate::line::Line;
+use crate::line::{Awaited, Line};
 use crate::lock;
+use crate::plan::{self, BUSY_REQUESTS, Look, Needs};
 use crate::survey::{Standing, Survey};
 
 /// Where work should go. Any good replica will do if that kind cannot be had.
@@ -26,45 +27,53 @@ impl From<Lane> for Prefer {
     }
 }
 
-/// A replica that was good in some term.
+/// A replica that was good in some term, and is waited for.
 pub(crate) struct Route {
     pub(crate) line: Arc<Line>,
     pub(crate) term: u64,
+    _awaited: Awaited,
 }
 
-/// The good replicas. It changes only at a failover, so waiting on it costs nothing otherwise.
+/// The good replicas. They change seldom, so waiting on them costs nothing.
 #[derive(Default, PartialEq)]
 struct Routes {
     term: u64,
     leader: Option<Arc<Line>>,
+    /// The best first: those that are not in doubt, in this client's order of preference.
     followers: Vec<Arc<Line>>,
 }
 
 impl Routes {
     fn lines(&self) -> impl Iterator<Item = &Arc<Line>> {
-        self.leader.iter().chain(&self.followers)
+        self.followers.iter().chain(&self.leader)
     }
 
-    /// With no way to the leader, moves keep to the follower at `seed`. Each line has credit of its
-    /// own, so by way of them all a party would pile four times its share on a new leader.
-    fn choose(&self, prefer: Prefer, seed: u64, turn: &AtomicU64) -> Option<Route> {
-        let follower = |place: u64| {
-            self.followers.get(place.checked_rem(self.followers.len() as u64)? as usize)
-        };
-        let line = match prefer {
-            Prefer::Leader => self.leader.as_ref().or_else(|| follower(seed)),
-            Prefer::Follower => follower(turn.fetch_add(1, Relaxed)).or(self.leader.as_ref()),
-        };
-        Some(Route { line: line?.clone(), term: self.term })
+    /// With no way to the leader, moves keep to one follower. Each line has credit of its own, so
+    /// by way of them all a party would pile four times its share on a new leader.
+    fn choose(&self, prefer: Prefer, turn: u64) -> Option<&Arc<Line>> {
+        match prefer {
+            Prefer::Leader => self.leader.as_ref().or(self.followers.first()),
+            Prefer::Follower => self.lines().nth(turn as usize % self.followers.len().max(1)),
+        }
     }
 }
 
 pub(crate) struct Router {
-    pub(crate) clock: watch::Sender<LogTime>,
+    clock: watch::Sender<LogTime>,
+    /// Quick while somebody follows the clock.
+    pub(crate) pace: watch::Sender<Pace>,
     routes: watch::Sender<Routes>,
     known: Mutex<Known>,
-    seed: u64,
-    turn: AtomicU64,
+    /// Every replica, in this client's order of preference.
+    pub(crate) order: Vec<ReplicaId>,
+    /// Tells whoever opens and closes lines to [look](Self::look) again.
+    pub(crate) changed: Notify,
+    requests: AtomicU64,
+    wants_leader: AtomicBool,
+    wants_witness: AtomicBool,
+    pub(crate) wants_all: AtomicBool,
+    /// Whether requests go to each follower in turn, and not to the best.
+    pub(crate) is_spreading: AtomicBool,
 }
 
 struct Known {
@@ -73,28 +82,55 @@ struct Known {
 }
 
 impl Router {
-    pub(crate) fn new(replicas: u64, settings: &Settings, seed: u64) -> Self {
+    pub(crate) fn new(replicas: u64, settings: Settings, seed: u64) -> Self {
         let (survey, lines) = (Survey::new(replicas, settings), vec![None; replicas as usize]);
         Self {
             clock: watch::Sender::default(),
+            pace: watch::Sender::new(Pace::Resting),
             routes: watch::Sender::default(),
             known: Mutex::new(Known { survey, lines }),
-            seed,
-            turn: seed.into(),
+            order: plan::order(replicas, seed),
+            changed: Notify::new(),
+            requests: 0.into(),
+            wants_leader: false.into(),
+            wants_witness: false.into(),
+            wants_all: false.into(),
+            is_spreading: false.into(),
         }
     }
 
+    pub(crate) fn now(&self) -> LogTime {
+        *self.clock.borrow()
+    }
+
+    pub(crate) fn handle_time(&self, now: LogTime) {
+        self.clock.send_if_modified(|known| std::mem::replace(known, now.max(*known)) < now);
+    }
+
+    pub(crate) fn follow_clock(&self) -> watch::Receiver<LogTime> {
+        let clock = self.clock.subscribe();
+        self.publish(&lock(&self.known));
+        clock
+    }
+
     pub(crate) fn handle_pulse(&self, line: &Arc<Line>, pulse: Pulse) {
+        self.handle_time(pulse.now);
         let mut known = lock(&self.known);
-        known.survey.handle_pulse(line.replica, pulse);
+        known.survey.handle_pulse(line.replica, pulse, line.is_awaited());
         known.lines[line.replica as usize] = Some(line.clone());
         self.publish(&known);
     }
 
-    pub(crate) fn handle_beat(&self, replica: ReplicaId) {
+    pub(crate) fn handle_silence(&self, replica: ReplicaId) {
         let mut known = lock(&self.known);
-        known.survey.handle_beat(replica);
+        known.survey.handle_silence(replica);
         self.publish(&known);
+    }
+
+    /// Has a second follower listened to, which would tell of an election that the first has missed.
+    pub(crate) fn want_witness(&self) {
+        self.wants_witness.store(true, Relaxed);
+        self.changed.notify_one();
     }
 
     pub(crate) fn handle_loss(&self, replica: ReplicaId) {
@@ -105,11 +141,17 @@ impl Router {
     }
 
     fn publish(&self, Known { survey, lines }: &Known) {
-        let good = lines.iter().flatten().filter(|line| survey.is_good(line.replica));
-        let (mut leader, followers): (Vec<_>, _) =
+        let open = || self.order.iter().filter_map(|&replica| lines[replica as usize].as_ref());
+        let good = open().filter(|line| survey.is_good(line.replica));
+        let (mut leader, mut followers): (Vec<_>, Vec<_>) =
             good.cloned().partition(|line| Some(line.replica) == survey.leader());
+        followers.sort_by_key(|line| survey.is_in_doubt(line.replica));
         let routes = Routes { term: survey.term(), leader: leader.pop(), followers };
-        replace(&self.clock, survey.now());
+
+        let is_followed = self.clock.receiver_count() > 0;
+        replace(&self.pace, if is_followed { Pace::Quick } else { Pace::Resting });
+        let best = routes.lines().next();
+        open().for_each(|line| line.set_keeps_time(is_followed && Some(line) == best));
         if replace(&self.routes, routes) {
             let good: Vec<_> = self.routes.borrow().lines().map(|line| line.replica).collect();
             tracing::debug!(
@@ -119,19 +161,62 @@ impl Router {
                 "routes changed"
             );
         }
+        self.changed.notify_one();
+    }
+
+    /// How each replica looks, and what has been asked of the router since the last call.
+    pub(crate) fn look(&self) -> (Vec<Option<Look>>, Needs) {
+        let Known { survey, lines } = &*lock(&self.known);
+        let look = |line: &Arc<Line>| Look {
+            is_good: survey.is_good(line.replica),
+            is_in_doubt: survey.is_in_doubt(line.replica),
+            is_awaited: line.is_awaited(),
+        };
+        let needs = Needs {
+            leader: survey.leader(),
+            wants_leader: self.wants_leader.swap(false, Relaxed),
+            wants_witness: self.wants_witness.swap(false, Relaxed),
+            wants_all: self.wants_all.load(Relaxed),
+            requests: self.requests.load(Relaxed),
+        };
+        (lines.iter().map(|line| line.as_ref().map(look)).collect(), needs)
     }
 
     pub(crate) fn standings(&self) -> Vec<Standing> {
         lock(&self.known).survey.standings()
     }
 
+    pub(crate) fn leader(&self) -> Option<ReplicaId> {
+        lock(&self.known).survey.leader()
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
         self.routes.borrow().lines().next().is_some()
     }
 
-    /// Waits until there is a good replica.
+    /// Waits until there is a good replica, and gives the best.
+    pub(crate) async fn best(&self) -> Arc<Line> {
+        self.wait_for(|routes| routes.lines().next().cloned()).await
+    }
+
+    /// Waits until there is a good replica for one request.
     pub(crate) async fn route(&self, prefer: Prefer) -> Route {
-        self.wait_for(|routes| routes.choose(prefer, self.seed, &self.turn)).await
+        let (turn, is_news) = match prefer {
+            Prefer::Leader => (0, !self.wants_leader.swap(true, Relaxed)),
+            Prefer::Follower => {
+                let turn = self.requests.fetch_add(1, Relaxed) + 1;
+                (turn, turn.is_multiple_of(BUSY_REQUESTS))
+            }
+        };
+        if is_news {
+            self.changed.notify_one();
+        }
+        let turn = if self.is_spreading.load(Relaxed) { turn } else { 0 };
+        self.wait_for(|routes| {
+            let line = routes.choose(prefer, turn)?.clone();
+            Some(Route { _awaited: Awaited::new(&line), line, term: routes.term })
+        })
+        .await
     }
 
     /// Waits for `work` for as long as `route` is good. A new term ends even a good follower's
@@ -148,7 +233,7 @@ impl Router {
         }
     }
 
-    /// Waits until `line` is not good and some other is.
+    /// Waits until another line would serve a feed better than `line`: that is not good, or it leads.
     pub(crate) async fn bettered(&self, line: &Arc<Line>) {
         self.wait_for(|routes| Self::betters(routes, line).then_some(())).await;
     }
@@ -158,7 +243,7 @@ impl Router {
     }
 
     fn betters(routes: &Routes, line: &Arc<Line>) -> bool {
-        routes.lines().next().is_some() && routes.lines().all(|other| other != line)
+        routes.lines().next().is_some_and(|best| best != line) && !routes.followers.contains(line)
     }
 
     async fn wait_for<T>(&self, find: impl Fn(&Routes) -> Option<T>) -> T {

@@ -1,17 +1,13 @@
-//! Which replicas are worth talking to, judged from their pulses alone.
+//! Which of the replicas that the client hears are worth talking to.
 //!
-//! No clock of ours comes into it. A replica is passed over on evidence that others have gone on
-//! without it: a later term, or a later log time. When this machine or the whole judge is merely
-//! slow there is no such evidence, so nobody fails over and adds retries to the load; and since
-//! deadlines are in log time too, nothing is lost by waiting.
+//! A replica that falls silent, or says that it lags, is only in **doubt**, which makes the client
+//! listen to another. It is passed over on **evidence** that another has gone on without it: a later
+//! term, or a later log time. When this machine or the whole judge is merely slow there is no such
+//! evidence, so nobody fails over and adds retries to the load; and since deadlines are in log time
+//! too, nothing is lost by waiting.
 
-use tollgate_protocol::{LogTime, Settings};
+use tollgate_protocol::Settings;
 use tollgate_wire::{Pulse, ReplicaId};
-
-/// In a process with a long queue of tasks, one line's pulses may be read a second before another's.
-/// So a replica is behind only if its line's own task has run this many times since the others got
-/// ahead, and has still not heard it follow.
-const CHANCES: usize = 3;
 
 /// How one replica looks to a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,65 +25,61 @@ pub enum Standing {
 }
 
 pub(crate) struct Survey {
-    max_lag_ms: u64,
+    settings: Settings,
     /// The highest term in which any replica has named a leader.
     term: u64,
     leader: Option<ReplicaId>,
-    now: LogTime,
     replicas: Vec<Option<Heard>>,
 }
 
 #[derive(Clone, Copy)]
 struct Heard {
     pulse: Pulse,
-    is_behind: bool,
-    /// The latest log time that was known at each of its line's last beats, oldest first.
-    marks: [LogTime; CHANCES + 1],
+    is_in_doubt: bool,
 }
 
 impl Survey {
-    pub(crate) fn new(replicas: u64, settings: &Settings) -> Self {
-        let max_lag_ms = settings.tolerated_lag_ms();
-        let replicas = vec![None; replicas as usize];
-        Self { max_lag_ms, term: 0, leader: None, now: LogTime(0), replicas }
+    pub(crate) fn new(replicas: u64, settings: Settings) -> Self {
+        Self { settings, term: 0, leader: None, replicas: vec![None; replicas as usize] }
     }
 
-    pub(crate) fn handle_pulse(&mut self, replica: ReplicaId, pulse: Pulse) {
+    /// A replica that nobody is waiting for may lag by a rest more, so that a short spell of load
+    /// does not send all its idle parties to the others.
+    pub(crate) fn handle_pulse(&mut self, replica: ReplicaId, pulse: Pulse, is_awaited: bool) {
         let slot = &mut self.replicas[replica as usize];
-        slot.get_or_insert(Heard { pulse, is_behind: true, marks: Default::default() }).pulse =
-            pulse;
+        let tolerated_ms = self.settings.tolerated_lag_ms();
+        let limit_ms = match slot {
+            // Coming back takes more than staying, so a replica on the edge does not flap.
+            Some(Heard { is_in_doubt: true, .. }) | None => tolerated_ms * 3 / 4,
+            Some(_) if pulse.leader.is_none() => tolerated_ms * 3 / 4,
+            Some(_) if is_awaited => tolerated_ms,
+            Some(_) => tolerated_ms + self.settings.rest_ms(),
+        };
+        *slot = Some(Heard { pulse, is_in_doubt: pulse.lag_ms > limit_ms });
         if pulse.leader.is_some() && pulse.term >= self.term {
             (self.term, self.leader) = (pulse.term, pulse.leader);
         }
-        self.now = self.now.max(pulse.now);
-        self.compare();
     }
 
-    /// The replica's line has had a turn, and has read all that had arrived.
-    pub(crate) fn handle_beat(&mut self, replica: ReplicaId) {
-        if let Some(heard) = &mut self.replicas[replica as usize] {
-            heard.marks.rotate_left(1);
-            heard.marks[CHANCES] = self.now;
-        }
-        self.compare();
-    }
-
-    fn compare(&mut self) {
-        for heard in self.replicas.iter_mut().flatten() {
-            // Coming back takes more than staying, so a replica on the edge does not flap.
-            let limit_ms = if heard.is_behind { self.max_lag_ms / 2 } else { self.max_lag_ms };
-            let has_had_its_chances = heard.is_behind || heard.pulse.now < heard.marks[0];
-            heard.is_behind = has_had_its_chances && self.now.since(heard.pulse.now) > limit_ms;
-        }
+    pub(crate) fn handle_silence(&mut self, replica: ReplicaId) {
+        self.replicas[replica as usize].iter_mut().for_each(|heard| heard.is_in_doubt = true);
     }
 
     pub(crate) fn handle_loss(&mut self, replica: ReplicaId) {
         self.replicas[replica as usize] = None;
     }
 
+    pub(crate) fn is_in_doubt(&self, replica: ReplicaId) -> bool {
+        self.replicas[replica as usize].is_some_and(|heard| heard.is_in_doubt)
+    }
+
     pub(crate) fn is_good(&self, replica: ReplicaId) -> bool {
-        self.replicas[replica as usize].is_some_and(|Heard { pulse, is_behind, .. }| {
-            pulse.leader.is_some() && pulse.term == self.term && !is_behind
+        let is_passed = |pulse: Pulse| {
+            let mut sound = self.replicas.iter().flatten().filter(|other| !other.is_in_doubt);
+            sound.any(|it| it.pulse.now.since(pulse.now) > self.settings.tolerated_lag_ms() / 2)
+        };
+        self.replicas[replica as usize].is_some_and(|Heard { pulse, is_in_doubt }| {
+            pulse.leader.is_some() && pulse.term == self.term && !(is_in_doubt && is_passed(pulse))
         })
     }
 
@@ -109,28 +101,37 @@ impl Survey {
     pub(crate) fn leader(&self) -> Option<ReplicaId> {
         self.leader
     }
-
-    pub(crate) fn now(&self) -> LogTime {
-        self.now
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::LogTime;
+
     use super::*;
+
+    fn pulse(now_ms: u64, lag_ms: u64) -> Pulse {
+        Pulse { term: 1, leader: Some(0), now: LogTime(now_ms), lag_ms }
+    }
 
     #[test]
     fn a_replica_is_not_blamed_for_pulses_that_this_process_has_been_too_busy_to_read() {
-        let mut survey = Survey::new(2, &Settings::default());
-        let pulse = |now_ms| Pulse { term: 1, leader: Some(0), now: LogTime(now_ms) };
-        survey.handle_pulse(1, pulse(0));
-        survey.handle_pulse(0, pulse(5000));
-        for _ in 0..=CHANCES {
-            assert!(survey.is_good(1));
-            survey.handle_beat(1);
-        }
-        assert!(!survey.is_good(1));
-        survey.handle_pulse(1, pulse(5000));
+        let mut survey = Survey::new(2, Settings::default());
+        survey.handle_pulse(1, pulse(0, 0), true);
+        survey.handle_pulse(0, pulse(5000, 0), true);
         assert!(survey.is_good(1));
+        survey.handle_silence(1);
+        assert!(!survey.is_good(1));
+        survey.handle_pulse(1, pulse(5000, 0), true);
+        assert!(survey.is_good(1));
+    }
+
+    #[test]
+    fn a_replica_that_lags_is_left_only_for_one_that_does_not() {
+        let mut survey = Survey::new(3, Settings::default());
+        survey.handle_pulse(1, pulse(0, 5000), false);
+        survey.handle_pulse(2, pulse(2000, 3000), false);
+        assert!(survey.is_good(1) && survey.is_in_doubt(1));
+        survey.handle_pulse(0, pulse(5000, 0), false);
+        assert!(!survey.is_good(1) && !survey.is_good(2));
     }
 }

@@ -11,6 +11,7 @@
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; checkpoints and snapshots |
 //! | `reads`, `feed` | telling parties of the state |
+//! | `pulse` | telling them who leads, and what time it is |
 //! | `halt`, `meters` | how a replica stops, and what it counts |
 //! | `timing` | what each check costs and takes |
 //! | [`host`] | all that the above need from a machine |
@@ -39,6 +40,7 @@ mod peer;
 mod pings;
 mod position;
 mod proto;
+mod pulse;
 mod raft;
 mod reads;
 mod rejoin;

@@ -1,9 +1,11 @@
 //! The leader and each follower keep asking each other a small question, which is answered from
-//! memory. Three things are learned that Raft's own messages do not tell.
+//! memory. Four things are learned that Raft's own messages do not tell.
 //!
 //! - **Whether a follower can be heard.** One that only hears the leader keeps up with the log, and so
 //!   looks well to parties. But it can pass on no batch and answer no read, and their windows run
 //!   while they wait for it. So it names no leader in its pulse while its ping is unanswered.
+//! - **How far a follower lags.** It finds that out once for all its parties, so that none of them
+//!   need compare it with other replicas.
 //! - **Whether the leader is gone,** as opposed to busy or waiting for its disk.
 //! - **How far away a quorum is,** apart from the time that disks take.
 
@@ -40,6 +42,9 @@ pub(crate) struct Pings {
     /// In log time, which stands still if it is the leader that has stopped, or this replica.
     asking_leader_since: Mutex<Option<LogTime>>,
     is_leader_overdue: watch::Sender<bool>,
+    /// When the leader was asked, and what it had applied, if this replica may not have got as far.
+    /// The last has no index until it is answered.
+    ahead: Mutex<VecDeque<(Instant, Option<u64>)>>,
 }
 
 #[derive(Default)]
@@ -55,6 +60,7 @@ impl Pings {
             records: Mutex::default(),
             asking_leader_since: Mutex::default(),
             is_leader_overdue: watch::Sender::default(),
+            ahead: Mutex::default(),
         })
     }
 
@@ -62,6 +68,14 @@ impl Pings {
     pub fn is_unheard(&self, now: LogTime) -> bool {
         let most_ms = self.machine.genesis.settings.tolerated_lag_ms();
         self.asking_leader_since.lock().is_some_and(|since| now.since(since) > most_ms)
+    }
+
+    /// How long ago the leader may have had something that this replica still lacks.
+    pub fn lag(&self) -> Duration {
+        let applied = self.machine.applied().index;
+        let mut ahead = self.ahead.lock();
+        ahead.retain(|(_, index)| index.is_none_or(|index| index > applied));
+        ahead.front().map_or(Duration::ZERO, |(asked_at, _)| asked_at.elapsed())
     }
 
     /// Whether the leader is taking far longer to answer than it has lately.
@@ -103,6 +117,7 @@ impl Pings {
                 () = pinging => {}
             }
             *self.records.lock() = Default::default();
+            self.ahead.lock().clear();
             self.handle_wait_over();
         }
     }
@@ -117,23 +132,34 @@ impl Pings {
     async fn ping_leader(&self, peers: &Peers, leader: ReplicaId) {
         loop {
             *self.asking_leader_since.lock() = Some(self.machine.now());
+            self.ahead.lock().push_back((Instant::now(), None));
             tokio::select! {
                 biased;
-                () = self.ping(peers, leader) => self.handle_wait_over(),
+                index = self.ping(peers, leader) => self.handle_leader_s_answer(index),
                 () = self.time_out(leader) => {}
             }
             sleep(PAUSE).await;
         }
     }
 
-    /// Ends once `peer` has answered.
-    async fn ping(&self, peers: &Peers, peer: ReplicaId) {
+    fn handle_leader_s_answer(&self, index: u64) {
+        self.handle_wait_over();
+        let mut ahead = self.ahead.lock();
+        let asked_at = ahead.pop_back().map(|(asked_at, _)| asked_at);
+        // The oldest tells the lag, and the newest when that is over.
+        let asked_at =
+            if ahead.len() < SAMPLES { asked_at } else { ahead.pop_back().map(|it| it.0) };
+        ahead.extend(asked_at.map(|asked_at| (asked_at, Some(index))));
+    }
+
+    /// Ends once `peer` has said what it has applied.
+    async fn ping(&self, peers: &Peers, peer: ReplicaId) -> u64 {
         loop {
             let sent_at = Instant::now();
-            let is_answered = peers.applied(peer).await.is_ok();
-            self.records.lock()[peer as usize].note(is_answered.then(|| sent_at.elapsed()));
-            if is_answered {
-                return;
+            let applied = peers.applied(peer).await.ok();
+            self.records.lock()[peer as usize].note(applied.map(|_| sent_at.elapsed()));
+            if let Some(applied) = applied {
+                return applied.index;
             }
             sleep(PAUSE).await;
         }

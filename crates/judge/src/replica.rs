@@ -4,29 +4,26 @@
 use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use tokio::sync::watch;
 use tollgate_protocol::{Identity, LogTime, Query, Reply, Topics};
-use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pulse, Submission, Unavailable};
+use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pace, Pulse, Submission, Unavailable};
 
 use crate::halt::{Halt, Stopped};
 use crate::handover::Handover;
 use crate::host::Pool;
 use crate::intake::{Intake, Session};
 use crate::pings::Pings;
+use crate::pulse::Pulses;
 use crate::raft::{self, Leadership, Raft};
 use crate::reads::{Asker, Reads};
 use crate::rejoin::Rejoin;
 use crate::state::Machine;
 use crate::takeover::Takeover;
 use crate::{Config, Host, Peers, Reading, ReplicaId};
-
-/// How often a party hears from a replica when nothing changes.
-const PULSE: Duration = Duration::from_millis(100);
 
 /// What a replica is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -82,6 +79,7 @@ pub struct Parts {
     pub(crate) reads: Reads,
     pub(crate) takeover: Takeover,
     pub(crate) pings: Arc<Pings>,
+    pulses: Pulses,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
 
@@ -137,6 +135,9 @@ impl Replica {
         };
         halt.spawn(handover.clone().give_way_if_slow());
         let takeover = Takeover { handover: handover.clone(), pings: pings.clone() };
+        let pulses =
+            Pulses::new(machine.clone(), intake.clone(), pings.clone(), leadership.clone());
+        halt.spawn(pulses.clone().run());
 
         let replica = Self(Arc::new(Parts {
             id,
@@ -151,6 +152,7 @@ impl Replica {
             handover,
             takeover,
             pings,
+            pulses,
             leadership,
         }));
         replica.tend_raft(leading, transfers, config.log_retention_bytes);
@@ -230,12 +232,6 @@ impl Replica {
         self.intake.leader()
     }
 
-    fn pulse(&self) -> Pulse {
-        let term = self.leadership.borrow().term;
-        let now = self.machine.now();
-        Pulse { term, leader: self.leader().filter(|_| !self.pings.is_unheard(now)), now }
-    }
-
     pub(crate) fn until_stopped<T>(
         &self,
         items: impl Stream<Item = T> + Send + 'static,
@@ -246,14 +242,8 @@ impl Replica {
 }
 
 impl Judge for Replica {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
-        let (replica, mut changes) = (self.clone(), self.leadership.clone());
-        changes.mark_changed();
-        let beats = stream::unfold(changes, |mut changes| async {
-            let _ = tokio::time::timeout(PULSE, changes.changed()).await;
-            Some(((), changes))
-        });
-        self.until_stopped(beats.map(move |()| replica.pulse()))
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+        self.until_stopped(self.pulses.at(pace))
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
@@ -271,6 +261,6 @@ impl Judge for Replica {
         if !self.rejoin.is_serving() {
             return stream::empty().boxed();
         }
-        self.until_stopped(self.machine.feed.follow(after, topics))
+        self.until_stopped(self.machine.feed.follow(after, topics, &self.machine.genesis.settings))
     }
 }

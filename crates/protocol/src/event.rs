@@ -105,6 +105,20 @@ impl Event {
             | Self::Settled { answer, .. } => answer,
         }
     }
+
+    /// The server among whose [topics](Topics::servers) it may be.
+    pub fn server(&self) -> Option<PartyKey> {
+        match *self {
+            Self::Demanded { server, .. }
+            | Self::Dissected { server, .. }
+            | Self::Cleared { server, .. }
+            | Self::Settled { server, .. } => Some(server),
+            Self::Claimed(_)
+            | Self::Called { .. }
+            | Self::Refunded { .. }
+            | Self::Dismissed { .. } => None,
+        }
+    }
 }
 
 /// All that anyone needs to check an answer or to defend it.
@@ -152,9 +166,19 @@ pub struct Topics {
     pub servers: BTreeSet<PartyKey>,
     /// What their standby needs beside that: the dissections of those servers' answers.
     pub dissections: bool,
+    /// Few heartbeats are wanted, since nothing waits for the time. Events are not delayed.
+    pub resting: bool,
 }
 
 impl Topics {
+    /// The server that all of them are about, if there is only one.
+    pub fn only_server(&self) -> Option<PartyKey> {
+        let Self { claims, games, settlements, refunds, ref servers, dissections: _, resting: _ } =
+            *self;
+        let is_wider = claims || games || settlements || refunds || servers.len() > 1;
+        servers.first().copied().filter(|_| !is_wider)
+    }
+
     /// Whether `event` is among them.
     pub fn include(&self, event: &Event) -> bool {
         match event {

@@ -88,6 +88,11 @@ impl Settings {
         (self.response_window_ms / 5).min(600)
     }
 
+    /// How long a party that waits for nothing may go without word from its replica.
+    pub fn rest_ms(&self) -> u64 {
+        (self.response_window_ms / 10).min(1000)
+    }
+
     /// Checks that games can be played under these settings.
     pub fn check(&self) -> Result<(), Refusal> {
         if !(2..=Self::MAX_ARITY).contains(&self.arity) {

@@ -111,6 +111,11 @@ impl Exposures {
         }
     }
 
+    /// Whether no user has been heard from lately.
+    pub fn is_empty(&self) -> bool {
+        self.users.is_empty()
+    }
+
     /// Forgets the users of whom there is nothing to remember.
     pub fn sweep(&mut self, now: Instant) {
         self.users.retain(|_, exposure| {

@@ -29,6 +29,7 @@ const PROVIDERS_OPENED_AT_ONCE: usize = 256;
 /// For strangers, and as many for customers. The port lets no more orders than this be checked at once.
 const QUERIES_AT_ONCE: usize = MAX_CHECKS;
 const HOUSEKEEPING: Duration = Duration::from_secs(10);
+const TERMS_BELIEVED_FOR: Duration = Duration::from_secs(30);
 /// A full server spends at most one part in so many of its time on measuring itself.
 const REST_PER_MEASUREMENT: u32 = 50;
 
@@ -258,11 +259,18 @@ impl Shared {
     }
 }
 
+/// A server that nobody buys from asks the judge nothing.
 async fn keep_house(shared: Weak<Shared>) {
+    let mut terms_read_at = Instant::now();
     loop {
         tokio::time::sleep(HOUSEKEEPING).await;
         let Some(shared) = shared.upgrade() else { return };
+        let has_customers = !shared.exposures.lock().is_empty();
         shared.exposures.lock().sweep(Instant::now());
+        if !has_customers || terms_read_at.elapsed() < TERMS_BELIEVED_FOR {
+            continue;
+        }
+        terms_read_at = Instant::now();
         if let Ok(overview) =
             tokio::time::timeout(HOUSEKEEPING, shared.config.client.overview()).await
         {

@@ -7,11 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::Client;
 use tollgate_node::Probes;
 use tollgate_protocol::{AccountView, AnswerNo, Credits, LogTime, PartyKey, Scope, Settings};
 
-const POLL: Duration = Duration::from_secs(5);
+/// An account is read no more often than this for the sake of monitors.
+const FRESH_FOR: Duration = Duration::from_secs(5);
+/// And at least this often. The judge has thousands of parties, and each read costs its leader too.
+const UNWATCHED_POLL: Duration = Duration::from_secs(300);
+/// How long the operator's terms are believed.
+const TERMS_FRESH_FOR: Duration = Duration::from_secs(60);
 
 /// A party's account, as the judge last told it. Clones are the same account.
 #[derive(Clone)]
@@ -19,6 +25,8 @@ pub struct Account {
     client: Client,
     reading: watch::Receiver<Option<Reading>>,
     stale: Arc<Notify>,
+    /// A monitor has looked at the reading.
+    watched: Arc<Notify>,
 }
 
 struct Reading {
@@ -29,20 +37,33 @@ struct Reading {
 }
 
 impl Account {
-    /// Reads the account of `party` every few seconds from now on, and publishes it.
+    /// Publishes the account of `party`, and reads it again whenever a monitor has looked at it.
     pub fn publish(probes: &Probes, client: &Client, party: PartyKey) -> Self {
         let (readings, reading) = watch::channel(None);
-        let account = Self { client: client.clone(), reading, stale: Arc::default() };
-        let Self { client, stale, .. } = account.clone();
-        tokio::spawn(async move {
-            loop {
-                readings.send_replace(read(&client, party).await);
-                let _ = tokio::time::timeout(POLL, stale.notified()).await;
-            }
-        });
+        let (stale, watched) = Default::default();
+        let account = Self { client: client.clone(), reading, stale, watched };
+        tokio::spawn(account.clone().keep_reading(party, readings));
         account.publish_credits(probes);
         account.publish_clocks(probes);
         account
+    }
+
+    async fn keep_reading(self, party: PartyKey, readings: watch::Sender<Option<Reading>>) {
+        let mut terms = (self.client.overview().await.terms, Instant::now());
+        loop {
+            if terms.1.elapsed() > TERMS_FRESH_FOR {
+                terms = (self.client.overview().await.terms, Instant::now());
+            }
+            readings.send_replace(read(&self.client, party, terms.0.min_stake).await);
+            let is_due = async {
+                sleep(FRESH_FOR).await;
+                let _ = timeout(UNWATCHED_POLL, self.watched.notified()).await;
+            };
+            tokio::select! {
+                () = is_due => {}
+                () = self.stale.notified() => {}
+            }
+        }
     }
 
     /// Reads it again at once, since the party has just staked.
@@ -58,6 +79,7 @@ impl Account {
     /// Whether the party could claim or challenge now, or else why not.
     pub fn readiness(&self) -> Result<(), String> {
         readiness(&self.client)?;
+        self.watched.notify_one();
         let reading = self.reading.borrow();
         let Reading { view, .. } = reading.as_ref().ok_or("no account")?;
         let free = view.funds.stake;
@@ -69,8 +91,11 @@ impl Account {
 
     /// Not a number until there is a reading, so that no alert takes a start for ruin.
     fn level<F: Fn(&Reading) -> f64>(&self, of: F) -> impl Fn() -> f64 + use<F> {
-        let reading = self.reading.clone();
-        move || reading.borrow().as_ref().map_or(f64::NAN, &of)
+        let Self { reading, watched, .. } = self.clone();
+        move || {
+            watched.notify_one();
+            reading.borrow().as_ref().map_or(f64::NAN, &of)
+        }
     }
 
     fn publish_credits(&self, probes: &Probes) {
@@ -110,14 +135,14 @@ impl Account {
     }
 }
 
-async fn read(client: &Client, party: PartyKey) -> Option<Reading> {
-    let (view, terms) = (client.account(party).await?, client.overview().await.terms);
+async fn read(client: &Client, party: PartyKey, min_stake: Credits) -> Option<Reading> {
+    let view = client.account(party).await?;
     let duties = match view.owed_moves {
         0 => vec![],
         _ => client.duties(party, Scope::From(AnswerNo(0))).await,
     };
     let deadline = duties.iter().filter_map(|duty| duty.deadline).min();
-    Some(Reading { view, min_stake: terms.min_stake, deadline })
+    Some(Reading { view, min_stake, deadline })
 }
 
 /// No party is ready without the judge.

@@ -45,6 +45,7 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     };
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::follow(&directory);
+        client.watch_all_replicas();
         link::publish(probes, &client, &directory);
         let pages = tollgate_node::listen(args.listen)?;
 

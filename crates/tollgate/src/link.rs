@@ -3,13 +3,23 @@
 use std::path::Path;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 use tollgate_catalog::Catalog;
-use tollgate_client::{Client, Standing};
+use tollgate_client::Client;
 use tollgate_node::Probes;
-use tollgate_wire::{Directory, FileError, REPLICAS, ReplicaId};
+use tollgate_wire::{Dial, Directory, FileError, Pace, REPLICAS, ReplicaId};
 
+/// A client stays connected to one replica. To know that it could turn to the others, a party
+/// visits each about this often.
+const VISIT_PAUSE: Duration = Duration::from_secs(300);
+/// One that was of no use is visited again after about this long, then twice as long, and so on.
+const FIRST_REVISIT: Duration = Duration::from_secs(1);
+const SLOWEST_REVISIT: Duration = Duration::from_secs(30);
 /// Longer than an election, so that one is seldom worth a line in the log.
-const LOOK_INTERVAL: Duration = Duration::from_secs(5);
+const VISIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The cluster in `file`. Replicas' new addresses are remembered in the cache, which every role and
 /// command has, and in the role's `data` if it has that, so that either may be emptied.
@@ -24,32 +34,65 @@ pub fn publish(probes: &Probes, client: &Client, directory: &Directory) {
     probes.gauge("connected", "1 while it hears a replica that has a leader", move || {
         u8::from(probed.is_ready()).into()
     });
-    let probed = client.clone();
-    probes.gauge("replicas_reached", "Replicas that it hears, and that keep up", move || {
-        (REPLICAS - missing(&probed).len()) as f64
+    let (visits, reached) = watch::channel([None; REPLICAS]);
+    tokio::spawn(visit_all(directory.clone(), visits));
+    tokio::spawn(log_changes(reached.clone()));
+    probes.gauge("replicas_reached", "Replicas that kept up when last visited", move || {
+        reached.borrow().iter().filter(|&&it| it == Some(true)).count() as f64
     });
     let directory = directory.clone();
     probes.gauge("outdated_addresses", "Replicas that its cluster file misplaces", move || {
         (0..REPLICAS as ReplicaId).filter(|&replica| directory.is_outdated(replica)).count() as f64
     });
-    tokio::spawn(log_changes(client.clone()));
 }
 
-/// The replicas that are of no use to `client`. A process that has been replaced may still answer,
-/// but it does not keep up.
-fn missing(client: &Client) -> Vec<ReplicaId> {
-    let is_missing = |standing| !matches!(standing, Standing::Leader | Standing::Follower);
-    (0..).zip(client.standings()).filter(|(_, it)| is_missing(*it)).map(|(id, _)| id).collect()
-}
+/// Whether each replica was of use at its last visit.
+type Reached = [Option<bool>; REPLICAS];
 
-async fn log_changes(client: Client) {
-    let mut logged = vec![];
+/// Starts again whenever a replica moves.
+async fn visit_all(directory: Directory, reached: watch::Sender<Reached>) {
+    let keep_visiting = async |replica: usize| {
+        let mut revisit = FIRST_REVISIT;
+        sleep(around(revisit)).await;
+        loop {
+            let is_reached = timeout(VISIT_TIMEOUT, visit(&directory, replica)).await == Ok(true);
+            reached.send_modify(|all| all[replica] = Some(is_reached));
+            sleep(around(if is_reached { VISIT_PAUSE } else { revisit })).await;
+            revisit = if is_reached { FIRST_REVISIT } else { SLOWEST_REVISIT.min(2 * revisit) };
+        }
+    };
     loop {
-        tokio::time::sleep(LOOK_INTERVAL).await;
-        let missing = missing(&client);
+        let addresses = directory.cluster().replicas;
+        tokio::select! {
+            _ = join_all((0..REPLICAS).map(&keep_visiting)) => {}
+            () = directory.differs_from(&addresses) => {}
+        }
+        reached.send_replace([None; REPLICAS]);
+    }
+}
+
+/// A process that has been replaced may still answer, but it does not keep up.
+async fn visit(directory: &Directory, replica: usize) -> bool {
+    let Ok(judge) = directory.dial(replica as ReplicaId).await else { return false };
+    let tolerated_ms = directory.cluster().genesis.settings.tolerated_lag_ms();
+    let pulses = judge.pulses(Pace::Resting);
+    pulses.any(async |pulse| pulse.leader.is_some() && pulse.lag_ms <= tolerated_ms).await
+}
+
+/// Parties that started together must not go on visiting together.
+fn around(pause: Duration) -> Duration {
+    let [lot] = tollgate_wire::random();
+    pause * (128 + u32::from(lot)) / 256
+}
+
+async fn log_changes(mut visits: watch::Receiver<Reached>) {
+    let mut logged = vec![];
+    while visits.changed().await.is_ok() {
+        let all = *visits.borrow_and_update();
+        let missing = Vec::from_iter((0..REPLICAS).filter(|&it| all[it] == Some(false)));
         let reached = REPLICAS - missing.len();
         match reached {
-            _ if missing == logged => continue,
+            _ if missing == logged || all.contains(&None) => continue,
             REPLICAS => tracing::info!("reaches all {REPLICAS} replicas again"),
             _ => tracing::warn!(?missing, "reaches {reached} of {REPLICAS} replicas"),
         }

@@ -1,11 +1,12 @@
 //! What a replica offers to parties, whatever carries it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
-use tollgate_protocol::{Event, LogTime, Outcome, Query, Refusal, Reply, Topics};
+use tollgate_protocol::{Event, LogTime, Outcome, Query, Refusal, Reply, Settings, Topics};
 
 /// A replica's place in the cluster file, from 0.
 pub type ReplicaId = u64;
@@ -20,8 +21,8 @@ pub const MAX_CREDIT: u64 = 8 << 20;
 
 /// One replica, as parties see it. A stream ends when the replica or the way to it fails.
 pub trait Judge: Send + Sync + 'static {
-    /// A pulse at once, ten times a second, and whenever the leader changes.
-    fn pulses(&self) -> BoxStream<'static, Pulse>;
+    /// A pulse at once, then at this `pace`, and whenever the term or the leader changes.
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse>;
 
     /// One acknowledgement for each submission, in any order.
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack>;
@@ -47,6 +48,26 @@ pub trait Dial: Send + Sync + 'static {
 #[error("{0}")]
 pub struct Unavailable(pub String);
 
+/// How often a party is told the time when there is nothing else to tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// Ten times a second, for a party that is waiting for something.
+    Quick,
+    /// Once in each [rest](Settings::rest_ms), which thousands of parties can be afforded.
+    Resting,
+}
+
+impl Pace {
+    /// The time from one message to the next.
+    pub fn period(self, settings: &Settings) -> Duration {
+        const QUICK: Duration = Duration::from_millis(100);
+        match self {
+            Self::Quick => QUICK,
+            Self::Resting => QUICK.max(Duration::from_millis(settings.rest_ms())),
+        }
+    }
+}
+
 /// One replica's view of who leads and what time it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pulse {
@@ -56,6 +77,8 @@ pub struct Pulse {
     pub leader: Option<ReplicaId>,
     /// The log time that it has reached.
     pub now: LogTime,
+    /// How long it takes to catch up with its leader, in real time.
+    pub lag_ms: u64,
 }
 
 /// A signed batch on its way in.
@@ -98,7 +121,7 @@ pub enum Response {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor(pub u64);
 
-/// A stretch of the feed. One comes with every tick, even if it has no events.
+/// A stretch of the feed. While the log moves they keep coming, even with no events.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bulletin {
     /// Where the next begins.

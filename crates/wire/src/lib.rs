@@ -27,7 +27,7 @@ pub use directory::Directory;
 pub use file::{FileError, check_secret};
 pub use founding::{BadCluster, Founding, found};
 pub use judge::{
-    Ack, Bulletin, Cursor, Dial, Judge, MAX_CREDIT, MIN_CREDIT, Pulse, ReplicaId, Response,
+    Ack, Bulletin, Cursor, Dial, Judge, MAX_CREDIT, MIN_CREDIT, Pace, Pulse, ReplicaId, Response,
     Submission, Unavailable,
 };
 pub use relocation::Relocation;

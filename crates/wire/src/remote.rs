@@ -15,8 +15,8 @@ use crate::convert::Convert;
 use crate::proto::judge_client::JudgeClient;
 use crate::socket::channel;
 use crate::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, Pulse, ReplicaId, STREAM_WINDOW_BYTES,
-    Submission, TicketKey, Unavailable, proto,
+    Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, Pace, Pulse, ReplicaId,
+    STREAM_WINDOW_BYTES, Submission, TicketKey, Unavailable, proto,
 };
 
 /// Replicas do not lie, so this only stops a corrupt length from exhausting memory.
@@ -126,12 +126,13 @@ where
 }
 
 impl Judge for Remote {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
         let (mut client, directory) = (self.client.clone(), self.directory.clone());
         let overhear = move |pulse: &proto::Pulse| {
             directory.iter().for_each(|directory| directory.hear(&pulse.relocations));
         };
-        let call = async move { client.pulses(proto::PulsesRequest {}).await };
+        let request = proto::PulsesRequest { resting: pace == Pace::Resting };
+        let call = async move { client.pulses(request).await };
         let call = call.map_ok(|response| response.map(|pulses| pulses.inspect_ok(overhear)));
         receive(call).take_until(self.superseded.clone()).boxed()
     }

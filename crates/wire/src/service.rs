@@ -13,7 +13,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::convert::{BadMessage, Convert};
 use crate::proto::judge_server::{self, JudgeServer};
-use crate::{Cursor, Directory, Judge, Pulse, STREAM_WINDOW_BYTES, proto};
+use crate::{Cursor, Directory, Judge, Pace, Pulse, STREAM_WINDOW_BYTES, proto};
 
 /// The largest message that a replica reads; a larger one ends its stream.
 ///
@@ -85,13 +85,14 @@ impl judge_server::Judge for Edge {
     type SubmitStream = Stream<proto::Ack>;
     type FeedStream = Stream<proto::Bulletin>;
 
-    async fn pulses(&self, _: Request<proto::PulsesRequest>) -> Returned<Self::PulsesStream> {
+    async fn pulses(&self, request: Request<proto::PulsesRequest>) -> Returned<Self::PulsesStream> {
+        let pace = if request.get_ref().resting { Pace::Resting } else { Pace::Quick };
         let (directory, mut has_changed) = (self.directory.clone(), self.directory.changes());
         let with_news = move |pulse: Pulse| {
             let relocations = if has_changed() { directory.tell() } else { vec![] };
             Ok(proto::Pulse { relocations, ..pulse.to_proto() })
         };
-        Ok(Response::new(self.judge.pulses().map(with_news).boxed()))
+        Ok(Response::new(self.judge.pulses(pace).map(with_news).boxed()))
     }
 
     async fn submit(

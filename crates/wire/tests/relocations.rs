@@ -16,8 +16,8 @@ use tonic::transport::server::TcpIncoming;
 struct Beacon(u64);
 
 impl Judge for Beacon {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
-        let pulse = Pulse { term: self.0, leader: None, now: LogTime(0) };
+    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+        let pulse = Pulse { term: self.0, leader: None, now: LogTime(0), lag_ms: 0 };
         let beat = move |()| tokio::time::sleep(Duration::from_millis(10)).map(move |()| pulse);
         stream::repeat(()).then(beat).boxed()
     }
@@ -163,7 +163,7 @@ fn serve(founding: &Founding, incoming: TcpIncoming, beacon: Beacon, knows: Dire
 }
 
 async fn pulses(party: &Directory) -> BoxStream<'static, Pulse> {
-    party.dial(0).await.unwrap().pulses()
+    party.dial(0).await.unwrap().pulses(Pace::Quick)
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ use tonic::transport::server::TcpIncoming;
 struct Blank;
 
 impl Judge for Blank {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
+    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
         stream::empty().boxed()
     }
 

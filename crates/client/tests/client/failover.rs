@@ -8,16 +8,6 @@ use tollgate_wire::MAX_QUERIES;
 use crate::stage::{ROUND_TRIP, Stage, TICK_MS, pick};
 
 #[tokio::test(start_paused = true)]
-async fn moves_go_to_the_leader_and_the_rest_to_each_follower_in_turn() {
-    let (stage, party) = Stage::open().await;
-    party.act(pick(0)).await.unwrap();
-    for total in 1..=4 {
-        party.stake(Credits(total)).await.unwrap();
-    }
-    assert_eq!(stage.replicas_sent_to(), [0, 1, 2, 3, 4]);
-}
-
-#[tokio::test(start_paused = true)]
 async fn moves_keep_to_one_follower_until_the_new_leader_is_heard_from() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| (script.term, script.leader, script.frozen) = (1, 4, vec![4]));

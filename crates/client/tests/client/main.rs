@@ -2,4 +2,5 @@
 
 mod batching;
 mod failover;
+mod resting;
 mod stage;

@@ -1,6 +1,6 @@
 //! Replicas that pulse, accept and number the ticks in their feed, and freeze when told to.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture, ready};
@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::sleep;
-use tollgate_client::{Client, Listener, Party};
+use tollgate_client::{Client, Listener, Party, Standing};
 use tollgate_protocol::*;
 use tollgate_wire::*;
 
@@ -30,6 +30,9 @@ pub struct Script {
     /// Every answer takes this much longer.
     pub delay: Duration,
     pub oldest_cursor: u64,
+    /// They are five seconds behind, and say so.
+    pub lagging: Vec<ReplicaId>,
+    settings: Settings,
     ticks: u64,
 }
 
@@ -38,6 +41,9 @@ pub struct Seen {
     pub batches: Vec<(ReplicaId, Vec<Act>)>,
     pub feeds: Vec<ReplicaId>,
     pub queries: usize,
+    /// The replica of each connection that has been made, and whether that is still open.
+    lines: Vec<(ReplicaId, Weak<Replica>)>,
+    pub paces: Vec<Pace>,
     pub most_in_flight: usize,
     /// By lane, as the judge counts them.
     in_flight: [usize; 4],
@@ -53,7 +59,8 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// A stage on which log time runs unless the leader is frozen, and a party connected to it.
+    /// A stage on which log time runs unless the leader is frozen, and a party that has found its
+    /// home there. It tries the replicas in the order of their numbers.
     pub async fn open() -> (Self, Party) {
         let stage = Self::default();
         let ticker = stage.clone();
@@ -65,15 +72,31 @@ impl Stage {
         });
         let identity = Identity::from_secret([2; 32]);
         let settings = Settings { response_window_ms: 2000, ..Settings::default() };
+        stage.edit(|script| script.settings = settings);
         let (key, terms) = (identity.key(), Terms::default());
         let genesis = Genesis { cluster: CLUSTER, operator: key, judge: key, settings, terms };
         let client = Client::new(genesis, stage.clone(), 0);
-        client.clock().changed().await.unwrap();
+        while !client.standings().contains(&Standing::Follower) {
+            sleep(ROUND_TRIP).await;
+        }
         (stage, client.party(identity))
     }
 
     pub fn edit(&self, change: impl FnOnce(&mut Script)) {
         self.script.send_modify(change);
+    }
+
+    pub fn dials(&self) -> usize {
+        self.seen.lock().unwrap().lines.len()
+    }
+
+    pub fn open_lines(&self) -> Vec<ReplicaId> {
+        let lines = &self.seen.lock().unwrap().lines;
+        lines.iter().filter(|line| line.1.strong_count() > 0).map(|line| line.0).collect()
+    }
+
+    pub fn now(&self) -> LogTime {
+        LogTime(self.script.borrow().ticks * TICK_MS)
     }
 
     pub fn replicas_sent_to(&self) -> Vec<ReplicaId> {
@@ -87,7 +110,9 @@ impl Dial for Stage {
     }
 
     fn dial(&self, id: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
-        ready(Ok(Arc::new(Replica { id, stage: self.clone() }) as _)).boxed()
+        let replica = Arc::new(Replica { id, stage: self.clone() });
+        self.seen.lock().unwrap().lines.push((id, Arc::downgrade(&replica)));
+        ready(Ok(replica as _)).boxed()
     }
 }
 
@@ -128,14 +153,19 @@ impl Replica {
 }
 
 impl Judge for Replica {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
-        let pulse = |(replica, mut script): (Self, watch::Receiver<_>)| async move {
-            script.changed().await.ok()?;
-            let Script { term, leader, ticks, .. } = replica.when(|_| true).await;
-            let now = LogTime(ticks * TICK_MS);
-            Some((Pulse { term, leader: Some(leader), now }, (replica, script)))
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+        self.stage.seen.lock().unwrap().paces.push(pace);
+        let period = pace.period(&self.stage.script.borrow().settings);
+        let pulse = move |(replica, told): (Self, Option<Pulse>)| async move {
+            let is_news = |it: &Script| told.is_none_or(|told| told.term != it.term);
+            let _ = tokio::time::timeout(period, replica.when(is_news)).await;
+            let Script { term, leader, ticks, lagging, .. } = replica.when(|_| true).await;
+            let lag_ms = if lagging.contains(&replica.id) { 5000 } else { 0 };
+            let now = LogTime((ticks * TICK_MS).saturating_sub(lag_ms));
+            let pulse = Pulse { term, leader: Some(leader), now, lag_ms };
+            Some((pulse, (replica, Some(pulse))))
         };
-        stream::unfold((self.clone(), self.stage.script.subscribe()), pulse).boxed()
+        stream::unfold((self.clone(), None), pulse).boxed()
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {

@@ -13,7 +13,7 @@ use tollgate_protocol::{
 };
 use tollgate_wire::market::Seller;
 use tollgate_wire::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pulse, ReplicaId, Submission, Unavailable,
+    Ack, Bulletin, Cluster, Cursor, Dial, Judge, Pace, Pulse, ReplicaId, Submission, Unavailable,
     new_identity,
 };
 
@@ -32,8 +32,8 @@ impl Dial for Hasty<Cluster> {
 }
 
 impl Judge for Hasty<Arc<dyn Judge>> {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
-        self.0.pulses().map(|pulse| Pulse { now: LogTime(10 * pulse.now.0), ..pulse }).boxed()
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+        self.0.pulses(pace).map(|pulse| Pulse { now: LogTime(10 * pulse.now.0), ..pulse }).boxed()
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {

@@ -7,6 +7,7 @@
 //! cargo bench -p tollgate-judge -- storm [ANSWERS]  50 games on each, all played to the last step
 //! cargo bench -p tollgate-judge -- moves [ANSWERS]  picks, then whole games, then the same for etcd
 //! cargo bench -p tollgate-judge -- failover [TIMES] the leader is killed, or paused, under claims
+//! cargo bench -p tollgate-judge -- crowd [SERVERS]  a client for each: idle, selling, and in faults
 //! cargo bench -p tollgate-judge -- refusals [PARTIES] how far moves that are refused slow log time
 //! ```
 //!
@@ -18,6 +19,7 @@
 mod backlog;
 #[path = "../../tests/judge/booth.rs"]
 mod booth;
+mod crowd;
 mod etcd;
 mod goods;
 mod moves;
@@ -63,6 +65,7 @@ fn main() {
             "backlog" => backlog::run(&mut replicas, &market, size(14_000_000)).await,
             "storm" => storm::run(&replicas, &market, size(8000)).await,
             "refusals" => refusals::run(&replicas, &market, size(200) as usize).await,
+            "crowd" => crowd::run(&mut replicas, &market, size(4000) as u32).await,
             "moves" => moves::run(replicas, &market, size(8000)).await,
             "failover" => failover(&mut replicas, &market, size(5)).await,
             other => panic!("there is no scenario `{other}`"),

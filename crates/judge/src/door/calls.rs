@@ -15,7 +15,7 @@ use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_r
 use tollgate_listener::{OpenCalls, Tab};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Judge, MAX_REQUEST_BYTES, Pulse, Submission, Unavailable,
+    Ack, Bulletin, Cursor, Judge, MAX_REQUEST_BYTES, Pace, Pulse, Submission, Unavailable,
 };
 use tonic::Status;
 use tonic::body::Body;
@@ -104,8 +104,8 @@ struct Reception {
 }
 
 impl Judge for Reception {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
-        self.replica.pulses()
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+        self.replica.pulses(pace)
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {

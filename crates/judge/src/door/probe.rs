@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::time::{sleep, timeout};
-use tollgate_wire::TicketKey;
+use tollgate_wire::{Pace, TicketKey};
 
 use super::Door;
 
@@ -38,7 +38,7 @@ impl Door {
         let key = TicketKey::of_party(&replica.judge, cluster.genesis.judge);
         let dial = || async {
             let judge = cluster.dial_at(replica.id, &address, key.clone());
-            judge.await.ok()?.pulses().next().await
+            judge.await.ok()?.pulses(Pace::Quick).next().await
         };
         let leads = || replica.leadership.borrow().leader == Some(replica.id);
         loop {

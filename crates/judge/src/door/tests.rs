@@ -13,8 +13,8 @@ use tollgate_protocol::{
     Act, Batch, Credits, Identity, LogTime, PartyKey, Settings, Terms, Topics, encode,
 };
 use tollgate_wire::{
-    Cluster, Dial, Judge, Opening, Pulse, REPLICAS, ReplicaId, Response, Submission, TicketKey,
-    new_identity,
+    Cluster, Dial, Judge, Opening, Pace, Pulse, REPLICAS, ReplicaId, Response, Submission,
+    TicketKey, new_identity,
 };
 use tonic::body::Body;
 use tower::ServiceExt;
@@ -71,7 +71,8 @@ impl Bench {
         party: &Identity,
         replica: ReplicaId,
     ) -> stream::BoxStream<'static, Pulse> {
-        let mut pulses = self.cluster.as_party(party).dial(replica).await.unwrap().pulses();
+        let mut pulses =
+            self.cluster.as_party(party).dial(replica).await.unwrap().pulses(Pace::Quick);
         pulses.next().await.unwrap();
         pulses
     }
@@ -164,7 +165,7 @@ async fn a_crowd_of_idle_connections_evicts_no_bonded_party_and_keeps_nobody_out
     let bench = Bench::new().await;
     let bonded = bench.cluster.as_party(bench.judge.operator()).dial(0).await.unwrap();
     bench.issue(&*bonded).await;
-    let mut pulses = bonded.pulses();
+    let mut pulses = bonded.pulses(Pace::Quick);
     pulses.next().await.unwrap();
 
     let mut crowd = vec![];
@@ -182,11 +183,11 @@ async fn a_crowd_of_idle_connections_evicts_no_bonded_party_and_keeps_nobody_out
 async fn whoever_holds_too_much_is_hung_up_on_and_nobody_else() {
     let bench = Bench::new().await;
     let modest = bench.dial().await;
-    let mut pulses = modest.pulses();
+    let mut pulses = modest.pulses(Pace::Quick);
     pulses.next().await.unwrap();
 
     let many_calls = bench.dial().await;
-    hung_up((0..1000).map(|_| many_calls.pulses())).await;
+    hung_up((0..1000).map(|_| many_calls.pulses(Pace::Quick))).await;
 
     let servers = (0..25_000u32).map(|n| PartyKey(*blake3::hash(&n.to_le_bytes()).as_bytes()));
     let (long_requests, topics) =
@@ -197,7 +198,7 @@ async fn whoever_holds_too_much_is_hung_up_on_and_nobody_else() {
         (bench.dial().await, Submission { id: 0, term: None, batch: vec![0; 8].into() });
     let mut unread = deaf.submit(stream::repeat(junk).boxed());
     unread.next().await;
-    hung_up([deaf.pulses()].into_iter()).await;
+    hung_up([deaf.pulses(Pace::Quick)].into_iter()).await;
 
     assert_beating(&mut pulses).await;
 }
@@ -210,12 +211,12 @@ async fn a_connection_stays_charged_for_the_tables_that_its_calls_have_grown() {
     let follower = (bench.judge.ready().await + 1) % REPLICAS as ReplicaId;
     let (line, room) =
         (bench.cluster.dial(follower).await.unwrap(), &bench.doors[follower as usize].room);
-    let mut calls = Vec::from_iter((0..CALLS).map(|_| line.pulses()));
+    let mut calls = Vec::from_iter((0..CALLS).map(|_| line.pulses(Pace::Quick)));
     join_all(calls.iter_mut().map(StreamExt::next)).await;
     drop(calls);
 
     until(|| room.held_bytes() < CONNECTION_BYTES + CALLS * CALL_BYTES / 4).await;
-    let mut pulses = line.pulses();
+    let mut pulses = line.pulses(Pace::Quick);
     // By the second of these, the replica has had the time to end every other call.
     pulses.by_ref().take(2).count().await;
     assert!(room.held_bytes() > CONNECTION_BYTES + CALLS * 1000);
@@ -319,7 +320,7 @@ async fn log_time_stands_still_while_there_is_no_room_for_all_bonded_parties() {
     bench.bond(&parties).await;
     let stay_connected = async |party, replica| loop {
         if let Ok(line) = bench.cluster.as_party(party).dial(replica).await {
-            line.pulses().count().await;
+            line.pulses(Pace::Quick).count().await;
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     };
@@ -387,5 +388,13 @@ async fn a_dial_whose_first_attempts_go_unanswered_gets_in_with_a_later_one() {
         let (mut caller, _) = flooded.accept().await?;
         tokio::io::copy_bidirectional(&mut caller, &mut TcpStream::connect(door).await?).await
     });
-    bench.cluster.dial_at(0, &address, None).await.unwrap().pulses().next().await.unwrap();
+    bench
+        .cluster
+        .dial_at(0, &address, None)
+        .await
+        .unwrap()
+        .pulses(Pace::Quick)
+        .next()
+        .await
+        .unwrap();
 }

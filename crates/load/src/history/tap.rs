@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 use tollgate_protocol::{ClusterId, Identity, Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, Pulse, ReplicaId, Submission,
+    Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, Pace, Pulse, ReplicaId, Submission,
     Unavailable,
 };
 
@@ -149,8 +149,8 @@ impl Drop for Unanswered {
 }
 
 impl Judge for Tapped {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
-        self.judge.pulses()
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+        self.judge.pulses(pace)
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {

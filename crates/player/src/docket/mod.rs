@@ -84,4 +84,9 @@ pub trait Docket: Send {
 
     /// How many answers it has games on.
     fn open_answers(&self) -> usize;
+
+    /// Whether nothing in it waits for a time, so that it need be told the time only with events.
+    fn is_idle(&self) -> bool {
+        self.open_answers() == 0
+    }
 }

@@ -126,6 +126,10 @@ impl Docket for Standby {
     fn open_answers(&self) -> usize {
         self.defence.open_answers()
     }
+
+    fn is_idle(&self) -> bool {
+        self.agenda.is_empty() && self.defence.is_idle()
+    }
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use tollgate_adversary::{Mob, Play};
 use tollgate_advocate::{Advocate, PartyNo};
-use tollgate_client::{Client, News, Party, Standing};
+use tollgate_client::{Client, News, Party};
 use tollgate_protocol::{
     Act, AnswerId, AnswerNo, Batch, ClusterId, Contradiction, Event, Excerpt, Identity, Interval,
     NodeIndex, Root, Settings, StepIndex, Topics, encode, encoded_len,
@@ -63,7 +63,7 @@ impl Actor {
     /// `client` only says who leads.
     async fn go_rogue(self, client: Client, rogue: Rogue, batch: Bytes) {
         while self.milestones.lock().healed_at_ms.is_none() {
-            let leader = client.standings().iter().position(|it| *it == Standing::Leader);
+            let leader = client.leader().map(|leader| leader as usize);
             let Some(leader) = leader.filter(|_| self.world.conditions.lock().is_flooded) else {
                 sleep_ms(200).await;
                 continue;

@@ -9,7 +9,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tollgate_protocol::{Batch, Query, Reply, Topics};
-use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pulse, Response, Submission, Unavailable};
+use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pace, Pulse, Response, Submission, Unavailable};
 
 use super::history::{Horizon, Moment};
 use super::require;
@@ -29,9 +29,12 @@ impl Tap {
 }
 
 impl Judge for Tap {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
         let world = self.world.clone();
-        self.judge.pulses().inspect(move |pulse| world.history.lock().learn_time(pulse.now)).boxed()
+        self.judge
+            .pulses(pace)
+            .inspect(move |pulse| world.history.lock().learn_time(pulse.now))
+            .boxed()
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {

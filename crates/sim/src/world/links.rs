@@ -13,7 +13,7 @@ use tollgate_protocol::{Delivery, Order, Query, Reply, Signed, Token, Topics};
 use tollgate_server::Server;
 use tollgate_wire::market::{Seller, Sellers};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Dial, Judge, Pulse, REPLICAS, ReplicaId, Submission, Unavailable,
+    Ack, Bulletin, Cursor, Dial, Judge, Pace, Pulse, REPLICAS, ReplicaId, Submission, Unavailable,
 };
 
 use super::network::Broken;
@@ -119,8 +119,8 @@ impl Dial for Interface {
 }
 
 impl Judge for Line {
-    fn pulses(&self) -> BoxStream<'static, Pulse> {
-        self.ask(Replica::pulses)
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+        self.ask(move |replica: &Replica| replica.pulses(pace))
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {

@@ -103,7 +103,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             advocate: advocate.clone(),
             listen: args.listen,
             data: args.data.clone(),
-            directory,
+            client,
             provider,
             engine,
             manifest,

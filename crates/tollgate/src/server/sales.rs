@@ -1,6 +1,6 @@
 //! The half of a server that strangers can reach.
 //!
-//! It has threads of its own and its own connections to the judge, so no flood of orders can get in
+//! It has threads of its own and its own queues for the judge, so no flood of orders can get in
 //! the way of a move. If it fails, it is made anew while the defence goes on.
 
 use std::future::pending;
@@ -13,12 +13,12 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tokio::sync::watch;
 use tollgate_advocate::{Advocate, Defence, Speeds, check_fitness};
+use tollgate_client::Client;
 use tollgate_client::Party;
 use tollgate_model::Engine;
 use tollgate_node::{Probes, Stop, in_bulkhead};
 use tollgate_protocol::{Manifest, Side};
 use tollgate_server::{Config, FileOutbox, Filing, Limits, Provider, Runner, Server};
-use tollgate_wire::Directory;
 
 use crate::account::Account;
 use crate::device;
@@ -31,7 +31,7 @@ const CORES_A_THREAD: usize = 4;
 
 /// All that it takes to sell.
 pub struct Sales {
-    pub directory: Directory,
+    pub client: Client,
     pub provider: Provider,
     pub engine: Engine,
     pub manifest: Manifest,
@@ -132,7 +132,7 @@ impl Sales {
         let outbox = FileOutbox::open(self.data.join("outbox"))
             .with_context(|| format!("cannot write in {}", self.data.display()))?;
         let config = Config {
-            client: self.hooks.connect(&self.directory),
+            client: self.client.apart(),
             manifest: self.manifest.clone(),
             endpoint: self.endpoint.clone(),
             runner: self.runner.clone(),

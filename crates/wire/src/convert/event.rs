@@ -10,7 +10,7 @@ use crate::{Bulletin, Pulse, proto};
 
 messages! {
     Bulletin => Bulletin { cursor, now, gap, events }
-    Topics => Topics { claims, games, settlements, refunds, servers, dissections }
+    Topics => Topics { claims, games, settlements, refunds, servers, dissections, resting }
     Transcript => Transcript {
         answer, id, server, model, task, prompt, output, root, window_closes_at
     }
@@ -21,13 +21,13 @@ messages! {
 /// Relocations only ride on a pulse. The two ends of the service put them on and take them off.
 impl Convert<proto::Pulse> for Pulse {
     fn to_proto(&self) -> proto::Pulse {
-        let Self { term, leader, now } = *self;
-        proto::Pulse { term, leader, now: now.to_proto(), relocations: vec![] }
+        let Self { term, leader, now, lag_ms } = *self;
+        proto::Pulse { term, leader, now: now.to_proto(), lag_ms, relocations: vec![] }
     }
 
     fn from_proto(pulse: proto::Pulse) -> Converted<Self> {
-        let proto::Pulse { term, leader, now, relocations: _ } = pulse;
-        Ok(Self { term, leader, now: get(now)? })
+        let proto::Pulse { term, leader, now, lag_ms, relocations: _ } = pulse;
+        Ok(Self { term, leader, now: get(now)?, lag_ms })
     }
 }
 

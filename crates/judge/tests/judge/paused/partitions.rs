@@ -10,7 +10,8 @@ use super::*;
 #[tokio::test(start_paused = true)]
 async fn followers_that_hear_the_leader_and_cannot_call_it_are_passed_over_until_they_can() {
     let bench = Bench::new().await;
-    let [_, _, mute @ ..] = bench.roles();
+    // The client tries the followers in this order, so it is the last that works.
+    let [_, mute @ .., _] = bench.roles();
     mute.iter().for_each(|node| node.is_mute.store(true, Ordering::Relaxed));
     let errands = async {
         for nonce in 0..8 {

@@ -3,25 +3,37 @@
 //! A cursor is a log index, so it means the same on every replica. The ring is shared and a
 //! subscriber is only a cursor into it: a slow one costs no memory, and is told of a gap once the
 //! ring has moved on without it.
+//!
+//! Most subscribers are servers, and each is woken only by its own events. The others are woken by
+//! everything, so the more there are of them, the more entries each reads at a time.
 
-use std::collections::VecDeque;
+mod ring;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, stream};
 use parking_lot::RwLock;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout_at};
-use tollgate_protocol::{Event, LogTime, Root, Token, Topics, Transcript};
-use tollgate_wire::{Bulletin, Cursor};
+use tokio::time::{Instant, sleep_until, timeout_at};
+use tollgate_protocol::{Event, LogTime, Settings, Topics};
+use tollgate_wire::{Bulletin, Cursor, Pace};
 
-const RING_BYTES: usize = 64 << 20;
+use self::ring::{Ring, size};
+
 /// A bulletin ends with the entry that takes it past this.
 const BULLETIN_BYTES: usize = 256 << 10;
 /// A bulletin covers no more frames than this, however few of their events it carries.
 const BULLETIN_FRAMES: usize = 256;
-/// How often a subscriber with no events hears that the log has moved on.
-const HEARTBEAT: Duration = Duration::from_millis(100);
+/// A resting server has the time from its pulses. Its heartbeats only keep its cursor fresh enough
+/// for another replica to go on from.
+const RESTS_PER_SERVER_HEARTBEAT: u32 = 10;
+/// Subscribers that everything wakes read this many times a millisecond between them.
+const READS_PER_MS: usize = 4;
+/// But none waits longer than this, since anyone can add to their number.
+const LONGEST_SPACING: Duration = Duration::from_millis(25);
 
 #[derive(Clone)]
 pub(crate) struct Feed {
@@ -30,57 +42,29 @@ pub(crate) struct Feed {
     news: watch::Sender<()>,
 }
 
-struct Ring {
-    /// The events of every entry after this index are here.
-    horizon: u64,
-    frames: VecDeque<Arc<Frame>>,
-    bytes: usize,
-    applied: u64,
-    now: LogTime,
-}
-
-/// The events of one entry that had any.
-struct Frame {
-    index: u64,
-    now: LogTime,
-    events: Vec<Event>,
-    bytes: usize,
-}
-
-impl Ring {
-    fn at(index: u64, now: LogTime) -> Self {
-        Self { horizon: index, frames: VecDeque::new(), bytes: 0, applied: index, now }
-    }
-}
-
 impl Feed {
     /// A feed that knows nothing up to `index`.
     pub fn new(index: u64, now: LogTime) -> Self {
-        Self { ring: Arc::new(RwLock::new(Ring::at(index, now))), news: watch::Sender::new(()) }
+        let feed = Self { ring: Arc::default(), news: watch::Sender::new(()) };
+        feed.restart(index, now);
+        feed
     }
 
     /// The state has jumped to `index`.
     pub fn restart(&self, index: u64, now: LogTime) {
-        *self.ring.write() = Ring::at(index, now);
+        self.ring.write().restart(index, now);
+        self.news.send_replace(());
     }
 
     /// The entry at `index` has been applied.
     pub fn publish(&self, index: u64, now: LogTime, events: Vec<Event>) {
-        let bytes = size_of::<Frame>() + events.iter().map(size).sum::<usize>();
         let mut ring = self.ring.write();
         (ring.applied, ring.now) = (index, now);
-        if events.is_empty() {
-            return;
+        if !events.is_empty() {
+            ring.push(events);
+            drop(ring);
+            self.news.send_replace(());
         }
-        ring.bytes += bytes;
-        ring.frames.push_back(Arc::new(Frame { index, now, events, bytes }));
-        while ring.bytes > RING_BYTES
-            && let Some(oldest) = ring.frames.pop_front()
-        {
-            (ring.horizon, ring.bytes) = (oldest.index, ring.bytes - oldest.bytes);
-        }
-        drop(ring);
-        self.news.send_replace(());
     }
 
     /// Every event among `topics` that follows `after`. Heartbeats come only while the log moves, so
@@ -89,14 +73,23 @@ impl Feed {
         &self,
         after: Option<Cursor>,
         topics: Topics,
+        settings: &Settings,
     ) -> impl Stream<Item = Bulletin> + use<> {
+        let server = topics.only_server();
+        let heartbeat = match (topics.resting, server) {
+            (false, _) => Pace::Quick.period(settings),
+            (true, None) => Pace::Resting.period(settings),
+            (true, Some(_)) => RESTS_PER_SERVER_HEARTBEAT * Pace::Resting.period(settings),
+        };
         let subscriber = Subscriber {
             feed: self.clone(),
-            news: self.news.subscribe(),
+            news: server.map_or_else(|| self.news.subscribe(), |it| self.ring.write().listen(it)),
             topics,
             read: after.map(|cursor| cursor.0),
             told: after.map(|cursor| cursor.0),
+            heartbeat,
             heartbeat_at: Instant::now(),
+            caught_up_at: None,
         };
         stream::unfold(subscriber, |mut subscriber| async {
             Some((subscriber.next().await, subscriber))
@@ -108,6 +101,7 @@ impl Feed {
         let ring = self.ring.read();
         let mut bulletin =
             Bulletin { cursor: Cursor(ring.applied), now: ring.now, gap: false, events: vec![] };
+        let after = after.map(|at| topics.only_server().map_or(at, |it| ring.skip(at, it)));
         let Some(after) = after.filter(|&after| after >= ring.horizon) else {
             return (Bulletin { gap: true, ..bulletin }, true);
         };
@@ -138,89 +132,55 @@ struct Subscriber {
     read: Option<u64>,
     /// The last cursor sent.
     told: Option<u64>,
+    heartbeat: Duration,
     heartbeat_at: Instant,
+    /// When it last read, if that reached the present.
+    caught_up_at: Option<Instant>,
 }
 
 impl Subscriber {
     async fn next(&mut self) -> Bulletin {
         loop {
+            self.wait_for_news().await;
             self.news.mark_unchanged();
             let (bulletin, current) = self.feed.read(self.read, &self.topics);
             let (cursor, now) = (Some(bulletin.cursor.0), Instant::now());
             self.read = self.read.max(cursor);
+            self.caught_up_at = current.then_some(now);
             let beat = now >= self.heartbeat_at;
             if cursor > self.told && (beat || bulletin.gap || !bulletin.events.is_empty()) {
-                (self.told, self.heartbeat_at) = (cursor, now + HEARTBEAT);
+                (self.told, self.heartbeat_at) = (cursor, now + self.heartbeat);
                 return bulletin;
             }
             if beat {
-                self.heartbeat_at = now + HEARTBEAT;
+                self.heartbeat_at = now + self.heartbeat;
             }
-            if current {
-                let _ = timeout_at(self.heartbeat_at, self.news.changed()).await;
-            } else {
+            if !current {
                 tokio::task::yield_now().await;
             }
         }
     }
-}
 
-/// The memory that `event` holds, which is also about its size on the wire.
-fn size(event: &Event) -> usize {
-    size_of::<Event>()
-        + match event {
-            Event::Claimed(claim) => {
-                size_of::<Transcript>()
-                    + size_of::<Token>() * (claim.prompt.len() + claim.output.len())
+    /// Or for the time of a heartbeat.
+    async fn wait_for_news(&mut self) {
+        let Some(caught_up_at) = self.caught_up_at else { return };
+        let _ = timeout_at(self.heartbeat_at, self.news.changed()).await;
+        if self.topics.only_server().is_none() {
+            let spacing_ms = self.feed.news.receiver_count() / READS_PER_MS;
+            let due = caught_up_at + LONGEST_SPACING.min(Duration::from_millis(spacing_ms as u64));
+            if due > Instant::now() {
+                sleep_until(due).await;
             }
-            Event::Dissected { roots, .. } => size_of::<Root>() * roots.len(),
-            _ => 0,
         }
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use futures::StreamExt;
-    use tollgate_protocol::{AnswerNo, Interval, NodeIndex, SequenceNo, StepIndex};
-
-    use super::*;
-
-    /// A little over a megabyte.
-    fn dissected(answer: u64) -> Event {
-        let (answer, interval) = (AnswerNo(answer), Interval::of_step(NodeIndex(0), StepIndex(0)));
-        Event::Dissected {
-            server: tollgate_protocol::PartyKey([0; 32]),
-            answer,
-            interval,
-            roots: vec![Root::from([0; 32]); 1 << 15].into(),
-            sequence: SequenceNo(1),
+impl Drop for Subscriber {
+    fn drop(&mut self) {
+        if let Some(server) = self.topics.only_server() {
+            // The receiver goes under the lock, or two that left together might each count the other.
+            let listener = std::mem::replace(&mut self.news, self.feed.news.subscribe());
+            self.feed.ring.write().leave(server, listener);
         }
-    }
-
-    fn games() -> Topics {
-        Topics { games: true, ..Topics::default() }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_subscriber_that_the_ring_has_left_behind_is_told_of_a_gap() {
-        let feed = Feed::new(0, LogTime(0));
-        let mut slow = Box::pin(feed.follow(Some(Cursor(0)), games()));
-        (1..=2).for_each(|index| feed.publish(index, LogTime(index), vec![dissected(index)]));
-        let first = slow.next().await.unwrap();
-        assert!((first.cursor, first.now, first.gap) == (Cursor(1), LogTime(1), false));
-        (3..=100).for_each(|index| feed.publish(index, LogTime(index), vec![dissected(index)]));
-        assert!(feed.ring.read().bytes <= RING_BYTES);
-        let gap = Bulletin { cursor: Cursor(100), now: LogTime(100), gap: true, events: vec![] };
-        assert_eq!(slow.next().await.unwrap(), gap);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_cursor_from_a_replica_that_is_ahead_waits_and_hears_nothing_twice() {
-        let feed = Feed::new(0, LogTime(0));
-        let mut early = Box::pin(feed.follow(Some(Cursor(2)), games()));
-        (1..=2).for_each(|index| feed.publish(index, LogTime(0), vec![dissected(index)]));
-        assert!(tokio::time::timeout(10 * HEARTBEAT, early.next()).await.is_err());
-        feed.publish(3, LogTime(0), vec![dissected(3)]);
-        assert!(early.next().await.unwrap().events == [dissected(3)]);
     }
 }

@@ -1,0 +1,168 @@
+//! Reading one line, and noticing when it has been silent for too long.
+//!
+//! A line rests until it has been waited for much longer than usual. It then asks for quick pulses
+//! for a moment, which tell a slow replica from a paused one. So neither an idle party nor one that
+//! is served as usual, however slowly, costs its replica more than a pulse in each rest.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::channel::mpsc;
+use tokio::time::{Instant, sleep_until};
+use tollgate_protocol::Settings;
+use tollgate_wire::{Judge, Pace, Pulse, ReplicaId};
+
+use crate::line::Line;
+use crate::routes::Router;
+
+/// A line is in doubt once word from it is so many beats overdue. Beats are counted in place of
+/// time so that a process which was itself paused or starved does not blame its connections.
+const DOUBTFUL_BEATS: u32 = 4;
+/// One that is waited for is worth a second opinion after this many.
+const SUSPECT_BEATS: u32 = 2;
+/// So many quick pulses take longer than any lag is tolerated, and show that it is only slow.
+const QUICK_PULSES: u32 = 8;
+/// A line is given up once its beats come to this, because after a partition TCP's own backoff
+/// would keep it silent for much longer.
+const SILENCE: Duration = Duration::from_secs(2);
+/// Two must fit between quick pulses.
+const SHORTEST_BEAT: Duration = Duration::from_millis(50);
+
+pub(crate) fn beat(settings: &Settings) -> Duration {
+    SHORTEST_BEAT.max(Duration::from_millis(settings.tolerated_lag_ms()) / DOUBTFUL_BEATS)
+}
+
+/// Tells the router of a line's end, however that comes about.
+struct Open<'a> {
+    line: Arc<Line>,
+    router: &'a Router,
+}
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        self.line.close();
+        self.router.handle_loss(self.line.replica);
+    }
+}
+
+/// Returns when the connection has broken or fallen silent.
+pub(crate) async fn listen(
+    replica: ReplicaId,
+    judge: Arc<dyn Judge>,
+    router: &Router,
+    settings: &Settings,
+) {
+    let (submissions, outgoing) = mpsc::unbounded();
+    let mut acks = judge.submit(outgoing.boxed());
+    let Open { line, .. } = &Open { line: Line::new(replica, judge, submissions).into(), router };
+    let mut vigil = Vigil::new(line, settings);
+    let mut pace = Pace::Resting;
+    let mut pulses = line.judge.pulses(pace);
+    let mut timer = pin!(sleep_until(vigil.due_at));
+    while vigil.missed_beats * vigil.beat <= SILENCE {
+        tokio::select! {
+            biased;
+            pulse = pulses.next() => {
+                let Some(pulse) = pulse else { return };
+                router.handle_pulse(line, pulse);
+                line.forget_neglected(pulse.now, settings.response_window_ms);
+                if vigil.handle_pulse(pulse) {
+                    router.want_witness();
+                }
+            }
+            ack = acks.next() => {
+                let Some(ack) = ack else { return };
+                line.handle_ack(ack, router.now());
+                vigil.handle_word();
+            }
+            () = &mut timer => match vigil.handle_timer() {
+                DOUBTFUL_BEATS.. => router.handle_silence(replica),
+                SUSPECT_BEATS.. if line.is_awaited() => router.want_witness(),
+                _ => {}
+            },
+            () = line.needed.notified() => vigil.handle_need(),
+        }
+        timer.as_mut().reset(vigil.due_at);
+        if std::mem::replace(&mut pace, vigil.pace()) != pace {
+            pulses = line.judge.pulses(pace);
+        }
+    }
+}
+
+/// When word from a line is due.
+struct Vigil<'a> {
+    line: &'a Line,
+    beat: Duration,
+    rest: Duration,
+    /// When the next beat is missed, if nothing comes first.
+    due_at: Instant,
+    /// When the next resting pulse is overdue.
+    pulse_due_at: Instant,
+    missed_beats: u32,
+    /// How many more pulses should be quick because an answer is late.
+    quick_pulses: u32,
+}
+
+impl<'a> Vigil<'a> {
+    fn new(line: &'a Line, settings: &Settings) -> Self {
+        let (beat, rest) = (beat(settings), Pace::Resting.period(settings));
+        let due_at = Instant::now() + beat;
+        Self { line, beat, rest, due_at, pulse_due_at: due_at, missed_beats: 0, quick_pulses: 0 }
+    }
+
+    fn pace(&self) -> Pace {
+        if self.quick_pulses > 0 || self.line.keeps_time() { Pace::Quick } else { Pace::Resting }
+    }
+
+    /// Says whether an answer is late, and the replica has not heard from its leader either.
+    fn handle_pulse(&mut self, pulse: Pulse) -> bool {
+        let is_late = self.quick_pulses > 0 && self.line.is_awaited();
+        self.quick_pulses = if is_late { self.quick_pulses - 1 } else { 0 };
+        if is_late && self.quick_pulses == 0 {
+            self.line.note_wait(self.rest);
+        }
+        self.pulse_due_at = Instant::now() + self.rest + self.beat / 2;
+        self.handle_word();
+        is_late && Duration::from_millis(pulse.lag_ms) > self.beat * 2 / 3
+    }
+
+    fn handle_word(&mut self) {
+        self.missed_beats = 0;
+        self.due_at = match self.pace() {
+            Pace::Quick => Instant::now() + self.beat,
+            Pace::Resting if self.line.is_awaited() => self.answer_due_at(),
+            Pace::Resting => self.pulse_due_at,
+        };
+    }
+
+    /// The line has come to be waited for, or to keep time.
+    fn handle_need(&mut self) {
+        if self.missed_beats == 0 && self.quick_pulses == 0 {
+            self.due_at = match self.pace() {
+                Pace::Quick => self.due_at.min(Instant::now() + self.beat),
+                Pace::Resting => self.answer_due_at(),
+            };
+        }
+    }
+
+    fn answer_due_at(&self) -> Instant {
+        self.pulse_due_at.min(Instant::now() + self.beat.max(2 * self.line.last_wait()))
+    }
+
+    /// Gives the number of beats that have been missed.
+    fn handle_timer(&mut self) -> u32 {
+        let is_awaited = self.line.is_awaited();
+        if is_awaited || self.pace() == Pace::Quick || Instant::now() >= self.pulse_due_at {
+            self.missed_beats += 1;
+            self.due_at = Instant::now() + self.beat;
+        } else {
+            self.due_at = self.pulse_due_at;
+        }
+        if is_awaited && self.quick_pulses == 0 {
+            self.quick_pulses = QUICK_PULSES;
+        }
+        self.missed_beats
+    }
+}

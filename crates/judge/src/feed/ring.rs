@@ -1,0 +1,119 @@
+//! The events of recent entries, and where each listening server's are.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use tollgate_protocol::{Event, LogTime, PartyKey, Root, Token, Transcript};
+
+pub(super) const RING_BYTES: usize = 64 << 20;
+/// A server that is further behind than this many of its own entries reads through all the others.
+const MARKS: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Ring {
+    /// The events of every entry after this index are here.
+    pub horizon: u64,
+    pub frames: VecDeque<Arc<Frame>>,
+    pub bytes: usize,
+    pub applied: u64,
+    pub now: LogTime,
+    /// Those that somebody follows alone.
+    pub servers: BTreeMap<PartyKey, Marks>,
+}
+
+/// The events of one entry that had any.
+pub(super) struct Frame {
+    pub index: u64,
+    pub now: LogTime,
+    pub events: Vec<Event>,
+    bytes: usize,
+}
+
+/// Where one server's events are.
+pub(super) struct Marks {
+    /// Every entry after this index that has any is among the `recent`.
+    since: u64,
+    recent: VecDeque<u64>,
+    news: watch::Sender<()>,
+}
+
+impl Marks {
+    fn add(&mut self, index: u64) {
+        if self.recent.back() == Some(&index) {
+            return;
+        }
+        if self.recent.len() == MARKS {
+            self.since = self.recent.pop_front().unwrap_or(index);
+        }
+        self.recent.push_back(index);
+        self.news.send_replace(());
+    }
+}
+
+impl Ring {
+    /// Forgets everything up to `index`.
+    pub fn restart(&mut self, index: u64, now: LogTime) {
+        let servers = std::mem::take(&mut self.servers);
+        *self = Self { horizon: index, applied: index, now, servers, ..Self::default() };
+        for marks in self.servers.values_mut() {
+            marks.since = index;
+            marks.recent.clear();
+            marks.news.send_replace(());
+        }
+    }
+
+    /// Keeps the events of the entry that has just been applied, and wakes the servers in them.
+    pub fn push(&mut self, events: Vec<Event>) {
+        let index = self.applied;
+        for server in events.iter().filter_map(Event::server) {
+            if let Some(marks) = self.servers.get_mut(&server) {
+                marks.add(index);
+            }
+        }
+        let bytes = size_of::<Frame>() + events.iter().map(size).sum::<usize>();
+        self.bytes += bytes;
+        self.frames.push_back(Arc::new(Frame { index, now: self.now, events, bytes }));
+        while self.bytes > RING_BYTES
+            && let Some(oldest) = self.frames.pop_front()
+        {
+            self.horizon = oldest.index;
+            self.bytes -= oldest.bytes;
+        }
+    }
+
+    /// Changes with each entry that has an event of `server`'s.
+    pub fn listen(&mut self, server: PartyKey) -> watch::Receiver<()> {
+        let new = Marks { since: self.applied, recent: VecDeque::new(), news: <_>::default() };
+        self.servers.entry(server).or_insert(new).news.subscribe()
+    }
+
+    /// One who listens for `server` is about to stop.
+    pub fn leave(&mut self, server: PartyKey, _listener: watch::Receiver<()>) {
+        if self.servers.get(&server).is_some_and(|marks| marks.news.receiver_count() == 1) {
+            self.servers.remove(&server);
+        }
+    }
+
+    /// The furthest that a reader can go on from `after` without passing an event of `server`'s.
+    pub fn skip(&self, after: u64, server: PartyKey) -> u64 {
+        let Some(marks) = self.servers.get(&server).filter(|it| it.since <= after) else {
+            return after;
+        };
+        let next = marks.recent.iter().find(|&&index| index > after);
+        next.map_or(after.max(self.applied), |index| index - 1)
+    }
+}
+
+/// The memory that `event` holds, which is also about its size on the wire.
+pub(super) fn size(event: &Event) -> usize {
+    size_of::<Event>()
+        + match event {
+            Event::Claimed(claim) => {
+                size_of::<Transcript>()
+                    + size_of::<Token>() * (claim.prompt.len() + claim.output.len())
+            }
+            Event::Dissected { roots, .. } => size_of::<Root>() * roots.len(),
+            _ => 0,
+        }
+}

@@ -1,0 +1,105 @@
+use futures::{FutureExt, StreamExt};
+use tollgate_protocol::{AnswerNo, Interval, NodeIndex, PartyKey, Root, SequenceNo, StepIndex};
+
+use super::*;
+
+/// A little over a megabyte.
+fn dissected(answer: u64) -> Event {
+    let (answer, interval) = (AnswerNo(answer), Interval::of_step(NodeIndex(0), StepIndex(0)));
+    Event::Dissected {
+        server: PartyKey([0; 32]),
+        answer,
+        interval,
+        roots: vec![Root::from([0; 32]); 1 << 15].into(),
+        sequence: SequenceNo(1),
+    }
+}
+
+fn games() -> Topics {
+    Topics { games: true, ..Topics::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subscriber_that_the_ring_has_left_behind_is_told_of_a_gap() {
+    let feed = Feed::new(0, LogTime(0));
+    let mut slow = Box::pin(feed.follow(Some(Cursor(0)), games(), &Settings::default()));
+    (1..=2).for_each(|index| feed.publish(index, LogTime(index), vec![dissected(index)]));
+    let first = slow.next().await.unwrap();
+    assert!((first.cursor, first.now, first.gap) == (Cursor(1), LogTime(1), false));
+    (3..=100).for_each(|index| feed.publish(index, LogTime(index), vec![dissected(index)]));
+    assert!(feed.ring.read().bytes <= ring::RING_BYTES);
+    let gap = Bulletin { cursor: Cursor(100), now: LogTime(100), gap: true, events: vec![] };
+    assert_eq!(slow.next().await.unwrap(), gap);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cursor_from_a_replica_that_is_ahead_waits_and_hears_nothing_twice() {
+    let feed = Feed::new(0, LogTime(0));
+    let mut early = Box::pin(feed.follow(Some(Cursor(2)), games(), &Settings::default()));
+    (1..=2).for_each(|index| feed.publish(index, LogTime(0), vec![dissected(index)]));
+    assert!(tokio::time::timeout(Duration::from_secs(1), early.next()).await.is_err());
+    feed.publish(3, LogTime(0), vec![dissected(3)]);
+    assert!(early.next().await.unwrap().events == [dissected(3)]);
+}
+
+fn cleared(server: u8, answer: u64) -> Event {
+    Event::Cleared { answer: AnswerNo(answer), server: PartyKey([server; 32]) }
+}
+
+fn of_server(server: u8) -> Topics {
+    Topics { servers: [PartyKey([server; 32])].into(), resting: true, ..Topics::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_is_woken_by_its_own_events_alone_and_misses_none() {
+    let feed = Feed::new(0, LogTime(0));
+    let mut own = Box::pin(feed.follow(None, of_server(1), &Settings::default()));
+    assert!(own.next().await.unwrap().gap);
+    let mut indexes = 1..;
+    for burst in [1, 2, 5] {
+        for index in indexes.by_ref().take(100) {
+            feed.publish(index, LogTime(index), vec![dissected(index), cleared(2, index)]);
+        }
+        assert!(own.next().now_or_never().is_none());
+        let mut expected = vec![];
+        for index in indexes.by_ref().take(2 * burst) {
+            let server = 1 + (index % 2) as u8;
+            expected.extend((server == 1).then(|| cleared(server, index)));
+            feed.publish(index, LogTime(index), vec![cleared(server, index)]);
+        }
+        let bulletin = own.next().now_or_never().flatten().unwrap();
+        assert_eq!((bulletin.gap, bulletin.events), (false, expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_is_behind_a_snapshot_is_told_of_a_gap() {
+    let feed = Feed::new(0, LogTime(0));
+    let mut own = Box::pin(feed.follow(Some(Cursor(0)), of_server(1), &Settings::default()));
+    assert!(own.next().now_or_never().is_none());
+    feed.restart(10, LogTime(10));
+    assert!(own.next().now_or_never().flatten().unwrap().gap);
+    drop(own);
+    assert!(feed.ring.read().servers.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_watchers_is_told_of_many_entries_at_a_time() {
+    let feed = Feed::new(0, LogTime(0));
+    let follow = |_| Box::pin(feed.follow(Some(Cursor(0)), games(), &Settings::default()));
+    let mut crowd = Vec::from_iter((0..100).map(follow));
+    let publish = async {
+        for index in 1..=1000 {
+            feed.publish(index, LogTime(index), vec![cleared(1, index)]);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let read = async {
+        let mut sizes = vec![];
+        while sizes.iter().sum::<usize>() < 1000 {
+            sizes.push(crowd[0].next().await.unwrap().events.len());
+        }
+        sizes.len()
+    };
+    assert!((20..100).contains(&tokio::join!(publish, read).1));
+}
