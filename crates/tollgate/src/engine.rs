@@ -34,6 +34,9 @@ pub struct EngineArgs {
 enum KernelChoice {
     Scalar,
     Avx2,
+    Avx512,
+    Amx,
+    Neon,
     Auto,
 }
 
@@ -48,9 +51,12 @@ impl EngineArgs {
         let kernels = match self.kernels {
             KernelChoice::Scalar => Kernels::Scalar,
             KernelChoice::Avx2 => Kernels::Avx2,
+            KernelChoice::Avx512 => Kernels::Avx512,
+            KernelChoice::Amx => Kernels::Amx,
+            KernelChoice::Neon => Kernels::Neon,
             KernelChoice::Auto => Kernels::best(),
         };
-        ensure!(kernels.is_available(), "this processor lacks AVX2; use --kernels auto");
+        ensure!(kernels.is_available(), "this machine cannot run the {kernels} kernels; use --kernels auto");
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = self.threads.map_or(cores.min(8), usize::from);
         let model = Arc::new(Catalog::from_env().model(&self.model)?);

@@ -110,6 +110,15 @@ fn a_sampled_answer_depends_on_its_seed_and_on_nothing_else() {
 }
 
 #[test]
+fn kernels_of_another_architecture_are_refused_by_name() {
+    let foreign = if cfg!(target_arch = "aarch64") { "amx" } else { "neon" };
+    let mut run = tollgate(&format!("run --model tiny --prompt hello --kernels {foreign}"));
+    let output = run.output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && said.contains(&format!("the {foreign} kernels")), "{said}");
+}
+
+#[test]
 fn a_report_counts_its_tokens_and_has_its_rates_even_for_one_token() {
     let report = report(&mut tollgate("run --model tiny --raw --prompt hello --max-tokens 1"));
     assert_eq!(report["prompt_tokens"], 5);

@@ -28,8 +28,8 @@ use crate::spec::layout::PANEL_ROWS;
 /// The vectors are split once for all of a block's panels, and a panel regrouped once for all its vectors.
 pub const BLOCKING: Blocking = Blocking { vectors: 256, panels: 20 };
 
-/// With fewer vectors, most of a tile would be padding, and AVX-512 is as fast.
-const MIN_VECTORS: usize = 8;
+/// With fewer vectors, much of a tile would be padding, and AVX-512 is as fast.
+const MIN_VECTORS: usize = 12;
 
 /// The same for keys and values, which take twice the multiplications and a dearer regrouping.
 const MIN_QUERIES: usize = 32;
