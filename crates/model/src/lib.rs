@@ -8,7 +8,6 @@
 
 pub mod backend;
 mod engine;
-mod kernels;
 mod model;
 mod replay;
 mod routines;
@@ -19,7 +18,6 @@ pub use engine::{
     BackendError, Boundary, Commitment, Engine, Format, Processor, Run, Saturation, Tally,
     TaskError,
 };
-pub use kernels::Kernels;
 pub use model::Model;
 pub use replay::Replay;
 pub use spec::fixed;
@@ -28,4 +26,5 @@ pub use spec::memory::{Memory, Scratch};
 pub use spec::ops::{Op, Target};
 pub use spec::shape::{MAX_CONTEXT, MAX_VOCABULARY, Shape, ShapeError};
 pub use spec::tables::Rope;
+pub use tollgate_kernels::Kernels;
 pub use weights::{FORMAT, ImportError, Layer, LayerTensor, Matrix, Source, Tensor, Weights};

@@ -56,7 +56,10 @@ impl EngineArgs {
             KernelChoice::Neon => Kernels::Neon,
             KernelChoice::Auto => Kernels::best(),
         };
-        ensure!(kernels.is_available(), "this machine cannot run the {kernels} kernels; use --kernels auto");
+        ensure!(
+            kernels.is_available(),
+            "this machine cannot run the {kernels} kernels; use --kernels auto"
+        );
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = self.threads.map_or(cores.min(8), usize::from);
         let model = Arc::new(Catalog::from_env().model(&self.model)?);

@@ -2,10 +2,11 @@
 
 use std::cell::Cell;
 
+use tollgate_kernels::{COLUMN_STEP, Isa, Vectors, vectorised};
+
 use super::cache::Head;
 use super::grid::Grid;
 use super::{Slot, elementwise};
-use crate::kernels::{COLUMN_STEP, Isa, Vectors, vectorised};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 use crate::spec::tables::Tables;

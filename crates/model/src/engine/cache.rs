@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice};
+use tollgate_kernels::ColumnPair;
 
 use crate::backend::{self, DeviceError};
-use crate::kernels::ColumnPair;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 

@@ -1,8 +1,9 @@
 //! The specification's formulas over whole vectors, in loops that the compiler vectorises.
 //!
-//! Everything here is inlined into [`vectorised`](crate::kernels::vectorised).
+//! Everything here is inlined into [`vectorised`](tollgate_kernels::vectorised).
 
-use crate::kernels::ColumnPair;
+use tollgate_kernels::ColumnPair;
+
 use crate::spec::fixed::{self, ACTIVATION_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::{MAX_COLUMNS, MAX_CONTEXT, Shape};

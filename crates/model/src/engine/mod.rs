@@ -29,6 +29,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use tollgate_kernels::Kernels;
 use tollgate_vm::Token;
 
 pub use self::boundary::Boundary;
@@ -41,7 +42,6 @@ pub use self::run::{Run, TaskError};
 pub use self::saturation::{Format, Saturation, Tally};
 pub use self::self_test::BackendError;
 use crate::backend::{Backend, Slot};
-use crate::kernels::Kernels;
 use crate::model::Model;
 
 /// The positions that one thread replays at a time. Deadlines allow for no more.

@@ -5,13 +5,14 @@
 //!
 //! It has two interpreters of the graph: [`Batch`], and [`lone`] for one position on many threads. Both
 //! are made of [`elementwise`](super::elementwise), [`attention`](super::attention) and the
-//! [kernels](crate::kernels)' one product.
+//! [kernels](tollgate_kernels)' one product.
 
 use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytemuck::{Zeroable, cast_slice};
+use tollgate_kernels::{Isa, Kernels, product_cycles, vectorised};
 use tollgate_merkle::{Root, Tree};
 use tollgate_vm::Token;
 
@@ -22,7 +23,6 @@ use super::lone::{self, Plan};
 use super::saturation::Saturation;
 use super::threads::{Pass, Threads};
 use crate::backend::{self, Backend, DeviceError, Sampler, Slot};
-use crate::kernels::{Isa, Kernels, product_cycles, vectorised};
 use crate::model::Model;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::memory::Scratch;
@@ -32,6 +32,9 @@ use crate::spec::tables::Tables;
 
 /// Rows are gathered a panel at a time, or fewer if those would not stay in cache until hashed.
 const GATHERED_BYTES: usize = 512 << 10;
+
+const _: () =
+    assert!(PANEL_ROWS == tollgate_kernels::PANEL_ROWS, "the kernels read the spec's panels");
 
 const FOREIGN: &str = "a backend is given only its own caches";
 

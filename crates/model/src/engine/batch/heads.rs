@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use tollgate_kernels::vectorised;
+
 use super::{Batch, Grids};
 use crate::engine::attention::{Newest, Queries};
 use crate::engine::{Slot, elementwise};
-use crate::kernels::vectorised;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 

@@ -8,6 +8,7 @@ mod scratch;
 mod survey;
 mod vectors;
 
+use tollgate_kernels::Isa;
 use tollgate_vm::Token;
 
 use self::scratch::Grids;
@@ -15,7 +16,6 @@ use super::cache::Cache;
 use super::threads::Pass;
 use super::{Processor, Slot};
 use crate::backend::Sampler;
-use crate::kernels::Isa;
 use crate::spec::memory::Scratch;
 use crate::spec::ops::{Op, Target};
 use crate::weights::Weights;

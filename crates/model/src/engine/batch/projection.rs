@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::ops::Range;
 
+use tollgate_kernels::{Isa, Vectors, product_cycles, vectorised};
+
 use super::{Batch, Grids};
 use crate::engine::elementwise::{self, Effect};
 use crate::engine::grid::{Block, Grid, cut};
-use crate::kernels::{Isa, Vectors, product_cycles, vectorised};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Target;
 use crate::weights::Matrix;

@@ -1,8 +1,9 @@
 //! The nodes of a batch that prepare each slot's vector for a matrix.
 
+use tollgate_kernels::vectorised;
+
 use super::{Batch, Grids};
 use crate::engine::elementwise;
-use crate::kernels::vectorised;
 use crate::spec::tables::Tables;
 use crate::weights::Matrix;
 

@@ -1,9 +1,10 @@
 //! The narrowed vector that one thread multiplies its pieces of a matrix by.
 
+use tollgate_kernels::{Isa, Vectors, vectorised};
+
 use super::exchange::Member;
 use crate::engine::elementwise::{self, Effect};
 use crate::engine::grid::Grid;
-use crate::kernels::{Isa, Vectors, vectorised};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::tables::Tables;
 use crate::weights::Matrix;

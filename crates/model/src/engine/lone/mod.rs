@@ -11,6 +11,7 @@ mod plan;
 use std::cell::Cell;
 use std::sync::{Mutex, PoisonError};
 
+use tollgate_kernels::{Isa, vectorised};
 use tollgate_vm::Token;
 
 use self::exchange::{Exchange, Member};
@@ -24,7 +25,6 @@ use super::grid::Grid;
 use super::threads::Pass;
 use super::{Processor, Slot};
 use crate::backend::Sampler;
-use crate::kernels::{Isa, vectorised};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Target;
 use crate::weights::{Matrix, Weights};

@@ -22,8 +22,7 @@ use bytemuck::Zeroable;
 use self::operands::{STEP_COLUMNS, is_wide, strip_rows};
 use self::tiles::{Permission, Row, TILE_ROWS, Tile, Tiles};
 use super::avx512::Avx512;
-use super::{Blocking, Checked, Element};
-use crate::spec::layout::PANEL_ROWS;
+use super::{Blocking, Checked, Element, PANEL_ROWS};
 
 /// The vectors are split once for all of a block's panels, and a panel regrouped once for all its vectors.
 pub const BLOCKING: Blocking = Blocking { vectors: 256, panels: 20 };

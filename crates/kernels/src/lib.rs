@@ -22,7 +22,8 @@ use std::fmt;
 
 use bytemuck::Pod;
 
-use crate::spec::layout::PANEL_ROWS;
+/// The rows of a matrix that are stored together, two columns at a time.
+pub const PANEL_ROWS: usize = 32;
 
 /// A product's columns come in multiples of this.
 pub const COLUMN_STEP: usize = 8;
@@ -38,9 +39,11 @@ impl Element for i16 {}
 /// The vectors that panels are multiplied by.
 #[derive(Clone, Copy)]
 pub struct Vectors<'a> {
+    /// From the start of the first.
     pub values: &'a [i16],
     /// The distance from one vector to the next.
     pub stride: usize,
+    /// How many there are.
     pub count: usize,
     /// How much of each vector is used, which is also the panels' number of columns.
     pub columns: usize,
@@ -64,6 +67,7 @@ pub fn product_cycles(weights: usize, vectors: usize) -> usize {
 /// Evaluates `$work` compiled for the instruction set `$isa`, as far as what it calls is
 /// `#[inline(always)]`. The specification's own formulas are vectorised this way, so there is no
 /// second copy of them to drift.
+#[macro_export]
 macro_rules! vectorised {
     ($isa:expr, $work:expr) => {
         $isa.enable(
@@ -72,7 +76,6 @@ macro_rules! vectorised {
         )
     };
 }
-pub(crate) use vectorised;
 
 /// A set of native kernels. All give the same bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,6 +132,7 @@ impl fmt::Display for Kernels {
 
 /// A set of kernels, with the proof that this processor can run it.
 #[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "the variants are those of `Kernels`")]
 pub enum Isa {
     Scalar,
     #[cfg(target_arch = "x86_64")]
@@ -146,6 +150,7 @@ pub enum Isa {
 }
 
 impl Isa {
+    /// `None` if this processor cannot run the set.
     pub fn detect(kernels: Kernels) -> Option<Self> {
         match kernels {
             Kernels::Scalar => Some(Self::Scalar),
@@ -165,6 +170,7 @@ impl Isa {
         }
     }
 
+    /// How large a product should be.
     pub fn blocking(self) -> Blocking {
         match self {
             #[cfg(all(target_arch = "x86_64", target_os = "linux"))]

@@ -5,9 +5,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{ptr, thread};
 
-use crate::kernels::tests::{check, hostile};
-use crate::kernels::{Kernels, Vectors};
-use crate::spec::layout::PANEL_ROWS;
+use crate::tests::{check, hostile};
+use crate::{Kernels, PANEL_ROWS, Vectors};
 
 fn check_a_product(seed: u64) {
     let (count, columns) = (40, 1280);

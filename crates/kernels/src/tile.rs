@@ -3,8 +3,7 @@
 //! A tile is some of a panel's rows times a few vectors, with all its sums held in registers.
 #![allow(unsafe_code)]
 
-use super::{COLUMN_STEP, Checked, ColumnPair, Element, Twins};
-use crate::spec::layout::PANEL_ROWS;
+use super::{COLUMN_STEP, Checked, ColumnPair, Element, PANEL_ROWS, Twins};
 
 /// How far ahead of a tile its panel is fetched. The processor's own prefetcher stops at each page.
 const PREFETCH_BYTES: usize = 4096;

@@ -7,8 +7,7 @@ use std::ops::Range;
 use bytemuck::{Pod, bytes_of, cast};
 
 use super::tiles::{ROW_BYTES, Row, TILE_ROWS, Tile};
-use crate::kernels::{ColumnPair, Element, Vectors};
-use crate::spec::layout::PANEL_ROWS;
+use crate::{ColumnPair, Element, PANEL_ROWS, Vectors};
 
 /// The columns that one multiplication of tiles takes: a **step**.
 pub const STEP_COLUMNS: usize = ROW_BYTES;

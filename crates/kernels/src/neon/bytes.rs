@@ -13,8 +13,7 @@ use std::cell::Cell;
 use bytemuck::{Zeroable, cast, cast_slice};
 
 use super::Neon;
-use crate::kernels::{COLUMN_STEP, Checked, ColumnPair, Element, Vectors};
-use crate::spec::layout::PANEL_ROWS;
+use crate::{COLUMN_STEP, Checked, ColumnPair, Element, PANEL_ROWS, Vectors};
 
 /// With fewer vectors, the regrouping and the vector of zeros cost more than the instructions save.
 const MIN_VECTORS: usize = 3;
@@ -48,18 +47,18 @@ trait Instruction: Copy {
 
 /// Proof that the processor has the dot-product instructions.
 #[derive(Clone, Copy)]
-pub struct Dot(pub(in crate::kernels) Neon);
+pub struct Dot(pub(crate) Neon);
 
 /// Proof that the processor multiplies matrices of bytes.
 #[derive(Clone, Copy)]
-pub struct I8mm(pub(in crate::kernels) Neon);
+pub struct I8mm(pub(crate) Neon);
 
 impl Dot {
-    pub(in crate::kernels) fn detect() -> Option<Self> {
+    pub(crate) fn detect() -> Option<Self> {
         Neon::detect().filter(|_| is_aarch64_feature_detected!("dotprod")).map(Self)
     }
 
-    pub(in crate::kernels) fn multiply<W: Element>(self, product: Checked<W>) {
+    pub(crate) fn multiply<W: Element>(self, product: Checked<W>) {
         #[target_feature(enable = "dotprod")]
         fn enabled<W: Element>(dot: Dot, product: Checked<W>) {
             multiply(dot, dot.0, product);
@@ -70,11 +69,11 @@ impl Dot {
 }
 
 impl I8mm {
-    pub(in crate::kernels) fn detect() -> Option<Self> {
+    pub(crate) fn detect() -> Option<Self> {
         Neon::detect().filter(|_| is_aarch64_feature_detected!("i8mm")).map(Self)
     }
 
-    pub(in crate::kernels) fn multiply<W: Element>(self, product: Checked<W>) {
+    pub(crate) fn multiply<W: Element>(self, product: Checked<W>) {
         #[target_feature(enable = "i8mm")]
         fn enabled<W: Element>(i8mm: I8mm, product: Checked<W>) {
             multiply(i8mm, i8mm.0, product);

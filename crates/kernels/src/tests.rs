@@ -1,12 +1,13 @@
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use proptest::prelude::*;
 
-use super::{COLUMN_STEP, Element, Isa, Kernels, Vectors};
-use crate::spec::layout::{PANEL_ROWS, panel_index};
-use crate::spec::sampling::random;
+use super::{COLUMN_STEP, Element, Isa, Kernels, PANEL_ROWS, Vectors};
 
 /// Numbers of which half are the extremes where SIMD instructions saturate or wrap.
 pub fn hostile(seed: u64, count: usize) -> impl Iterator<Item = i16> {
-    (0..count as u64).map(move |index| match random(seed, index) {
+    let random = BuildHasherDefault::<DefaultHasher>::new();
+    (0..count).map(move |index| match random.hash_one((seed, index)) {
         bits if bits >> 63 == 0 => bits as i16,
         bits => [i16::MIN, i16::MIN, i16::MAX, -1][bits as usize % 4],
     })
@@ -15,8 +16,11 @@ pub fn hostile(seed: u64, count: usize) -> impl Iterator<Item = i16> {
 pub fn check<W: Element>(weights: &[W], vectors: Vectors) {
     let rows = weights.len() / vectors.columns;
     let exact = |index: usize| {
-        let term = |column| {
-            let weight: i16 = weights[panel_index(vectors.columns, index % rows, column)].into();
+        let panel = &weights[index % rows / PANEL_ROWS * PANEL_ROWS * vectors.columns..];
+        let pairs: &[[W; 2]] = panel.as_chunks().0;
+        let term = |column: usize| {
+            let weight: i16 =
+                pairs[column / 2 * PANEL_ROWS + index % PANEL_ROWS][column % 2].into();
             i64::from(weight) * i64::from(vectors.values[index / rows * vectors.stride + column])
         };
         (0..vectors.columns).map(term).sum::<i64>() as i32

@@ -1,7 +1,6 @@
 //! The product in portable code: the twin that the SIMD kernels are tested against.
 
-use super::{Checked, ColumnPair, Element};
-use crate::spec::layout::PANEL_ROWS;
+use super::{Checked, ColumnPair, Element, PANEL_ROWS};
 
 pub fn multiply<W: Element>(Checked { panels, vectors, sums }: Checked<W>) {
     let (sums, _) = sums.as_chunks_mut::<PANEL_ROWS>();
