@@ -2,7 +2,7 @@
 
 use std::io;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 use rustix::time::{ClockId, clock_gettime};
@@ -67,7 +67,6 @@ fn work(cpu: &Queues, jobs: &Receiver<Job>, stopped: &Receiver<()>, reserve: Opt
     if let Some(reserve) = reserve {
         reserve.keep();
     }
-    let mut load = Load::new();
     loop {
         let job = select_biased! {
             recv(stopped) -> _ => return,
@@ -77,44 +76,8 @@ fn work(cpu: &Queues, jobs: &Receiver<Job>, stopped: &Receiver<()>, reserve: Opt
         // Before any job, since a check may be given the rest of a run of pages that it begins.
         Reserve::refill();
         job();
-        let is_saturated = load.is_saturated();
-        control::run(cpu, || !is_saturated && jobs.is_empty());
+        control::run(cpu, || jobs.is_empty());
     }
-}
-
-/// How busy the whole process has lately been. A thread with no job is not idle while others wait for
-/// its core.
-struct Load {
-    cores: u32,
-    read_at: Instant,
-    used: Duration,
-    is_saturated: bool,
-}
-
-impl Load {
-    const PERIOD: Duration = Duration::from_millis(20);
-
-    fn new() -> Self {
-        let used = read_clock(ClockId::ProcessCPUTime);
-        Self { cores: cores() as u32, read_at: Instant::now(), used, is_saturated: false }
-    }
-
-    /// Whether it has used over two thirds of its cores.
-    fn is_saturated(&mut self) -> bool {
-        let elapsed = self.read_at.elapsed();
-        if elapsed >= Self::PERIOD {
-            let used = read_clock(ClockId::ProcessCPUTime);
-            self.is_saturated = (used - self.used) * 3 > elapsed * self.cores * 2;
-            self.read_at += elapsed;
-            self.used = used;
-        }
-        self.is_saturated
-    }
-}
-
-fn read_clock(clock: ClockId) -> Duration {
-    let time = clock_gettime(clock);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 impl Drop for Threads {
@@ -159,6 +122,7 @@ impl Cpu for Queues {
     }
 
     fn thread_time(&self) -> Duration {
-        read_clock(ClockId::ThreadCPUTime)
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
     }
 }
