@@ -6,6 +6,7 @@
 //! cargo bench -p tollgate-judge -- backlog [COUNT]  memory and disk, then restarts and wipes
 //! cargo bench -p tollgate-judge -- storm [ANSWERS]  50 games on each, all played to the last step
 //! cargo bench -p tollgate-judge -- moves [ANSWERS]  picks, then whole games, then the same for etcd
+//! cargo bench -p tollgate-judge -- games [GAMES]    whole games alone, 40,000 open at a time
 //! cargo bench -p tollgate-judge -- failover [TIMES] the leader is killed, or paused, under claims
 //! cargo bench -p tollgate-judge -- crowd [SERVERS]  a client for each: idle, selling, and in faults
 //! cargo bench -p tollgate-judge -- refusals [PARTIES] how far moves that are refused slow log time
@@ -67,6 +68,7 @@ fn main() {
             "refusals" => refusals::run(&replicas, &market, size(200) as usize).await,
             "crowd" => crowd::run(&mut replicas, &market, size(4000) as u32).await,
             "moves" => moves::run(replicas, &market, size(8000)).await,
+            "games" => moves::whole_games(&replicas, &market, size(40_000)).await,
             "failover" => failover(&mut replicas, &market, size(5)).await,
             other => panic!("there is no scenario `{other}`"),
         }

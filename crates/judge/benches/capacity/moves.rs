@@ -20,6 +20,8 @@ use crate::{Market, SERVERS, etcd};
 const WATCHERS: usize = 50;
 /// Each answer has fifty games' picks, but only one whole game, so that takes this many times more.
 const GAMES_PER_ANSWER: u64 = 5;
+/// A table starts its next games when so many have ended.
+const OPEN_PER_TABLE: usize = 800;
 const PACKED_BYTES: usize = 4096;
 
 /// A server and a watcher, and the answers that only the one has sold and the other challenges.
@@ -30,9 +32,7 @@ struct Table {
 }
 
 pub async fn run(replicas: Replicas, market: &Arc<Market>, answers: u64) {
-    let clients = [(); 8].map(|()| Client::connect(&replicas.founding.cluster));
-    let watchers = (SERVERS..).zip(clients.iter().cycle()).take(WATCHERS);
-    let watchers = join_all(watchers.map(|(n, client)| market.booth.party(client, n))).await;
+    let watchers = watchers(&replicas, market).await;
     let tables = seat(market, &watchers, 0..answers).await;
     let picks = picks(&replicas, market, &tables).await;
     let tables = seat(market, &watchers, answers..(1 + GAMES_PER_ANSWER) * answers).await;
@@ -52,6 +52,19 @@ pub async fn run(replicas: Replicas, market: &Arc<Market>, answers: u64) {
     // etcd need not look inside a value, so this is no store of games. It is what its log can carry.
     let packed = etcd::rate(&[PACKED_BYTES], 128, 16).await * PACKED_BYTES as f64;
     println!("etcd with moves packed into values of 4 KiB: {:.0} MB a second", packed / 1e6);
+}
+
+/// Only the whole games. With many, the judge has to make checkpoints while it plays.
+pub async fn whole_games(replicas: &Replicas, market: &Market, count: u64) {
+    let tables = seat(market, &watchers(replicas, market).await, 0..count).await;
+    println!("playing {count} games");
+    println!("whole games: {:.0} moves a second", games(replicas, market, &tables).await);
+}
+
+async fn watchers(replicas: &Replicas, market: &Market) -> Vec<Party> {
+    let clients = [(); 8].map(|()| Client::connect(&replicas.founding.cluster));
+    let watchers = (SERVERS..).zip(clients.iter().cycle()).take(WATCHERS);
+    join_all(watchers.map(|(n, client)| market.booth.party(client, n))).await
 }
 
 /// Sells an answer for each of `nonces`, in equal shares.
@@ -83,7 +96,8 @@ fn game(booth: &Booth, answer: AnswerNo) -> impl Iterator<Item = Act> {
 /// The cheapest moves: picks that follow another game to intervals that are dissected already.
 async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
     let rounds = market.booth.path.len() as u8 - 1;
-    let up_to_the_proof = |table| script(&market.booth, table, 2 * usize::from(rounds) + 1);
+    let up_to_the_proof =
+        |table: &Table| script(&market.booth, table, &table.answers, 2 * usize::from(rounds) + 1);
     perform(tables.iter().map(up_to_the_proof).collect()).await;
     let follow = |acts: &dyn Fn(AnswerNo, u8) -> Act, rounds: u8| -> Vec<Script> {
         let script = |own: &Table| {
@@ -106,7 +120,11 @@ async fn picks(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
 
 /// The dearest mix: each game is alone on its answer, so it has every dissection and a proof to itself.
 async fn games(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
-    let scripts = tables.iter().map(|table| script(&market.booth, table, usize::MAX)).collect();
+    let script = |table: &Table| {
+        let lots = table.answers.chunks(OPEN_PER_TABLE);
+        lots.flat_map(|answers| script(&market.booth, table, answers, usize::MAX)).collect()
+    };
+    let scripts = tables.iter().map(script).collect();
     let before = replicas.cpu();
     let rate = perform(scripts).await;
     replicas.print(&before).await;
@@ -117,9 +135,9 @@ async fn games(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
 /// Turns that must follow one another. The acts of one turn may land in any order.
 type Script = Vec<(Party, Vec<Act>)>;
 
-/// The first `turns` of all the games at a table.
-fn script(booth: &Booth, table: &Table, turns: usize) -> Script {
-    let mut games: Vec<_> = table.answers.iter().map(|&answer| game(booth, answer)).collect();
+/// The first `turns` of the games on `answers`.
+fn script(booth: &Booth, table: &Table, answers: &[AnswerNo], turns: usize) -> Script {
+    let mut games: Vec<_> = answers.iter().map(|&answer| game(booth, answer)).collect();
     let turn = || {
         let acts: Vec<_> = games.iter_mut().filter_map(Iterator::next).collect();
         let is_servers = matches!(acts.first()?, Act::Dissect { .. });

@@ -177,7 +177,16 @@ impl Replicas {
             let peak = process.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
             let peak_mib = peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10;
             let status = self.status(id).await.unwrap();
-            let shown = ["role", "term", "applied", "batches", "acts", "log_bytes", "check_max_us"];
+            let shown = [
+                "role",
+                "term",
+                "applied",
+                "batches",
+                "acts",
+                "log_bytes",
+                "checkpoints",
+                "check_max_us",
+            ];
             let shown = shown.map(|key| format!("{key} {}", status[key])).join(", ");
             println!("  replica {id}: cpu {cpu:.2?}, peak {peak_mib} MiB, {shown}");
         }

@@ -90,7 +90,7 @@ impl Generation {
 
     /// Sees the last checkpoint out of memory. `fjall` would let four wait for their turn to be
     /// sorted into files, and even then keep each for readers of the past until another had filled.
-    fn make_room(&self) -> fjall::Result<()> {
+    pub fn make_room(&self) -> fjall::Result<()> {
         while self.tables.iter().any(|table| table.tree.sealed_memtable_count() > 0) {
             // This fails if they never will be sorted.
             self.database.persist(PersistMode::Buffer)?;
@@ -105,7 +105,6 @@ impl Generation {
     }
 
     pub fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
-        self.make_room().map_err(explain)?;
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
         for (table, rows) in self.tables.iter().zip(changes) {
             for (key, value) in rows {
@@ -241,6 +240,7 @@ mod tests {
         // The thread that wrote the file may take a moment more to let go.
         let has_left = |_| {
             generation.checkpoint(&Changes::new(), Position::default()).unwrap();
+            generation.make_room().unwrap();
             thread::sleep(FLUSH_POLL);
             rows.strong_count() == 0
         };

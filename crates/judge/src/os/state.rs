@@ -73,6 +73,7 @@ impl StateDisk for FileState {
     fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
         let generation = self.current();
         generation.checkpoint(changes, position)?;
+        generation.make_room().map_err(explain)?;
         generation.forget_tokens().map_err(explain)
     }
 

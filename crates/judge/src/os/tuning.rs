@@ -7,7 +7,7 @@ use fjall::compaction::Leveled;
 use fjall::config::{
     BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy, PinningPolicy,
 };
-use fjall::{Database, KeyspaceCreateOptions};
+use fjall::{CompressionType, Database, KeyspaceCreateOptions};
 use tollgate_rules::Table;
 
 /// Mostly the filters of the index by id, which every claim consults: 10 bits an answer.
@@ -25,6 +25,8 @@ pub fn open_database(path: &Path) -> fjall::Result<Database> {
     Database::builder(path)
         .cache_size(CACHE_BYTES)
         .max_journaling_size(JOURNAL_BYTES)
+        // Rows are mostly roots and tokens, which do not compress.
+        .journal_compression(CompressionType::None)
         .worker_threads(WORKERS)
         .open()
 }

@@ -76,7 +76,7 @@ pub async fn compact(
 fn last_to_purge(disk: &dyn LogDisk, retention_bytes: u64) -> Option<u64> {
     let state = disk.state();
     let (last, entries) = (state.last.index, state.last.index - state.purged.index);
-    let mean_weight = disk.size_bytes().checked_div(entries)? + ENTRY_OVERHEAD_BYTES;
+    let mean_weight = disk.size_bytes().checked_div(entries)? + ENTRY_OVERHEAD_BYTES as u64;
     let kept = retention_bytes / mean_weight;
     (kept < entries).then(|| last - kept)
 }

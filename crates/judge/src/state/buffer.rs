@@ -13,8 +13,8 @@ use crate::timing;
 
 pub struct Buffer {
     disk: Arc<dyn StateDisk>,
-    /// On their way to the disk, oldest first. They hide whatever part of them has arrived.
-    frozen: VecDeque<Arc<Changes>>,
+    /// On their way to the disk, oldest first, with their sizes. They hide whatever part has arrived.
+    frozen: VecDeque<(Arc<Changes>, usize)>,
     fresh: Changes,
     fresh_bytes: usize,
     halt: Halt,
@@ -30,16 +30,15 @@ impl Buffer {
         self.fresh_bytes
     }
 
-    /// Whether earlier writes are still on their way to the disk.
-    pub fn is_writing(&self) -> bool {
-        !self.frozen.is_empty()
+    /// The same for earlier writes that are still on their way to the disk.
+    pub fn frozen_bytes(&self) -> usize {
+        self.frozen.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    /// Sets those writes aside for a checkpoint.
+    /// Sets the fresh writes aside for a checkpoint.
     pub fn freeze(&mut self) -> Arc<Changes> {
         let changes = Arc::new(std::mem::replace(&mut self.fresh, no_changes()));
-        self.frozen.push_back(changes.clone());
-        self.fresh_bytes = 0;
+        self.frozen.push_back((changes.clone(), std::mem::take(&mut self.fresh_bytes)));
         changes
     }
 
@@ -50,7 +49,7 @@ impl Buffer {
 
     /// Newest first.
     fn layers(&self, table: Table) -> impl Iterator<Item = &BTreeMap<Key, Option<Bytes>>> {
-        let frozen = self.frozen.iter().rev().map(|changes| &**changes);
+        let frozen = self.frozen.iter().rev().map(|(changes, _)| &**changes);
         [&self.fresh].into_iter().chain(frozen).map(move |changes| &changes[table as usize])
     }
 

@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use tollgate_protocol::{Overview, Query, Reply, Root};
+use tollgate_protocol::Root;
 use tollgate_rules::Rules;
 
-use super::schedule::Memory;
+use super::schedule::{Applied, Memory};
 use super::{Buffer, Machine, Progress, open_rules};
 use crate::Position;
 use crate::host::{Changes, Export, LogEntry, Pool, Staged};
@@ -31,22 +32,22 @@ impl Machine {
         &self,
         rules: &mut Rules<Buffer>,
         entry: &LogEntry,
+        time: Duration,
         hash: bool,
     ) -> Option<Checkpoint> {
-        let Reply::Overview(Overview { counts, now, .. }) = rules.query(&Query::Overview) else {
-            unreachable!("a reply is of its query's kind");
-        };
         let mut schedule = self.schedule.lock();
-        rules.shed(schedule.poll_room(self.meters.connection_bytes.get() as usize));
+        let frozen_bytes = rules.store().frozen_bytes();
+        let row_bytes = rules.store().fresh_bytes() + frozen_bytes;
+        rules.shed(schedule.poll_room(self.meters.connection_bytes.get() as usize, row_bytes));
+        self.meters.dispute_bytes.set(rules.held_bytes() as u64);
         let memory = Memory {
-            buffered_bytes: rules.store().fresh_bytes(),
+            fresh_bytes: rules.store().fresh_bytes(),
+            frozen_bytes,
             unsaved_bytes: rules.unsaved_bytes(),
-            held_bytes: rules.held_bytes(),
-            is_writing: rules.store().is_writing(),
+            dispute_bytes: rules.unsaved_dispute_bytes(),
         };
-        self.meters.dispute_bytes.set(memory.held_bytes as u64);
-        schedule.handle_entry(entry.commands.len(), counts.open_games, now);
-        let left_bytes = schedule.poll_save(memory);
+        let applied = Applied { bytes: entry.commands.len(), time, now: rules.now() };
+        let left_bytes = schedule.handle_entry(applied, memory);
         left_bytes.inspect(|&left_bytes| rules.save_ahead(left_bytes));
         if !hash && left_bytes != Some(0) {
             return None;

@@ -11,6 +11,7 @@ mod schedule;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
@@ -174,16 +175,17 @@ impl Machine {
         checkpoints: &mut Vec<Checkpoint>,
     ) -> io::Result<Vec<Effects>> {
         let (mut commands, mut effects, mut hash) = (&entry.commands[..], vec![], false);
+        let mut time = Duration::ZERO;
         while !commands.is_empty() {
             match self.halt.disk(Command::deserialize(&mut commands))? {
-                Command::Rules(command) => effects.push(self.apply_command(&command)),
+                Command::Rules(command) => effects.push(self.apply_command(&command, &mut time)),
                 Command::HashState => hash = true,
             }
         }
         self.meters.log_bytes.add(entry.commands.len() as u64);
 
         let mut rules = self.rules();
-        checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, hash));
+        checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, hash));
         let (progress, events) = (Progress::of(&rules, entry.position), rules.events());
         drop(rules);
         self.halt.check()?;
@@ -193,12 +195,15 @@ impl Machine {
         Ok(effects)
     }
 
-    fn apply_command(&self, command: &Entry) -> Effects {
+    /// Adds the processor time of its checks to `time`.
+    fn apply_command(&self, command: &Entry, time: &mut Duration) -> Effects {
         self.host.cpu.prepare_for_checks();
         let mut rules = self.rules();
         match command {
             Entry::Tick { step_ms } => {
-                rules.tick_observed(*step_ms, &mut self.stopwatch("a step of deferred work"));
+                let mut stopwatch = self.stopwatch("a step of deferred work");
+                rules.tick_observed(*step_ms, &mut stopwatch);
+                *time += stopwatch.total();
                 vec![]
             }
             Entry::Acts { signer, acts } => {
@@ -211,6 +216,7 @@ impl Machine {
                     stopwatch.subject = timing::subject(act);
                     effects.push(rules.act_observed(*signer, act, &mut stopwatch));
                 }
+                *time += stopwatch.total();
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));
                 effects
             }

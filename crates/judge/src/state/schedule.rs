@@ -1,6 +1,12 @@
 //! When to make a checkpoint, and how much to keep in memory meanwhile.
+//!
+//! An open dispute is safe in the log, and most are over within seconds. A checkpoint must write all
+//! that have changed, and the next round makes those rows stale. So they put the checkpoint off, in
+//! proportion to what it would write of them. One that lasts is still written, once: when enough else
+//! has happened, when a restart would take too long, or when memory is short.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use tollgate_protocol::LogTime;
 
@@ -8,124 +14,135 @@ use crate::ReplicaId;
 
 /// What an entry counts for beyond its bytes. An idle judge's log is all ticks, which take little
 /// room, but each must be indexed in memory and applied again after a restart.
-pub const ENTRY_OVERHEAD_BYTES: u64 = 2048;
+pub const ENTRY_OVERHEAD_BYTES: usize = 2048;
 
-/// A checkpoint follows this much log, or this much buffered state. It is small enough that the
-/// log's flushes do not wait long behind it.
-const USUAL_BYTES: u64 = 8 << 20;
+/// A checkpoint follows this much log, or this much of other rows than disputes'. It is small enough
+/// that the log's flushes do not wait long behind it.
+const USUAL_BYTES: usize = 8 << 20;
 /// Each replica takes this much less than the one before. A quorum hides one replica's checkpoint,
 /// but not five that follow the same entry.
-const STAGGER_BYTES: u64 = USUAL_BYTES / 16;
+const STAGGER_BYTES: usize = USUAL_BYTES / 16;
+/// Each unsaved byte of open disputes puts a checkpoint off by this many bytes of log,
+const LOG_PER_DISPUTE_BYTE: usize = 4;
+/// and so many of them put it off by one byte of other rows, which wait in memory.
+const DISPUTE_BYTES_PER_ROW_BYTE: usize = 2;
+/// They go on counting for this long, or the checkpoint would fall on a storm's last verdicts.
+const AFTERMATH_MS: u64 = 2000;
+/// The most processor time that the checks since a checkpoint may take. A restart does them again.
+const MOST_REPLAY: Duration = Duration::from_secs(2);
 
-/// A checkpoint rewrites the games that have changed, and the next round makes them stale again. So
-/// each open game puts it off by about what a whole game writes, when it is alone on its answer.
-const GAME_BYTES: u64 = 8 << 10;
-/// But not for more log than this, which a restart applies again. Memory has room for this much of
-/// rows twice: one checkpoint's, which the store shares, and the next's.
-const MOST_BYTES: u64 = 80 << 20;
 /// A checkpoint that is due is saved over many entries, or it would stop the rules for every account
 /// and dispute. After each, this much less is unsaved than before it: about a millisecond's worth.
 const SAVED_AT_ONCE_BYTES: usize = 512 << 10;
 /// Or this many times the entry's own bytes, if that is more. What entries add meanwhile joins the
 /// checkpoint, and large ones would otherwise double it.
 const SAVED_PER_ENTRY_BYTE: usize = 16;
-/// Games go on counting for this long, or the checkpoint would fall on a storm's last verdicts.
-const AFTERMATH_MS: u64 = 2000;
 
-/// The memory for disputes, beyond which they are read from the store. The most holds four million
-/// games that keep together, and the least a storm of 400,000.
-const DISPUTE_BYTES: RangeInclusive<usize> = 64 << 20..=288 << 20;
-/// They give way to parties' connections, which have no store to fall back on.
-const SHARED_BYTES: usize = 384 << 20;
+/// The memory for disputes and for rows that are not yet on the disk. Disputes that do not fit are
+/// read from the store.
+const ROOM_BYTES: RangeInclusive<usize> = 224 << 20..=448 << 20;
+/// That gives way to parties' connections, which have no store to fall back on.
+const SHARED_BYTES: usize = 544 << 20;
 
 /// What the state has in memory.
 #[derive(Clone, Copy, Default)]
 pub struct Memory {
     /// Rows written since the last checkpoint.
-    pub buffered_bytes: usize,
-    /// What a save would add to those.
+    pub fresh_bytes: usize,
+    /// Rows of the last checkpoint, while that is on its way to the disk.
+    pub frozen_bytes: usize,
+    /// What a save would add to the fresh rows.
     pub unsaved_bytes: usize,
-    /// Disputes, saved or not.
-    pub held_bytes: usize,
-    /// Whether the last checkpoint is still there too, on its way to the disk.
-    pub is_writing: bool,
+    /// The part of that which is in open disputes.
+    pub dispute_bytes: usize,
+}
+
+/// An entry that has been applied.
+#[derive(Clone, Copy, Default)]
+pub struct Applied {
+    pub bytes: usize,
+    /// The processor time of its checks.
+    pub time: Duration,
+    pub now: LogTime,
 }
 
 pub struct Schedule {
-    usual_bytes: u64,
+    usual_bytes: usize,
     /// The log can be purged only up to a checkpoint, so they must come more often than that.
-    most_log_bytes: u64,
-    log_bytes: u64,
-    peak_games: u64,
-    /// When at least half as many were last open.
+    most_log_bytes: usize,
+    log_bytes: usize,
+    replay: Duration,
+    /// The most that was lately unsaved of open disputes.
+    peak_bytes: usize,
+    /// When at least half as much last was.
     peak_at: LogTime,
     /// While a checkpoint is being saved, how much of it the last entry left.
     left_bytes: Option<usize>,
-    /// How much more of it the last entry must save.
-    portion_bytes: usize,
-    dispute_bytes: usize,
+    room_bytes: usize,
 }
 
 impl Schedule {
     pub fn new(id: ReplicaId, log_retention_bytes: u64) -> Self {
-        let usual_bytes = USUAL_BYTES - id * STAGGER_BYTES;
-        let most_log_bytes = MOST_BYTES.min(log_retention_bytes / 2);
         Self {
-            usual_bytes,
-            most_log_bytes,
+            usual_bytes: USUAL_BYTES - id as usize * STAGGER_BYTES,
+            most_log_bytes: (log_retention_bytes / 2) as usize,
             log_bytes: 0,
-            peak_games: 0,
+            replay: Duration::ZERO,
+            peak_bytes: 0,
             peak_at: LogTime(0),
             left_bytes: None,
-            portion_bytes: SAVED_AT_ONCE_BYTES,
-            dispute_bytes: *DISPUTE_BYTES.end(),
+            room_bytes: *ROOM_BYTES.end(),
         }
     }
 
-    /// Takes an entry that has been applied, and the games that it has left open.
-    pub fn handle_entry(&mut self, bytes: usize, open_games: u64, now: LogTime) {
-        self.log_bytes += bytes as u64 + ENTRY_OVERHEAD_BYTES;
-        self.portion_bytes = SAVED_AT_ONCE_BYTES.max(SAVED_PER_ENTRY_BYTE * bytes);
-        if now.since(self.peak_at) > AFTERMATH_MS {
-            self.peak_games = 0;
+    /// Takes an entry, and what it has left in memory. If a checkpoint is due, says how much may stay
+    /// unsaved for now. It is made once that is nothing.
+    pub fn handle_entry(&mut self, entry: Applied, memory: Memory) -> Option<usize> {
+        self.log_bytes += entry.bytes + ENTRY_OVERHEAD_BYTES;
+        self.replay += entry.time;
+        if entry.now.since(self.peak_at) > AFTERMATH_MS {
+            self.peak_bytes = 0;
         }
-        if open_games >= self.peak_games / 2 {
-            (self.peak_games, self.peak_at) = (open_games.max(self.peak_games), now);
+        if memory.dispute_bytes >= self.peak_bytes / 2 {
+            self.peak_bytes = self.peak_bytes.max(memory.dispute_bytes);
+            self.peak_at = entry.now;
         }
-    }
-
-    /// If a checkpoint is due, how much may be left unsaved for now. It is made once that is nothing.
-    pub fn poll_save(&mut self, memory: Memory) -> Option<usize> {
-        let (is_due, unsaved_bytes) = (self.is_due(memory), memory.unsaved_bytes);
-        let left_bytes = self.left_bytes.or(is_due.then_some(unsaved_bytes))?.min(unsaved_bytes);
-        self.left_bytes = Some(left_bytes.saturating_sub(self.portion_bytes));
+        let unsaved_bytes = memory.unsaved_bytes;
+        let left_bytes = self.left_bytes.or(self.is_due(memory).then_some(unsaved_bytes))?;
+        let portion_bytes = SAVED_AT_ONCE_BYTES.max(SAVED_PER_ENTRY_BYTE * entry.bytes);
+        self.left_bytes = Some(left_bytes.min(unsaved_bytes).saturating_sub(portion_bytes));
         self.left_bytes
     }
 
     fn is_due(&self, memory: Memory) -> bool {
-        // The rules would have to wait for a checkpoint that is being written.
-        let wanted = match memory.is_writing {
-            true => u64::MAX,
-            false => self.usual_bytes + GAME_BYTES * self.peak_games,
-        };
-        // If one round changes more than a checkpoint may hold, every round is saved, and the judge
-        // falls further behind. So checkpoints borrow whatever room the disputes are not using.
-        let spare_bytes = self.dispute_bytes.saturating_sub(memory.held_bytes) as u64;
-        let row_bytes = (memory.buffered_bytes + memory.unsaved_bytes) as u64;
-        self.log_bytes >= wanted.min(self.most_log_bytes)
-            || row_bytes >= wanted.min(MOST_BYTES + spare_bytes / 2)
+        // Only a checkpoint frees this memory. A dispute that is saved can be dropped at any time.
+        let pinned_bytes = memory.fresh_bytes + memory.unsaved_bytes;
+        if memory.frozen_bytes > 0 {
+            // The rules would have to wait for the one that is being written.
+            return pinned_bytes + memory.frozen_bytes >= self.room_bytes
+                || self.log_bytes >= self.most_log_bytes;
+        }
+        let log_bytes = self.usual_bytes + self.peak_bytes * LOG_PER_DISPUTE_BYTE;
+        let row_bytes = self.usual_bytes + self.peak_bytes / DISPUTE_BYTES_PER_ROW_BYTE;
+        self.log_bytes >= log_bytes.min(self.most_log_bytes)
+            || pinned_bytes - memory.dispute_bytes >= row_bytes
+            || self.replay >= MOST_REPLAY
+            // The last quarter is for what comes while it is written.
+            || pinned_bytes >= self.room_bytes / 4 * 3
     }
 
-    /// How much memory disputes may take after this entry. It shrinks by no more than is saved at once.
-    pub fn poll_room(&mut self, connection_bytes: usize) -> usize {
+    /// How much memory disputes may take after this entry, beside `row_bytes` of buffered rows. The
+    /// room shrinks by no more than is saved at once.
+    pub fn poll_room(&mut self, connection_bytes: usize, row_bytes: usize) -> usize {
         let wanted = SHARED_BYTES.saturating_sub(connection_bytes);
-        let wanted = wanted.clamp(*DISPUTE_BYTES.start(), *DISPUTE_BYTES.end());
-        self.dispute_bytes = wanted.max(self.dispute_bytes - SAVED_AT_ONCE_BYTES);
-        self.dispute_bytes
+        let wanted = wanted.clamp(*ROOM_BYTES.start(), *ROOM_BYTES.end());
+        self.room_bytes = wanted.max(self.room_bytes - SAVED_AT_ONCE_BYTES);
+        self.room_bytes.saturating_sub(row_bytes)
     }
 
     pub fn handle_checkpoint(&mut self) {
-        (self.log_bytes, self.left_bytes) = (0, None);
+        (self.log_bytes, self.replay) = (0, Duration::ZERO);
+        (self.peak_bytes, self.left_bytes) = (0, None);
     }
 }
 
@@ -133,79 +150,102 @@ impl Schedule {
 mod tests {
     use super::*;
 
-    const MOST: usize = MOST_BYTES as usize;
+    const MIB: usize = 1 << 20;
+    const ROOM: usize = *ROOM_BYTES.end();
 
-    /// With disputes taking all their room.
-    fn full(buffered_bytes: usize, unsaved_bytes: usize) -> Memory {
-        Memory {
-            buffered_bytes,
-            unsaved_bytes,
-            held_bytes: *DISPUTE_BYTES.end(),
-            is_writing: false,
+    fn schedule() -> Schedule {
+        Schedule::new(0, 512 << 20)
+    }
+
+    fn entry(bytes: usize) -> Applied {
+        Applied { bytes, ..Applied::default() }
+    }
+
+    fn rows(fresh_bytes: usize) -> Memory {
+        Memory { fresh_bytes, ..Memory::default() }
+    }
+
+    fn disputes(dispute_bytes: usize) -> Memory {
+        Memory { unsaved_bytes: dispute_bytes, dispute_bytes, ..Memory::default() }
+    }
+
+    #[test]
+    fn games_that_are_played_straight_through_are_never_saved_while_they_are_open() {
+        let mut schedule = schedule();
+        for round in 1..=10 {
+            assert_eq!(schedule.handle_entry(entry(20 * MIB), disputes(round * 30 * MIB)), None);
         }
     }
 
     #[test]
-    fn forty_thousand_lone_games_are_not_saved_in_every_round() {
-        let (games, game_bytes) = (40_000, 3 << 10);
-        let mut schedule = Schedule::new(0, u64::MAX);
-        schedule.handle_entry(games * 512, games as u64, LogTime(0));
-        let (unsaved_bytes, held_bytes) = (games * game_bytes, games * game_bytes);
-        assert_eq!(schedule.poll_save(Memory { unsaved_bytes, held_bytes, ..full(0, 0) }), None);
+    fn games_that_stay_open_are_saved_once_and_then_put_nothing_off() {
+        let mut schedule = schedule();
+        let is_waiting =
+            |_: &usize| schedule.handle_entry(entry(MIB), disputes(20 * MIB)).is_none();
+        assert_eq!((0..).take_while(is_waiting).count(), 87);
+        schedule.handle_checkpoint();
+        assert_eq!(schedule.handle_entry(entry(USUAL_BYTES), rows(0)), Some(0));
     }
 
     #[test]
-    fn two_checkpoints_and_the_disputes_share_one_room() {
-        for held_bytes in (0..=*DISPUTE_BYTES.end()).step_by(1 << 20) {
-            let mut schedule = Schedule::new(0, u64::MAX);
-            schedule.handle_entry(0, 4_000_000, LogTime(0));
-            let buffered_bytes = (DISPUTE_BYTES.end() + 2 * MOST - held_bytes) / 2;
-            assert!(schedule.is_due(Memory { buffered_bytes, held_bytes, ..full(0, 0) }));
+    fn no_number_of_games_makes_a_restart_slow_or_keeps_the_log_from_being_purged() {
+        let slow = Applied { time: MOST_REPLAY, ..entry(0) };
+        for entry in [slow, entry(256 * MIB)] {
+            assert!(schedule().handle_entry(entry, disputes(200 * MIB)).is_some());
+        }
+    }
+
+    #[test]
+    fn disputes_and_two_checkpoints_share_one_room() {
+        for dispute_bytes in (0..=ROOM).step_by(MIB) {
+            let rest = ROOM - dispute_bytes;
+            assert_eq!(schedule().poll_room(0, rest), dispute_bytes);
+            for frozen_bytes in [0, rest / 2, rest] {
+                let fresh_bytes = rest - frozen_bytes;
+                let memory = Memory { fresh_bytes, frozen_bytes, ..disputes(dispute_bytes) };
+                assert!(schedule().is_due(memory));
+            }
         }
     }
 
     #[test]
     fn a_storm_puts_a_checkpoint_off_until_it_is_over_but_not_without_limit() {
-        let in_aftermath = |now| {
-            let mut schedule = Schedule::new(0, u64::MAX);
-            schedule.handle_entry(60 << 20, 400_000, LogTime(0));
-            schedule.handle_entry(0, 0, LogTime(now));
-            schedule
+        let in_aftermath = |now, memory| {
+            let mut schedule = schedule();
+            assert_eq!(schedule.handle_entry(entry(60 * MIB), disputes(80 * MIB)), None);
+            schedule.handle_entry(Applied { now: LogTime(now), ..entry(0) }, memory)
         };
-        assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(full(0, 0)), None);
-        assert_eq!(in_aftermath(AFTERMATH_MS).poll_save(full(MOST, 0)), Some(0));
-        assert_eq!(in_aftermath(AFTERMATH_MS + 1).poll_save(full(0, 0)), Some(0));
+        assert_eq!(in_aftermath(AFTERMATH_MS, rows(30 * MIB)), None);
+        assert_eq!(in_aftermath(AFTERMATH_MS, rows(48 * MIB)), Some(0));
+        assert_eq!(in_aftermath(AFTERMATH_MS + 1, rows(0)), Some(0));
     }
 
     #[test]
-    fn disputes_give_way_to_connections_little_by_little_but_keep_room_for_a_storm() {
-        let mut schedule = Schedule::new(0, u64::MAX);
-        assert_eq!(schedule.poll_room(usize::MAX), DISPUTE_BYTES.end() - SAVED_AT_ONCE_BYTES);
-        assert_eq!((0..1000).map(|_| schedule.poll_room(usize::MAX)).min(), DISPUTE_BYTES.min());
-        assert_eq!(schedule.poll_room(0), *DISPUTE_BYTES.end());
+    fn the_state_gives_way_to_connections_little_by_little_but_keeps_room_for_a_storm() {
+        let mut schedule = schedule();
+        assert_eq!(schedule.poll_room(usize::MAX, 0), ROOM - SAVED_AT_ONCE_BYTES);
+        assert_eq!((0..1000).map(|_| schedule.poll_room(usize::MAX, 0)).min(), ROOM_BYTES.min());
+        assert_eq!(schedule.poll_room(0, 0), ROOM);
     }
 
     #[test]
     fn a_slow_disk_is_given_no_second_checkpoint_until_memory_asks_for_it() {
-        let mut schedule = Schedule::new(0, u64::MAX);
-        assert_eq!(schedule.poll_save(Memory { is_writing: true, ..full(MOST - 1, 0) }), None);
-        assert_eq!(schedule.poll_save(Memory { is_writing: true, ..full(MOST, 0) }), Some(0));
+        let writing = |fresh_bytes| Memory { frozen_bytes: MIB, ..rows(fresh_bytes) };
+        assert_eq!(schedule().handle_entry(entry(0), writing(ROOM - MIB - 1)), None);
+        assert_eq!(schedule().handle_entry(entry(0), writing(ROOM - MIB)), Some(0));
     }
 
     #[test]
     fn a_checkpoint_is_saved_in_portions_however_much_each_entry_changes() {
-        let mut schedule = Schedule::new(0, u64::MAX);
-        let left = [0; 4].map(|_| schedule.poll_save(full(0, MOST)).unwrap());
-        assert_eq!(left, [1, 2, 3, 4].map(|nth| MOST - nth * SAVED_AT_ONCE_BYTES));
+        let mut schedule = schedule();
+        let left = [0; 4].map(|_| schedule.handle_entry(entry(0), disputes(ROOM)).unwrap());
+        assert_eq!(left, [1, 2, 3, 4].map(|nth| ROOM - nth * SAVED_AT_ONCE_BYTES));
     }
 
     #[test]
     fn large_entries_cannot_add_much_to_a_checkpoint_while_it_is_saved() {
-        let (mut schedule, entry_bytes) = (Schedule::new(0, u64::MAX), 256 << 10);
-        let is_saving = |_: &usize| {
-            schedule.handle_entry(entry_bytes, 0, LogTime(0));
-            schedule.poll_save(full(0, MOST)) != Some(0)
-        };
-        assert!((0..).take_while(is_saving).count() * entry_bytes < MOST / 10);
+        let (mut schedule, bytes) = (schedule(), 256 << 10);
+        let is_saving = |_: &usize| schedule.handle_entry(entry(bytes), disputes(ROOM)) != Some(0);
+        assert!((0..).take_while(is_saving).count() * bytes < ROOM / 10);
     }
 }

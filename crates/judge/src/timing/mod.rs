@@ -102,6 +102,11 @@ impl<'a> Stopwatch<'a> {
         }
     }
 
+    /// The sum of its readings.
+    pub fn total(&self) -> Duration {
+        self.total
+    }
+
     fn take_disk_reads(&mut self) -> DiskReads {
         let now = DISK_READS.get();
         let before = std::mem::replace(&mut self.disk_reads, now);

@@ -1,31 +1,59 @@
 //! The server's roots at the spots of one dispute, which are kept until its answer is settled.
 //!
 //! Most disputes are over before the next save. So the latest few wait here, and usually never
-//! become rows.
+//! become rows. One that does become a row shares its memory with that row.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tollgate_meter::prepaid;
 use tollgate_protocol::{AnswerNo, MAX_ACT_BYTES, Refusal, Root};
 
 use super::Resident;
 use super::records::spot_key;
-use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
+use super::roll::Weight;
+use super::store::{Store, Table, charge_cached_row, charge_row};
 use crate::spot::SpotNo;
 
 /// As many as the longest game has at the usual arity.
-const MOST_UNSAVED: usize = 12;
+const MOST_HELD: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct Dissections {
     /// Oldest first.
-    unsaved: Vec<(SpotNo, Arc<[Root]>)>,
-    unsaved_bytes: usize,
+    held: Vec<Dissection>,
+    weight: Weight,
+}
+
+struct Dissection {
+    spot: SpotNo,
+    is_saved: bool,
+    roots: Arc<[Root]>,
+}
+
+impl Dissection {
+    fn weight(&self) -> Weight {
+        // Its place in the list, the counts of the `Arc`, and what the allocator rounds up.
+        let held_bytes = size_of_val(&*self.roots) * 9 / 8 + 2 * size_of::<Self>();
+        Weight { held_bytes, unsaved_bytes: if self.is_saved { 0 } else { held_bytes } }
+    }
+
+    fn row(&self) -> Bytes {
+        Bytes::from_owner(RootBytes(self.roots.clone()))
+    }
+}
+
+struct RootBytes(Arc<[Root]>);
+
+impl AsRef<[u8]> for RootBytes {
+    fn as_ref(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.0)
+    }
 }
 
 impl Dissections {
-    pub(super) fn unsaved_bytes(&self) -> usize {
-        self.unsaved_bytes
+    pub(super) fn weight(&self) -> Weight {
+        self.weight
     }
 
     pub(super) fn post(
@@ -36,12 +64,12 @@ impl Dissections {
         roots: Arc<[Root]>,
     ) {
         charge_cached_row(MAX_ACT_BYTES);
-        if self.unsaved.len() == MOST_UNSAVED {
-            let (oldest, roots) = self.take(0);
-            prepaid(|| rows.write(Table::Dissections, &spot_key(no, oldest), &roots));
+        if self.held.len() == MOST_HELD
+            && let oldest @ Dissection { is_saved: false, .. } = self.take(0)
+        {
+            prepaid(|| rows.put(Table::Dissections, &spot_key(no, oldest.spot), oldest.row()));
         }
-        self.unsaved_bytes += row_bytes(&roots);
-        self.unsaved.push((spot, roots));
+        self.push(Dissection { spot, is_saved: false, roots });
     }
 
     /// The roots at a spot that has been dissected.
@@ -51,40 +79,48 @@ impl Dissections {
         no: AnswerNo,
         spot: SpotNo,
     ) -> Result<Arc<[Root]>, Refusal> {
-        let roots = match self.place(spot) {
-            Some(place) => self.unsaved[place].1.clone(),
-            None => prepaid(|| rows.read_kept(Table::Dissections, &spot_key(no, spot)))?,
+        let roots: Arc<[Root]> = match self.place(spot) {
+            Some(place) => self.held[place].roots.clone(),
+            None => {
+                let row = prepaid(|| rows.get_kept(Table::Dissections, &spot_key(no, spot)))?;
+                bytemuck::cast_slice(&row).into()
+            }
         };
-        charge_cached_row(row_bytes(&roots));
+        charge_cached_row(size_of_val(&*roots));
         Ok(roots)
     }
 
     pub(super) fn remove(&mut self, rows: &mut Resident, no: AnswerNo, spot: SpotNo) {
-        charge_cached_row(0);
-        match self.place(spot) {
-            Some(place) => _ = self.take(place),
-            None => prepaid(|| rows.delete(Table::Dissections, &spot_key(no, spot))),
+        charge_row(0);
+        if self.place(spot).is_none_or(|place| self.take(place).is_saved) {
+            prepaid(|| rows.delete(Table::Dissections, &spot_key(no, spot)));
         }
     }
 
+    /// Only the newest stays in memory, for the pick that is still to come.
     pub(super) fn save(&mut self, store: &mut impl Store, no: AnswerNo) {
-        self.unsaved_bytes = 0;
-        for (spot, roots) in self.unsaved.drain(..) {
-            store.write(Table::Dissections, &spot_key(no, spot), &roots);
+        let Self { mut held, .. } = std::mem::take(self);
+        for dissection in held.iter().filter(|dissection| !dissection.is_saved) {
+            charge_row(0);
+            store.put(Table::Dissections, &spot_key(no, dissection.spot), dissection.row());
+        }
+        if let Some(newest) = held.pop() {
+            self.push(Dissection { is_saved: true, ..newest });
         }
     }
 
     fn place(&self, spot: SpotNo) -> Option<usize> {
-        self.unsaved.iter().position(|(unsaved, _)| *unsaved == spot)
+        self.held.iter().rposition(|dissection| dissection.spot == spot)
     }
 
-    fn take(&mut self, place: usize) -> (SpotNo, Arc<[Root]>) {
-        let (spot, roots) = self.unsaved.remove(place);
-        self.unsaved_bytes -= row_bytes(&roots);
-        (spot, roots)
+    fn push(&mut self, dissection: Dissection) {
+        self.weight = self.weight + dissection.weight();
+        self.held.push(dissection);
     }
-}
 
-fn row_bytes(roots: &[Root]) -> usize {
-    ROW_OVERHEAD_BYTES + size_of_val(roots)
+    fn take(&mut self, place: usize) -> Dissection {
+        let dissection = self.held.remove(place);
+        self.weight = self.weight - dissection.weight();
+        dissection
+    }
 }

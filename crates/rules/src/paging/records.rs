@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tollgate_protocol::{AnswerId, AnswerNo, Interval, Refusal, Root, encode};
 
+use super::store::decode;
 use super::{Item, Table};
 use crate::answer::{Answer, Tokens};
 use crate::court::Court;
@@ -40,7 +41,7 @@ impl Court {
     /// The answer to the purchase that `id` is an order for. It may be to another of its orders.
     pub fn purchased(&self, id: AnswerId) -> Result<Option<Answer>, Refusal> {
         let Some(no) = self.rows.read(Table::Purchases, id.purchase())? else { return Ok(None) };
-        Ok(Some(self.up_to_date(self.rows.read_kept(Table::Answers, &answer_key(no))?)))
+        Ok(Some(self.up_to_date(decode(&self.rows.get_kept(Table::Answers, &answer_key(no))?))))
     }
 
     /// Keeps an answer that has just been claimed.
@@ -109,10 +110,12 @@ impl Court {
 
     /// The proof that decided the games at a spot, if one has.
     pub fn proof(&self, dispute: &Dispute, spot: SpotNo) -> Result<Option<Arc<[u8]>>, Refusal> {
-        self.rows.read(Table::Proofs, &spot_key(dispute.answer.no, spot))
+        let row = self.rows.get(Table::Proofs, &spot_key(dispute.answer.no, spot))?;
+        Ok(row.map(|row| row[..].into()))
     }
 
     pub fn keep_proof(&mut self, dispute: &Dispute, spot: SpotNo, proof: &Arc<[u8]>) {
-        self.rows.write(Table::Proofs, &spot_key(dispute.answer.no, spot), proof);
+        let row = Bytes::from_owner(proof.clone());
+        self.rows.put(Table::Proofs, &spot_key(dispute.answer.no, spot), row);
     }
 }

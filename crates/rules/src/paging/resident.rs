@@ -46,12 +46,8 @@ impl Resident {
     }
 
     /// A row that the rules wrote and have not deleted.
-    pub(super) fn read_kept<T: BorshDeserialize>(
-        &self,
-        table: Table,
-        key: &[u8],
-    ) -> Result<T, Refusal> {
-        Ok(decode(&self.find(table, key, true)?.expect("a row that is kept is there")))
+    pub(super) fn get_kept(&self, table: Table, key: &[u8]) -> Result<Bytes, Refusal> {
+        Ok(self.find(table, key, true)?.expect("a row that is kept is there"))
     }
 
     pub(super) fn put(&mut self, table: Table, key: &[u8], value: Bytes) {

@@ -2,8 +2,11 @@
 //!
 //! Anyone with a stake can add to a dispute, so it has no largest size. A page has, and is read and
 //! written alone. So a move costs the same few pages whether or not its dispute was in memory.
+//!
+//! Nearly every list has only one page. That lies in the dispute's own row, and is never missed.
 
 use std::cell::{Cell, OnceCell};
+use std::io;
 use std::ops::{Add, Index, IndexMut, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,7 +34,6 @@ pub(crate) trait Item: BorshSerialize + BorshDeserialize {
 
 /// Whatever returns a `Result` may miss a page. Only an item that has been [fetched](Self::fetch) can
 /// be indexed.
-#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Roll<T> {
     answer: AnswerNo,
     /// There is always one, and the first starts at 0.
@@ -39,14 +41,10 @@ pub(crate) struct Roll<T> {
     len: u32,
     /// The least of its pages'.
     earliest: LogTime,
-    #[borsh(skip)]
     held_bytes: Cell<usize>,
-    #[borsh(skip)]
     unsaved_bytes: usize,
-    #[borsh(skip)]
     changes: u64,
     /// The place of the page that a rule has asked for in vain.
-    #[borsh(skip)]
     missed: Cell<Option<u32>>,
 }
 
@@ -54,10 +52,8 @@ pub(crate) struct Roll<T> {
 pub(super) trait Pages {
     fn pages(&self) -> usize;
 
-    /// What the list of its pages takes in the dispute's row.
-    fn listed_bytes(&self) -> usize {
-        self.pages() * (size_of::<u32>() + size_of::<LogTime>())
-    }
+    /// About what it takes in the dispute's row.
+    fn row_bytes(&self) -> usize;
 
     fn weight(&self) -> Weight;
 
@@ -77,7 +73,7 @@ struct Page<T> {
     from: u32,
     /// No later than any deadline on it. To keep it exact would cost every move a search.
     earliest: LogTime,
-    #[borsh(skip, bound(deserialize = ""))]
+    #[borsh(skip, bound(serialize = "", deserialize = ""))]
     items: OnceCell<Vec<T>>,
     /// What it counts for in the roll's figure. Zero if its row is up to date.
     #[borsh(skip)]
@@ -176,11 +172,12 @@ impl<T: Item> Roll<T> {
             Err(place) => {
                 // To double would leave a third of a storm's memory empty.
                 if items.len() == items.capacity() {
-                    items.reserve_exact(items.len() / 2 + 4);
+                    let before = items.capacity();
+                    items.reserve_exact(if before == 0 { 1 } else { before / 2 + 4 });
+                    *self.held_bytes.get_mut() += (items.capacity() - before) * size_of::<T>();
                 }
                 items.insert(place, item);
                 self.len += 1;
-                *self.held_bytes.get_mut() += size_of::<T>();
             }
         }
         self.touch(page);
@@ -207,6 +204,16 @@ impl<T: Item> Roll<T> {
         }
     }
 
+    /// What the list of its pages takes in the dispute's row.
+    fn listed_bytes(&self) -> usize {
+        self.pages() * (size_of::<u32>() + size_of::<LogTime>())
+    }
+
+    /// Its only page, if it has no other.
+    fn inline(&self) -> Option<&Page<T>> {
+        if let [only] = &self.pages[..] { Some(only) } else { None }
+    }
+
     fn earliest_page(&self) -> usize {
         charge(Unit::CopiedByte, self.listed_bytes());
         let page = self.pages.iter().position(|page| page.earliest == self.earliest);
@@ -214,7 +221,7 @@ impl<T: Item> Roll<T> {
     }
 
     fn page_of(&self, key: u32) -> usize {
-        self.pages.partition_point(|page| page.from <= key) - 1
+        self.pages[1..].partition_point(|page| page.from <= key)
     }
 
     fn resident(&self, page: usize) -> Result<&[T], Refusal> {
@@ -222,7 +229,7 @@ impl<T: Item> Roll<T> {
             self.missed.set(Some(page as u32));
             return Err(MISS);
         };
-        if self.pages[page].charged.is_first_use() {
+        if self.inline().is_none() && self.pages[page].charged.is_first_use() {
             charge_cached_row(size_of_val(&items[..]));
         }
         Ok(items)
@@ -232,7 +239,7 @@ impl<T: Item> Roll<T> {
         let page = &self.pages[place];
         if page.items.get().is_none() {
             let items: Vec<T> = prepaid(|| store.read_kept(Table::Pages, &page.key(self.answer)))?;
-            self.held_bytes.update(|bytes| bytes + size_of_val(&items[..]));
+            self.held_bytes.update(|bytes| bytes + items.capacity() * size_of::<T>());
             page.items.get_or_init(|| items);
         }
         self.resident(place).ok()
@@ -244,6 +251,7 @@ impl<T: Item> Roll<T> {
         let is_last = page + 1 == self.pages() && place == T::PER_PAGE;
         let kept = if is_last { T::PER_PAGE } else { T::PER_PAGE / 2 };
         let moved = self.pages[page].items_mut().split_off(kept);
+        *self.held_bytes.get_mut() += moved.capacity() * size_of::<T>();
         self.pages.insert(page + 1, Page::new(moved.first().map_or(key, T::key), moved));
         self.touch(page);
         self.touch(page + 1);
@@ -263,8 +271,12 @@ impl<T: Item> Pages for Roll<T> {
         self.pages.len()
     }
 
+    fn row_bytes(&self) -> usize {
+        self.listed_bytes() + self.inline().map_or(0, |_| self.len as usize * size_of::<T>())
+    }
+
     fn weight(&self) -> Weight {
-        let held_bytes = self.held_bytes.get() + size_of_val(&self.pages[..]);
+        let held_bytes = self.held_bytes.get() + (self.pages() - 1) * size_of::<Page<T>>();
         Weight { held_bytes, unsaved_bytes: self.unsaved_bytes }
     }
 
@@ -277,15 +289,38 @@ impl<T: Item> Pages for Roll<T> {
     }
 
     fn save(&mut self, store: &mut dyn Store, mut bytes: usize) -> usize {
+        let is_inline = self.inline().is_some();
         for page in self.pages.iter_mut().filter(|page| page.unsaved_bytes > 0) {
             if bytes == 0 {
                 break;
             }
-            store.write(Table::Pages, &page.key(self.answer), &page.items());
-            bytes = bytes.saturating_sub(page.unsaved_bytes);
+            if !is_inline {
+                store.write(Table::Pages, &page.key(self.answer), &page.items());
+                bytes = bytes.saturating_sub(page.unsaved_bytes);
+            }
             self.unsaved_bytes -= std::mem::take(&mut page.unsaved_bytes);
         }
         bytes
+    }
+}
+
+impl<T: Item> BorshSerialize for Roll<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.answer, &self.pages, self.len, self.earliest).serialize(writer)?;
+        self.inline().map_or(Ok(()), |page| page.items().serialize(writer))
+    }
+}
+
+impl<T: Item> BorshDeserialize for Roll<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (answer, pages, len, earliest) = BorshDeserialize::deserialize_reader(reader)?;
+        let roll = Self { pages, len, earliest, ..Self::new(answer) };
+        if let Some(page) = roll.inline() {
+            let items = Vec::<T>::deserialize_reader(reader)?;
+            roll.held_bytes.set(items.capacity() * size_of::<T>());
+            page.items.get_or_init(|| items);
+        }
+        Ok(roll)
     }
 }
 

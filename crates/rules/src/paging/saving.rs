@@ -12,7 +12,7 @@ use crate::news::News;
 use crate::{ForeignStore, Rules};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 22;
+pub const FORMAT: u32 = 23;
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;
@@ -61,6 +61,11 @@ impl<S: Store> Rules<S> {
         self.shelf.weight().unsaved_bytes + ACCOUNT_BYTES * self.court.ledger.changed_accounts()
     }
 
+    /// The part of that which is in open disputes, and may never have to be written if the save waits.
+    pub fn unsaved_dispute_bytes(&self) -> usize {
+        self.shelf.weight().unsaved_bytes
+    }
+
     /// Does a part of the next save early, until no more than `left_bytes` are unsaved. Like a save,
     /// it changes nothing that can be seen.
     pub fn save_ahead(&mut self, left_bytes: usize) {
@@ -80,8 +85,8 @@ impl<S: Store> Rules<S> {
         self.shelf.weight().held_bytes
     }
 
-    /// Leaves disputes to the store until they take no more than `most_bytes`, which for a very large
-    /// one takes several calls. That too changes nothing that can be seen.
+    /// Leaves disputes to the store: all that have ended, and others until they take no more than
+    /// `most_bytes`. A very large one takes several calls. That too changes nothing that can be seen.
     pub fn shed(&mut self, most_bytes: usize) {
         self.shelf.shed(&mut self.store, most_bytes, SHED_PORTION_BYTES);
     }

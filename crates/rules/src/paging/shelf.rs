@@ -26,6 +26,8 @@ pub(crate) struct Shelf {
     live: BTreeSet<AnswerNo>,
     held: BTreeMap<AnswerNo, Box<Held>>,
     unsaved: BTreeSet<AnswerNo>,
+    /// Those of the unsaved that have stopped being live. Nothing is gained by saving them later.
+    ended: BTreeSet<AnswerNo>,
     /// Of all that are held. A query can add to it, by reading their pages.
     weight: Cell<Weight>,
     /// Saving and shedding go round from here, so that the busiest are not dealt with again and again.
@@ -37,6 +39,8 @@ struct Held {
     dispute: Dispute,
     is_unsaved: bool,
     saved_in: Option<Table>,
+    /// What it counts for in the shelf's weight.
+    counted: Cell<Weight>,
 }
 
 impl Dispute {
@@ -56,7 +60,7 @@ impl Dispute {
     /// About the size of its own row.
     fn row_bytes(&self) -> usize {
         let lists = size_of_val(&self.wagers[..]) + size_of_val(&self.stirred[..]);
-        let rolls: usize = self.rolls().iter().map(|roll| roll.listed_bytes()).sum();
+        let rolls: usize = self.rolls().iter().map(|roll| roll.row_bytes()).sum();
         size_of::<Self>() + lists + rolls + self.followers.bytes()
     }
 }
@@ -72,12 +76,18 @@ impl Paged for Dispute {
 }
 
 impl Held {
-    fn weight(&self) -> Weight {
-        let lists = self.dispute.dissections.unsaved_bytes() + self.dispute.followers.bytes();
-        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES + lists;
+    fn new(dispute: Dispute, saved_in: Option<Table>) -> Self {
+        Self { dispute, is_unsaved: false, saved_in, counted: Cell::default() }
+    }
+
+    /// Brings its part of `total` up to date.
+    fn weigh(&self, total: &Cell<Weight>) {
+        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES + self.dispute.followers.bytes();
         let own =
             Weight { held_bytes, unsaved_bytes: if self.is_unsaved { held_bytes } else { 0 } };
-        self.dispute.rolls().iter().fold(own, |weight, roll| weight + roll.weight())
+        let own = own + self.dispute.dissections.weight();
+        let weight = self.dispute.rolls().iter().fold(own, |weight, roll| weight + roll.weight());
+        total.set(total.get() + weight - self.counted.replace(weight));
     }
 }
 
@@ -119,8 +129,8 @@ impl Shelf {
         let Some(held) = self.held.get(&no) else {
             return prepaid(|| load(store, no, self.is_live(no))).as_ref().map(read);
         };
-        let (before, found) = (held.weight(), read(held));
-        self.weight.update(|weight| weight + held.weight() - before);
+        let found = read(held);
+        held.weigh(&self.weight);
         Some(found)
     }
 
@@ -138,12 +148,10 @@ impl Shelf {
             Entry::Vacant(place) => {
                 let held = prepaid(|| take_down(pager.store, court, no, self.live.contains(&no)));
                 pager.observer.loaded();
-                let held = place.insert(Box::new(held?));
-                self.weight.update(|weight| weight + held.weight());
-                held
+                place.insert(Box::new(held?))
             }
         };
-        let (before, dispute) = (held.weight(), &mut held.dispute);
+        let dispute = &mut held.dispute;
         let was_live = dispute.is_live();
         if was_live || dispute.answer.settled == Status::Pending {
             charge_cached_row(dispute.row_bytes());
@@ -156,10 +164,13 @@ impl Shelf {
         {
             self.unsaved.insert(no);
         }
-        self.weight.update(|weight| weight + held.weight() - before);
+        held.weigh(&self.weight);
         match (was_live, is_live) {
             (false, true) => _ = self.live.insert(no),
-            (true, false) => _ = self.live.remove(&no),
+            (true, false) => {
+                self.live.remove(&no);
+                self.ended.extend(held.is_unsaved.then_some(no));
+            }
             (false, false) if !held.is_unsaved => self.forget(no),
             _ => {}
         }
@@ -171,17 +182,23 @@ impl Shelf {
         while let bytes @ 1.. = self.weight().unsaved_bytes.saturating_sub(left_bytes) {
             let next = self.unsaved.range(self.hand..).chain(&self.unsaved).next();
             self.hand = *next.expect("only unsaved disputes have unsaved bytes");
-            self.save_at_hand(store, bytes);
+            self.save_one(store, self.hand, bytes);
         }
     }
 
-    /// Moves disputes out of memory until no more than `most_bytes` are held, or until one has been
-    /// saved for `portion_bytes` and is still not done.
+    /// Moves disputes out of memory: those that have ended, and others until no more than `most_bytes`
+    /// are held. It stops early if one has been saved for `portion_bytes` and is still not done.
     pub(super) fn shed(&mut self, store: &mut impl Store, most_bytes: usize, portion_bytes: usize) {
+        while let Some(&no) = self.ended.first() {
+            self.save_one(store, no, portion_bytes);
+            if self.ended.contains(&no) {
+                return;
+            }
+        }
         while self.weight().held_bytes > most_bytes {
             let next = self.held.range(self.hand..).chain(&self.held).next();
             self.hand = *next.expect("only held disputes have held bytes").0;
-            self.save_at_hand(store, portion_bytes);
+            self.save_one(store, self.hand, portion_bytes);
             if self.unsaved.contains(&self.hand) {
                 return;
             }
@@ -190,10 +207,9 @@ impl Shelf {
     }
 
     /// Writes about `bytes` of its pages, and its own row if that was all.
-    fn save_at_hand(&mut self, store: &mut impl Store, bytes: usize) {
-        let no = self.hand;
+    fn save_one(&mut self, store: &mut impl Store, no: AnswerNo, bytes: usize) {
         let Some(held) = self.held.get_mut(&no).filter(|held| held.is_unsaved) else { return };
-        let (before, dispute) = (held.weight(), &mut held.dispute);
+        let dispute = &mut held.dispute;
         if dispute.rolls_mut().into_iter().fold(bytes, |bytes, roll| roll.save(store, bytes)) > 0 {
             let (table, key) = (table(dispute.is_live()), answer_key(no));
             if let Some(old) = held.saved_in.replace(table).filter(|&old| old != table) {
@@ -203,8 +219,9 @@ impl Shelf {
             store.write(table, &key, dispute);
             held.is_unsaved = false;
             self.unsaved.remove(&no);
+            self.ended.remove(&no);
         }
-        self.weight.update(|weight| weight + held.weight() - before);
+        held.weigh(&self.weight);
         if !held.is_unsaved && !held.dispute.is_live() {
             self.forget(no);
         }
@@ -212,7 +229,7 @@ impl Shelf {
 
     fn forget(&mut self, no: AnswerNo) {
         if let Some(held) = self.held.remove(&no) {
-            self.weight.update(|weight| weight - held.weight());
+            self.weight.update(|weight| weight - held.counted.get());
         }
     }
 }
@@ -224,7 +241,7 @@ fn table(is_live: bool) -> Table {
 fn load(store: &impl Store, no: AnswerNo, is_live: bool) -> Option<Held> {
     let (table, key) = (table(is_live), answer_key(no));
     let dispute = if is_live { store.read_kept(table, &key) } else { store.read(table, &key) }?;
-    Some(Held { dispute, is_unsaved: false, saved_in: Some(table) })
+    Some(Held::new(dispute, Some(table)))
 }
 
 /// One that is over and done with is not read.
@@ -240,6 +257,5 @@ fn take_down(
     let answer = store.read(Table::Answers, &answer_key(no)).ok_or(Refusal::UnknownAnswer)?;
     let answer = court.up_to_date(answer);
     pending(answer.settled)?;
-    let empty = || Held { dispute: Dispute::new(answer), is_unsaved: false, saved_in: None };
-    Ok(load(store, no, false).unwrap_or_else(empty))
+    Ok(load(store, no, false).unwrap_or_else(|| Held::new(Dispute::new(answer), None)))
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::encode;
+use tollgate_protocol::encoded_len;
 
 /// What a row costs in memory beyond its key and value: two allocations and a place in a tree.
 pub const ROW_OVERHEAD_BYTES: usize = 128;
@@ -37,7 +37,7 @@ pub enum Table {
     Disputes,
     /// All other disputes, by answer.
     Stories,
-    /// The games and spots of both, by answer and page; and late spots' numbers, by interval.
+    /// The games and spots of both if they fill several pages, by answer and page; and late spots' numbers, by interval.
     Pages,
     /// Unsettled answers' dissections, by answer and spot.
     Dissections,
@@ -140,8 +140,10 @@ pub(super) trait Rows: Store {
 impl<S: Store + ?Sized> Rows for S {}
 
 pub(super) fn encode_row(value: &impl BorshSerialize) -> Bytes {
-    // The encoder starts with a kilobyte, which a buffered row must not hold on to.
-    let row = Bytes::copy_from_slice(&encode(value));
+    // A row may wait long in a buffer, and must not hold on to spare room there.
+    let mut row = Vec::with_capacity(encoded_len(value));
+    value.serialize(&mut row).expect("writing to memory cannot fail");
+    let row = Bytes::from(row);
     charge(Unit::CodedByte, row.len());
     row
 }
