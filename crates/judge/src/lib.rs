@@ -18,7 +18,7 @@
 //! | `os`, `daemon`, `door`, `http` | the real machine, the listeners, and who gets in first |
 //!
 //! A [`Replica`] is everything above the last row, and runs on any [`Host`]. A [`Daemon`] is one on
-//! this machine, and a [`LocalJudge`] is five of those.
+//! this machine, and a [`LocalJudge`] is five of those. A [`Solo`] is one replica's log and state alone.
 //!
 //! No two modules depend on each other, however indirectly. Each part holds handles on the parts
 //! below it, and only `serve` and the last row know of the whole [`Replica`].
@@ -46,6 +46,7 @@ mod reads;
 mod rejoin;
 mod replica;
 mod serve;
+mod solo;
 mod state;
 mod takeover;
 mod ticker;
@@ -62,5 +63,6 @@ pub use peer::{Peers, Report, Standing, Vouch};
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};
 pub use replica::{Replica, Role, Status};
+pub use solo::Solo;
 pub use state::TABLES;
 use tollgate_wire::ReplicaId;

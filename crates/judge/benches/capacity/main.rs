@@ -4,6 +4,7 @@
 //! ```text
 //! cargo bench -p tollgate-judge -- claims [COUNT]   throughput
 //! cargo bench -p tollgate-judge -- backlog [COUNT]  memory and disk, then restarts and wipes
+//! cargo bench -p tollgate-judge -- pending [COUNT] [TOKENS] the same on one replica's store alone
 //! cargo bench -p tollgate-judge -- storm [ANSWERS]  50 games on each, all played to the last step
 //! cargo bench -p tollgate-judge -- moves [ANSWERS]  picks, then whole games, then the same for etcd
 //! cargo bench -p tollgate-judge -- games [GAMES]    whole games alone, 40,000 open at a time
@@ -24,6 +25,7 @@ mod crowd;
 mod etcd;
 mod goods;
 mod moves;
+mod pending;
 mod refusals;
 mod replicas;
 mod storm;
@@ -49,10 +51,18 @@ const SERVERS: u32 = 400;
 
 fn main() {
     let args: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
-    let size = |default| args.get(1).map_or(default, |size| size.parse().expect("a number"));
+    let number =
+        |place: usize, default| args.get(place).map_or(default, |it| it.parse().expect("a number"));
+    let size = |default| number(1, default);
     let scenario = args.first().map_or("claims", String::as_str);
-    if scenario == "replica" {
-        return replicas::be_replica(size(0), args[2].as_ref());
+    match scenario {
+        "replica" => return replicas::be_replica(size(0), args[2].as_ref()),
+        "pending" => return pending::run(size(50_000_000), number(2, 127)),
+        "solo" => {
+            let solo = pending::be_solo([1, 2, 3].map(|place| number(place, 0)), args[4].as_ref());
+            return tokio::runtime::Runtime::new().unwrap().block_on(solo);
+        }
+        _ => {}
     }
     let elsewhere = args.get(2).map(Path::new);
     if elsewhere.is_none() {

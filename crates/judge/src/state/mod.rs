@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 use tollgate_protocol::{Done, Genesis, LogTime, PartyKey, Query, Refusal, Reply, encoded_len};
 use tollgate_rules::{Entry, Rules, Table};
 
@@ -142,7 +142,7 @@ impl Machine {
     pub async fn query(
         self: &Arc<Self>,
         query: Query,
-        place: OwnedSemaphorePermit,
+        place: impl Send + 'static,
     ) -> io::Result<Reply> {
         let machine = self.clone();
         let answer = move || {

@@ -11,16 +11,44 @@ use tollgate_protocol::{
     Task, Token,
 };
 use tollgate_vm::{
-    Depths, Header, Image, Machine, Op, Prover, Ram, Rom, Routine, Segment, link, tokens_root,
+    Depths, Header, Image, Machine, Op, Program, Prover, Ram, Rom, Routine, Segment, link,
+    tokens_root,
 };
 
 pub const PROMPT: [Token; 100] = [5; 100];
 pub const OUTPUT: [Token; 24] = [6; 24];
 pub const VOCABULARY: u32 = 32_000;
-const FORTUNE: Credits = Credits(1 << 46);
+pub const FORTUNE: Credits = Credits(1 << 46);
 
 pub fn identity(number: u32) -> Identity {
     Identity::from_secret(*blake3::hash(&number.to_le_bytes()).as_bytes())
+}
+
+/// A model whose every node only counts, and its program.
+pub fn counting_model() -> (Manifest, Program) {
+    let count = Routine::new(|code| {
+        let counter = code.address(Segment::Cache, 0);
+        code.repeat(10_000, || counter.store::<u32>(0, counter.load::<u32>(0).apply(Op::Add, 1)));
+    });
+    let (program, graph) = link(&[(100, vec![count])]);
+    let depths = Depths { program: program.depth(), weights: 0, cache: 0, scratch: 0 };
+    let image = Image::new(depths, program.root(), Tree::new(&[], 0, 0).root());
+    let floor = FloorSpeed {
+        prefill_ns: 10_000,
+        decode_ns: 10_000,
+        attention_ns: 0,
+        step_ns: 0,
+        move_ns: 0,
+    };
+    let manifest = Manifest {
+        name: "count".into(),
+        image,
+        graph,
+        vocabulary: VOCABULARY,
+        context: 2048,
+        floor,
+    };
+    (manifest, program)
 }
 
 pub struct Booth {
@@ -37,16 +65,8 @@ pub struct Booth {
 impl Booth {
     /// Registers the model and funds the user.
     pub async fn open(client: &Client, operator: &Identity) -> Self {
-        let count = Routine::new(|code| {
-            let counter = code.address(Segment::Cache, 0);
-            code.repeat(10_000, || {
-                counter.store::<u32>(0, counter.load::<u32>(0).apply(Op::Add, 1))
-            });
-        });
-        let (program, graph) = link(&[(100, vec![count])]);
+        let (manifest, program) = counting_model();
         let nothing = Tree::new(&[], 0, 0);
-        let depths = Depths { program: program.depth(), weights: 0, cache: 0, scratch: 0 };
-        let image = Image::new(depths, program.root(), nothing.root());
         let (prompt_len, max_tokens) = (PROMPT.len() as u32, OUTPUT.len() as u32);
         let prompt_root = tokens_root(&PROMPT);
         let task =
@@ -56,7 +76,7 @@ impl Booth {
         ram.set(Segment::Header, &Header::new(&task).to_leaf());
         ram.set(Segment::Prompt, PROMPT.map(u32::to_le_bytes).as_flattened());
         let rom = Rom {
-            image: &image,
+            image: &manifest.image,
             program: &program,
             weights: &[],
             rows: 0,
@@ -66,27 +86,12 @@ impl Booth {
         let first_step =
             Prover { machine: Machine::entering(NodeIndex(0)), ram }.prove(rom, &nothing).into();
 
-        let course = Course::new(&graph, Settings::default().arity);
+        let course = Course::new(&manifest.graph, Settings::default().arity);
         let whole = course.whole(Lengths { prompt: prompt_len, output: max_tokens });
         let first_segment =
             |&at: &Interval| course.segment(at, 0).filter(|_| at.lone_step().is_none());
         let path = std::iter::successors(Some(whole), first_segment).collect();
 
-        let floor = FloorSpeed {
-            prefill_ns: 10_000,
-            decode_ns: 10_000,
-            attention_ns: 0,
-            step_ns: 0,
-            move_ns: 0,
-        };
-        let manifest = Manifest {
-            name: "count".into(),
-            image,
-            graph,
-            vocabulary: VOCABULARY,
-            context: 2048,
-            floor,
-        };
         let (operator, user) = (client.party(operator.clone()), identity(u32::MAX));
         operator.register(manifest.clone()).await.unwrap();
         operator.issue(user.key(), FORTUNE).await.unwrap();

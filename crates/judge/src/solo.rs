@@ -1,0 +1,93 @@
+//! One replica's log and state with no peers, for measuring a store too large to have five of.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+use tollgate_protocol::{Query, Reply, encode};
+use tollgate_rules::Entry;
+use tollgate_wire::{Cluster, ReplicaSecrets};
+
+use crate::halt::Halt;
+use crate::host::LogEntry;
+use crate::os::{AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory};
+use crate::state::{Command, Effects, Machine};
+use crate::{Boot, Config, Host, Position};
+
+/// How much of the log is applied at once after a restart.
+const REPLAYED_AT_ONCE_BYTES: usize = 256 << 10;
+
+/// The files, threads and checkpoints of a real replica. Whatever it is given counts as committed,
+/// and as having had its signatures checked.
+pub struct Solo {
+    machine: Arc<Machine>,
+    host: Host,
+    /// The checkpoint that is being written.
+    writing: Option<JoinHandle<io::Result<()>>>,
+    _threads: Threads,
+}
+
+impl Solo {
+    /// Opens `data`, and applies its log since the last checkpoint.
+    pub async fn open(
+        data: &Path,
+        cluster: &Cluster,
+        secrets: &ReplicaSecrets,
+    ) -> io::Result<Self> {
+        let threads = Threads::start()?;
+        let book = AddressBook::new(cluster, secrets).map_err(io::Error::other)?;
+        claim_directory(data)?;
+        let host = Host {
+            state: Arc::new(FileState::open(&data.join("state"))?),
+            log: Arc::new(FileLog::open(&data.join("log"))?),
+            network: Arc::new(GrpcNetwork::new(Arc::new(book), None)),
+            cpu: Arc::new(threads.cpu()),
+            consensus: Handle::current(),
+            boot: Boot(0),
+        };
+        let config = Config {
+            id: secrets.replica,
+            genesis: cluster.genesis.clone(),
+            judge: secrets.judge(),
+            log_retention_bytes: Config::LOG_RETENTION_BYTES,
+        };
+        let machine = Machine::open(&config, host.clone(), Halt::default());
+        let machine = Arc::new(machine.map_err(io::Error::other)?);
+        let mut solo = Self { machine, host, writing: None, _threads: threads };
+        while solo.machine.applied().index < solo.host.log.state().last.index {
+            let unapplied = solo.machine.applied().index + 1..u64::MAX;
+            solo.apply(solo.host.log.read(unapplied, REPLAYED_AT_ONCE_BYTES)?).await?;
+        }
+        Ok(solo)
+    }
+
+    /// Makes `commands` one durable entry, and gives the outcomes of their acts.
+    pub async fn commit(&mut self, commands: Vec<Entry>) -> io::Result<Effects> {
+        let commands = Vec::from_iter(commands.into_iter().map(|it| encode(&Command::Rules(it))));
+        let position = Position { term: 1, index: self.machine.applied().index + 1 };
+        let entry = LogEntry { position, commands: commands.concat().into() };
+        let log = self.host.log.clone();
+        log.append(entry.clone())?;
+        let (flushed, outcomes) = tokio::join!(log.sync(), self.apply(vec![entry]));
+        flushed.and(outcomes)
+    }
+
+    /// Answers from the state as it is.
+    pub async fn query(&self, query: Query) -> io::Result<Reply> {
+        self.machine.query(query, ()).await
+    }
+
+    async fn apply(&mut self, entries: Vec<LogEntry>) -> io::Result<Effects> {
+        let (effects, checkpoints) = self.machine.apply(entries).await?;
+        for checkpoint in checkpoints {
+            if let Some(writing) = self.writing.take() {
+                writing.await??;
+                self.host.log.purge(*self.machine.checkpoints().borrow())?;
+            }
+            self.writing = Some(tokio::spawn(self.machine.clone().write(checkpoint)));
+        }
+        Ok(effects.into_iter().flatten().flatten().collect())
+    }
+}
