@@ -57,6 +57,11 @@ impl Followers {
         self.list.len() as u32
     }
 
+    /// For the processor to fetch ahead.
+    pub fn as_slice(&self) -> &[impl Sized] {
+        &self.list
+    }
+
     pub fn bytes(&self) -> usize {
         size_of_val(&self.list[..])
     }

@@ -58,6 +58,7 @@ impl<S: Store> Rules<S> {
         let count = answers.count();
         let mut reads_left = (count as u64 * Batch::CHALLENGE_COST).div_ceil(Batch::cost_for(0));
         let mut outcomes = Vec::with_capacity(count);
+        let mut ahead = answers.iter();
         for answer in answers.iter() {
             if reads_left == 0 {
                 break;
@@ -65,6 +66,7 @@ impl<S: Store> Rules<S> {
             if !outcomes.is_empty() {
                 observer.checked();
             }
+            self.prefetch_challenges(outcomes.len(), &mut ahead);
             let outcome =
                 self.play(answer, observer, |court, it| court.challenge(it, signer, refunds));
             reads_left -= u64::from(outcome.is_err() && !self.shelf.is_live(answer));

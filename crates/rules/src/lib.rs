@@ -54,7 +54,8 @@ use crate::court::Court;
 pub use crate::outlook::Outlook;
 use crate::paging::Shelf;
 pub use crate::paging::{
-    FIRST_TOKENS, FORMAT, MemoryStore, Observer, ROW_OVERHEAD_BYTES, Store, Table,
+    FIRST_TOKENS, FORMAT, MemoryStore, Observer, PREFETCHED_CHECKS, ROW_OVERHEAD_BYTES, Store,
+    Table,
 };
 pub use crate::quote::Quote;
 pub use crate::tariff::{default_tariff, least_tariff};

@@ -54,6 +54,7 @@ impl Generation {
         let is_read =
             |table: &Table| !matches!(table, Table::Tokens | Table::KeptTokens | Table::Proofs);
         warm(
+            self.tables[Table::Purchases as usize].path(),
             Table::ALL.into_iter().filter(is_read).map(|table| self.tables[table as usize].path()),
         );
     }

@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tollgate_protocol::{Done, Genesis, LogTime, PartyKey, Query, Refusal, Reply, encoded_len};
-use tollgate_rules::{Entry, Rules, Table};
+use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
 pub(crate) use self::buffer::Buffer;
 use self::checkpoint::{Checkpoint, Hashes};
@@ -212,9 +212,12 @@ impl Machine {
                 self.meters.acts.add(acts.iter().map(|act| act.checks() as u64).sum());
                 let mut effects = Vec::with_capacity(acts.len());
                 let mut stopwatch = self.stopwatch("an act");
-                for act in acts {
-                    stopwatch.subject = timing::subject(act);
-                    effects.push(rules.act_observed(*signer, act, &mut stopwatch));
+                for acts in acts.chunks(PREFETCHED_CHECKS) {
+                    rules.prefetch(acts);
+                    for act in acts {
+                        stopwatch.subject = timing::subject(act);
+                        effects.push(rules.act_observed(*signer, act, &mut stopwatch));
+                    }
                 }
                 *time += stopwatch.total();
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));

@@ -10,6 +10,7 @@ use tollgate_meter::prepaid;
 use tollgate_protocol::{AnswerNo, MAX_ACT_BYTES, Refusal, Root};
 
 use super::Resident;
+use super::prefetch::prefetch;
 use super::records::spot_key;
 use super::roll::Weight;
 use super::store::{Store, Table, charge_cached_row, charge_row};
@@ -106,6 +107,17 @@ impl Dissections {
         }
         if let Some(newest) = held.pop() {
             self.push(Dissection { is_saved: true, ..newest });
+        }
+    }
+
+    pub(super) fn prefetch_list(&self) {
+        prefetch(&self.held);
+    }
+
+    /// Asks for the first roots of the newest `count`, next to which are the counts of their `Arc`s.
+    pub(super) fn prefetch_newest(&self, count: usize) {
+        for Dissection { roots, .. } in self.held.iter().rev().take(count) {
+            prefetch(roots.get(..1).unwrap_or_default());
         }
     }
 

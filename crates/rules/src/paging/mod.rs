@@ -8,7 +8,9 @@
 //! What is resident differs between replicas. So an attempt that misses is free on the work meter,
 //! and the attempt that gets through pays for all that it uses, as if it had been read.
 
+mod by_answer;
 mod dissections;
+mod prefetch;
 mod records;
 mod resident;
 mod roll;
@@ -20,6 +22,7 @@ use tollgate_meter::{Attempt, prepaid};
 use tollgate_protocol::{AnswerNo, Refusal};
 
 pub(crate) use self::dissections::Dissections;
+pub use self::prefetch::PREFETCHED_CHECKS;
 pub(crate) use self::resident::Resident;
 pub(crate) use self::roll::{Item, Roll};
 pub use self::saving::FORMAT;

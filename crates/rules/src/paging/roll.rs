@@ -152,6 +152,11 @@ impl<T: Item> Roll<T> {
         pages.map_while(|page| self.load(store, page)).flatten()
     }
 
+    /// The items of its last page, or none if that is not in memory.
+    pub(super) fn last_resident(&self) -> &[T] {
+        self.pages[self.pages() - 1].items.get().map_or(&[], Vec::as_slice)
+    }
+
     /// Adds or replaces an item whose key has been looked for. Only this may bring a deadline.
     pub fn put(&mut self, item: T) {
         let (mut page, key) = (self.page_of(item.key()), item.key());

@@ -4,13 +4,14 @@
 //! So there is no such thing as a full judge, and nobody can fill one to keep a watcher out.
 
 use std::cell::Cell;
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
 use tollgate_meter::prepaid;
 use tollgate_protocol::{AnswerNo, Refusal, Status};
 
+use super::by_answer::ByAnswer;
+use super::prefetch::prefetch;
 use super::records::answer_key;
 use super::roll::{Pages, Weight};
 use super::store::{ROW_OVERHEAD_BYTES, Rows, Store, Table, charge_cached_row};
@@ -24,7 +25,7 @@ use crate::game::pending;
 pub(crate) struct Shelf {
     /// The disputes that have an alarm: a game is open, or chores are left. Others cost no memory.
     live: BTreeSet<AnswerNo>,
-    held: BTreeMap<AnswerNo, Box<Held>>,
+    held: ByAnswer<Held>,
     unsaved: BTreeSet<AnswerNo>,
     /// Those of the unsaved that have stopped being live. Nothing is gained by saving them later.
     ended: BTreeSet<AnswerNo>,
@@ -103,7 +104,7 @@ impl Shelf {
     }
 
     pub(super) fn weight(&self) -> Weight {
-        self.weight.get()
+        self.weight.get() + Weight { held_bytes: self.held.bytes(), unsaved_bytes: 0 }
     }
 
     pub fn live(&self, range: impl RangeBounds<AnswerNo>) -> impl Iterator<Item = AnswerNo> {
@@ -112,6 +113,13 @@ impl Shelf {
 
     pub fn is_live(&self, no: AnswerNo) -> bool {
         self.live.contains(&no)
+    }
+
+    /// The dispute over answer `no` if it is held, having asked the processor for it.
+    pub(super) fn prefetch(&self, no: AnswerNo) -> Option<&Dispute> {
+        let held = self.held.get(no)?;
+        prefetch(std::slice::from_ref(held));
+        Some(&held.dispute)
     }
 
     /// Reads the dispute over answer `no`, if that has ever been challenged.
@@ -126,7 +134,7 @@ impl Shelf {
             charge_cached_row(held.dispute.row_bytes());
             read(&held.dispute)
         };
-        let Some(held) = self.held.get(&no) else {
+        let Some(held) = self.held.get(no) else {
             return prepaid(|| load(store, no, self.is_live(no))).as_ref().map(read);
         };
         let found = read(held);
@@ -143,12 +151,12 @@ impl Shelf {
         change: impl FnOnce(&mut Pager<S, O>, &mut Court, &mut Dispute) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
         charge_cached_row(size_of::<Answer>());
-        let held = match self.held.entry(no) {
-            Entry::Occupied(held) => held.into_mut(),
-            Entry::Vacant(place) => {
+        let held = match self.held.get_mut(no) {
+            Some(held) => held,
+            None => {
                 let held = prepaid(|| take_down(pager.store, court, no, self.live.contains(&no)));
                 pager.observer.loaded();
-                place.insert(Box::new(held?))
+                self.held.insert(no, held?)
             }
         };
         let dispute = &mut held.dispute;
@@ -196,8 +204,9 @@ impl Shelf {
             }
         }
         while self.weight().held_bytes > most_bytes {
-            let next = self.held.range(self.hand..).chain(&self.held).next();
-            self.hand = *next.expect("only held disputes have held bytes").0;
+            let next =
+                self.held.first_from(self.hand).or_else(|| self.held.first_from(AnswerNo(0)));
+            self.hand = next.expect("only held disputes have held bytes");
             self.save_one(store, self.hand, portion_bytes);
             if self.unsaved.contains(&self.hand) {
                 return;
@@ -208,7 +217,7 @@ impl Shelf {
 
     /// Writes about `bytes` of its pages, and its own row if that was all.
     fn save_one(&mut self, store: &mut impl Store, no: AnswerNo, bytes: usize) {
-        let Some(held) = self.held.get_mut(&no).filter(|held| held.is_unsaved) else { return };
+        let Some(held) = self.held.get_mut(no).filter(|held| held.is_unsaved) else { return };
         let dispute = &mut held.dispute;
         if dispute.rolls_mut().into_iter().fold(bytes, |bytes, roll| roll.save(store, bytes)) > 0 {
             let (table, key) = (table(dispute.is_live()), answer_key(no));
@@ -228,7 +237,7 @@ impl Shelf {
     }
 
     fn forget(&mut self, no: AnswerNo) {
-        if let Some(held) = self.held.remove(&no) {
+        if let Some(held) = self.held.remove(no) {
             self.weight.update(|weight| weight - held.counted.get());
         }
     }

@@ -1,0 +1,91 @@
+//! Asking the processor for disputes before the acts that need them.
+//!
+//! A storm's disputes do not fit its caches, and consecutive acts never share one. A move that asked
+//! for each part as it came to it would spend half of its time waiting for memory. So the parts of
+//! several disputes are asked for together, and the waits overlap. Nothing is read from the store, and
+//! nothing changes.
+
+use smallvec::SmallVec;
+use tollgate_protocol::{Act, AnswerNo};
+
+use super::Store;
+use crate::Rules;
+
+/// How many checks are worth preparing for at once. More would push each other out of the cache.
+pub const PREFETCHED_CHECKS: usize = 16;
+
+const LINE_BYTES: usize = 64;
+/// Of a longer list only the end is asked for.
+const MOST_BYTES: usize = 2560;
+
+/// How much of its dispute a check will probably touch.
+#[derive(Clone, Copy)]
+enum Reach {
+    Followers,
+    /// The game, and the newest spot with its dissection.
+    Newest,
+    /// The game, and the deadline of every spot.
+    Spots,
+    Everything,
+}
+
+pub(super) fn prefetch<T>(items: &[T]) {
+    let end = items.as_ptr_range().end.cast::<u8>();
+    let bytes = size_of_val(items).min(MOST_BYTES);
+    for back in (1..bytes).step_by(LINE_BYTES).chain((bytes > 0).then_some(bytes)) {
+        branches::prefetch_read_data::<u8, 1>(end.wrapping_sub(back));
+    }
+}
+
+impl<S: Store> Rules<S> {
+    /// Makes `acts` quicker, if they are the next to be checked. See [`PREFETCHED_CHECKS`].
+    pub fn prefetch(&self, acts: &[Act]) {
+        self.prefetch_disputes(acts.iter().filter_map(|act| {
+            let reach = if matches!(act, Act::Pick { .. }) {
+                Reach::Newest
+            } else if matches!(act, Act::Dissect { .. }) {
+                Reach::Spots
+            } else if matches!(act, Act::Prove { .. }) {
+                Reach::Everything
+            } else {
+                Reach::Followers
+            };
+            Some((act.answer()?, reach))
+        }));
+    }
+
+    /// The same within an act that challenges many answers, and has `done` so many. `ahead` has those
+    /// that are yet to be asked for.
+    pub(crate) fn prefetch_challenges(
+        &self,
+        done: usize,
+        ahead: &mut impl Iterator<Item = AnswerNo>,
+    ) {
+        if done.is_multiple_of(PREFETCHED_CHECKS) {
+            self.prefetch_disputes(ahead.take(PREFETCHED_CHECKS).map(|no| (no, Reach::Followers)));
+        }
+    }
+
+    /// Each pass follows the pointers that the pass before has asked for.
+    fn prefetch_disputes(&self, checks: impl Iterator<Item = (AnswerNo, Reach)>) {
+        let held = checks.filter_map(|(no, reach)| Some((self.shelf.prefetch(no)?, reach)));
+        let held = SmallVec::<[_; PREFETCHED_CHECKS]>::from_iter(held);
+        for &(dispute, reach) in &held {
+            let spots = dispute.spots.last_resident();
+            match reach {
+                Reach::Followers => prefetch(dispute.followers.as_slice()),
+                Reach::Newest => prefetch(&spots[spots.len().saturating_sub(1)..]),
+                Reach::Spots | Reach::Everything => prefetch(spots),
+            }
+            prefetch(dispute.games.last_resident());
+            dispute.dissections.prefetch_list();
+        }
+        for &(dispute, reach) in &held {
+            match reach {
+                Reach::Followers | Reach::Spots => {}
+                Reach::Newest => dispute.dissections.prefetch_newest(1),
+                Reach::Everything => dispute.dissections.prefetch_newest(usize::MAX),
+            }
+        }
+    }
+}
