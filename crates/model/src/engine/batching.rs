@@ -81,7 +81,7 @@ impl Engine {
         }
     }
 
-    /// Chooses at `most` so many slots that take `run` toward `rows`, and makes room for them.
+    /// Chooses at `most` so many slots that take `run` toward `rows`, and makes room for all that are known.
     fn plan(&self, run: &mut Run, rows: usize, most: usize) -> Result<Vec<Slot>, DeviceError> {
         let placed = self.place(run);
         // A run that a full device has just turned out must not go back there.
@@ -89,11 +89,13 @@ impl Engine {
             self.reuse_prefix(run);
         }
         run.restore_given_rows(self.model().cache_layout())?;
-        let positions = run.cache_rows()..rows.min(run.next_given_row());
+        let first = run.cache_rows();
+        let end = rows.min(run.next_given_row()).min(first + run.upcoming().count());
         let slot = |(position, token)| Slot { run: 0, position, token };
-        let slots: Vec<_> = positions.zip(run.upcoming()).take(most).map(slot).collect();
-        if let (Some(last), Some(placed)) = (slots.last(), &mut run.cache) {
-            placed.cache_mut()?.reserve(last.position + 1)?;
+        let slots: Vec<_> = (first..end).zip(run.upcoming()).take(most).map(slot).collect();
+        // A cache that grew batch by batch would be copied each time, and end up too large.
+        if let Some(placed) = run.cache.as_mut().filter(|_| !slots.is_empty()) {
+            placed.cache_mut()?.reserve(end)?;
         }
         Ok(slots)
     }

@@ -126,13 +126,15 @@ pub struct Cache {
     heads: Vec<Head>,
     kv_heads: usize,
     positions: usize,
+    /// What it is to have room for, the next time that it grows.
+    reserved: usize,
 }
 
 impl Cache {
     pub fn new(shape: &Shape) -> Self {
         let values = vec![Vec::new(); shape.padded_head() / PANEL_ROWS];
         let heads = vec![Head { keys: Vec::new(), values }; shape.layers * shape.kv_heads];
-        Self { heads, kv_heads: shape.kv_heads, positions: 0 }
+        Self { heads, kv_heads: shape.kv_heads, positions: 0, reserved: 0 }
     }
 
     pub fn positions(&self) -> usize {
@@ -151,6 +153,7 @@ impl Cache {
     /// Makes room for `positions`, in pieces of work that must all be done.
     pub fn growing(&mut self, positions: usize) -> impl Iterator<Item = impl FnOnce() + Send> {
         let heads = if positions > self.positions { &mut self.heads[..] } else { &mut [] };
+        let positions = if heads.is_empty() { positions } else { positions.max(self.reserved) };
         self.positions = self.positions.max(positions.next_multiple_of(PANEL_ROWS));
         heads.iter_mut().map(move |head| move || head.grow(positions))
     }
@@ -193,7 +196,8 @@ impl Cache {
 
 impl backend::Cache for Cache {
     /// It grows when it is written, where a batch's threads can share the work.
-    fn reserve(&mut self, _: usize) -> Result<(), DeviceError> {
+    fn reserve(&mut self, rows: usize) -> Result<(), DeviceError> {
+        self.reserved = rows;
         Ok(())
     }
 
@@ -211,7 +215,7 @@ impl backend::Cache for Cache {
     fn fork(&self, rows: usize) -> Result<Box<dyn backend::Cache>, DeviceError> {
         let heads = self.heads.iter().map(|head| head.fork(rows)).collect();
         let positions = rows.next_multiple_of(PANEL_ROWS);
-        Ok(Box::new(Self { heads, kv_heads: self.kv_heads, positions }))
+        Ok(Box::new(Self { heads, kv_heads: self.kv_heads, positions, reserved: 0 }))
     }
 
     fn bytes(&self) -> usize {
