@@ -161,7 +161,7 @@ Tokens a second on eight threads at position 550, on smollm2's shape. Each line 
 The second is in the commit `model: lend steps to helpers that poll a line of their own, and read ahead`. It saves about 2.4 us a
 step, and needs `unsafe` to lend a closure. llama.cpp made 203 to 247 beside it, so it was not enough.
 
-The third is `engine/lone`. Nothing is handed out. Each thread keeps its own scratch, repeats the norms and narrowings, takes
+The third is `processor/lone`. Nothing is handed out. Each thread keeps its own scratch, repeats the norms and narrowings, takes
 pieces of the products, and leaves their results in an exchange. A step then costs a counter and one overlapped read. It is safe
 Rust, with one dispatch a token. Every step has its own place in the exchange, so a thread that loses its core between pieces holds up
 nobody, and catches up later. The price is a second forward pass, held to the first by tests, for one position only: repeating the

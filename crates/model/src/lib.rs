@@ -9,16 +9,15 @@
 pub mod backend;
 mod engine;
 mod model;
+mod processor;
 mod replay;
 mod routines;
 pub mod spec;
 mod weights;
 
-pub use engine::{
-    BackendError, Boundary, Commitment, Engine, Format, Processor, Run, Saturation, Tally,
-    TaskError,
-};
+pub use engine::{BackendError, Boundary, Commitment, Engine, Run, TaskError};
 pub use model::Model;
+pub use processor::{Format, Processor, Saturation, Tally};
 pub use replay::Replay;
 pub use spec::fixed;
 pub use spec::graph::{Node, NodeKind};

@@ -9,7 +9,7 @@
 use std::iter::successors;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
-use super::Processor;
+use crate::processor::Processor;
 
 pub(super) struct Crews {
     cores: usize,

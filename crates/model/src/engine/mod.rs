@@ -5,25 +5,15 @@
 //! node ([`boundary`]). None of them can fail, since [`placement`] has the processor take over from a
 //! device that does. [`prefixes`], [`crews`] and [`merging`] save time, and change no result.
 
-mod attention;
-mod batch;
 mod batching;
 mod boundary;
-mod cache;
 mod commitment;
 mod crews;
-mod elementwise;
-mod grid;
-mod lone;
 mod merging;
 mod placement;
 mod prefixes;
-mod processor;
 mod run;
-mod saturation;
 mod self_test;
-mod shares;
-mod threads;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -37,12 +27,11 @@ pub use self::commitment::Commitment;
 use self::crews::Crews;
 use self::placement::Device;
 use self::prefixes::Prefixes;
-pub use self::processor::Processor;
 pub use self::run::{Run, TaskError};
-pub use self::saturation::{Format, Saturation, Tally};
 pub use self::self_test::BackendError;
-use crate::backend::{Backend, Slot};
+use crate::backend::Backend;
 use crate::model::Model;
+use crate::processor::{Processor, Saturation};
 
 /// The positions that one thread replays at a time. Deadlines allow for no more.
 const REPLAY_BAND: usize = 96;

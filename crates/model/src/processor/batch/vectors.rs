@@ -3,7 +3,7 @@
 use tollgate_kernels::vectorised;
 
 use super::{Batch, Grids};
-use crate::engine::elementwise;
+use crate::processor::elementwise;
 use crate::spec::tables::Tables;
 use crate::weights::Matrix;
 

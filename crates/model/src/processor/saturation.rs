@@ -111,7 +111,7 @@ impl Saturation {
     }
 
     /// Counts the numbers that the import may have clamped.
-    pub(super) fn count_weights(&mut self, weights: &Weights) {
+    pub(crate) fn count_weights(&mut self, weights: &Weights) {
         for layer in (0..weights.shape().layers).map(|index| weights.layer(index)) {
             self.count(Format::Gain, layer.attention_norm);
             self.count(Format::Gain, layer.feed_norm);

@@ -6,8 +6,8 @@ use std::ops::Range;
 use tollgate_kernels::{Isa, Vectors, product_cycles, vectorised};
 
 use super::{Batch, Grids};
-use crate::engine::elementwise::{self, Effect};
-use crate::engine::grid::{Block, Grid, cut};
+use crate::processor::elementwise::{self, Effect};
+use crate::processor::grid::{Block, Grid, cut};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Target;
 use crate::weights::Matrix;

@@ -1,7 +1,7 @@
 //! A slower forward pass, which looks at what each node leaves.
 
 use super::Batch;
-use crate::engine::saturation::{Format, Saturation};
+use crate::processor::saturation::{Format, Saturation};
 use crate::spec::ops::{Op, Target};
 
 impl Batch<'_, '_> {

@@ -2,9 +2,9 @@
 
 use std::cell::Cell;
 
-use crate::engine::grid::Grid;
-use crate::engine::{Slot, elementwise};
 use crate::model::Model;
+use crate::processor::grid::Grid;
+use crate::processor::{Slot, elementwise};
 use crate::spec::memory::Scratch;
 
 /// Each slot's [`Scratch`], and what saves it work.

@@ -5,8 +5,8 @@ use std::ops::Range;
 use tollgate_kernels::vectorised;
 
 use super::{Batch, Grids};
-use crate::engine::attention::{Newest, Queries};
-use crate::engine::{Slot, elementwise};
+use crate::processor::attention::{Newest, Queries};
+use crate::processor::{Slot, elementwise};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::Shape;
 

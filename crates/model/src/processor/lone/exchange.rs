@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use crate::engine::shares::{self, Share, share_of};
-use crate::engine::threads::wait_until;
+use crate::processor::shares::{self, Share, share_of};
+use crate::processor::threads::wait_until;
 use crate::spec::layout::PANEL_ROWS;
 use crate::weights::Matrix;
 

@@ -3,8 +3,8 @@
 use tollgate_kernels::{Isa, Vectors, vectorised};
 
 use super::exchange::Member;
-use crate::engine::elementwise::{self, Effect};
-use crate::engine::grid::Grid;
+use crate::processor::elementwise::{self, Effect};
+use crate::processor::grid::Grid;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::tables::Tables;
 use crate::weights::Matrix;

@@ -4,8 +4,18 @@
 //! likes, and still leave the bytes that the reference leaves.
 //!
 //! It has two interpreters of the graph: [`Batch`], and [`lone`] for one position on many threads. Both
-//! are made of [`elementwise`](super::elementwise), [`attention`](super::attention) and the
+//! are made of [`elementwise`], [`attention`] and the
 //! [kernels](tollgate_kernels)' one product.
+
+mod attention;
+mod batch;
+mod cache;
+mod elementwise;
+mod grid;
+mod lone;
+mod saturation;
+mod shares;
+mod threads;
 
 use std::any::Any;
 use std::ops::Range;
@@ -16,12 +26,12 @@ use tollgate_kernels::{Isa, Kernels, product_cycles, vectorised};
 use tollgate_merkle::{Root, Tree};
 use tollgate_vm::Token;
 
-use super::batch::Batch;
-use super::cache::Cache;
-use super::grid::cut;
-use super::lone::{self, Plan};
-use super::saturation::Saturation;
-use super::threads::{Pass, Threads};
+use self::batch::Batch;
+use self::cache::Cache;
+use self::grid::cut;
+use self::lone::Plan;
+pub use self::saturation::{Format, Saturation, Tally};
+use self::threads::{Pass, Threads};
 use crate::backend::{self, Backend, DeviceError, Sampler, Slot};
 use crate::model::Model;
 use crate::spec::layout::PANEL_ROWS;
@@ -41,8 +51,8 @@ const FOREIGN: &str = "a backend is given only its own caches";
 /// A model, a set of kernels and some threads. Clones share the threads. It never fails.
 #[derive(Clone)]
 pub struct Processor {
-    pub(super) model: Arc<Model>,
-    pub(super) isa: Isa,
+    pub(crate) model: Arc<Model>,
+    pub(crate) isa: Isa,
     threads: Threads,
 }
 
@@ -55,17 +65,17 @@ impl Processor {
     }
 
     /// How many bands of positions keep its threads busy.
-    pub(super) fn bands(&self) -> usize {
+    pub(crate) fn bands(&self) -> usize {
         self.threads.count().div_ceil(2).min(4)
     }
 
     /// The same kernels, on so many other threads.
-    pub(super) fn with_threads(&self, threads: usize) -> Self {
+    pub(crate) fn with_threads(&self, threads: usize) -> Self {
         Self { threads: Threads::new(threads), ..self.clone() }
     }
 
     /// Begins to take so many `slots` through the graph.
-    pub(super) fn begin_pass(&self, slots: usize) -> Pass<'_> {
+    fn begin_pass(&self, slots: usize) -> Pass<'_> {
         self.threads.begin_pass(product_cycles(self.model.weights().bytes().len(), slots))
     }
 
@@ -83,7 +93,7 @@ impl Processor {
     }
 
     /// Shows `observe` each position of `tokens` in turn, with its logits for the next token.
-    pub(super) fn survey(
+    pub(crate) fn survey(
         &self,
         tokens: &[Token],
         saturation: &mut Saturation,
@@ -180,7 +190,7 @@ fn own(cache: &mut dyn backend::Cache) -> &mut Cache {
 }
 
 impl Sampler {
-    pub(super) fn sample(&self, isa: Isa, logits: &[i32]) -> Token {
+    pub(crate) fn sample(&self, isa: Isa, logits: &[i32]) -> Token {
         let tables = Tables::get();
         vectorised!(isa, sampling::sample(tables, logits, &self.sampling, self.index))
     }
