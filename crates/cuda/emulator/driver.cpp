@@ -8,7 +8,6 @@
 #include <map>
 #include <mutex>
 #include <string>
-#include <utility>
 
 #include "../kernels/all.cu"
 
@@ -70,9 +69,8 @@ struct Context {
 static thread_local Context* current;
 static std::mutex allocating, launching;
 
-// Memory that nobody has written is not zero. The bytes after it show whether a kernel wrote too far.
+// The bytes after an allocation show whether a kernel wrote too far.
 constexpr size_t FENCE_BYTES = 1024;
-constexpr u8 RUBBISH = 0xa5;
 
 static u8* fenced(size_t bytes) {
     return (u8*)memset(aligned_alloc(256, (bytes + FENCE_BYTES + 255) / 256 * 256), RUBBISH, bytes + FENCE_BYTES);

@@ -1,8 +1,12 @@
 // `kernels/hardware` and CUDA's built-in functions, on a processor. `hopper.cuh` says what each is for.
+//
+// What a GPU does in the background is done here as late as it may be, so that a missing wait shows.
 #pragma once
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
+#include <vector>
 
 #include "threads.h"
 
@@ -16,6 +20,9 @@
 
 using std::max;
 using std::min;
+
+// What memory holds until it is written.
+constexpr u8 RUBBISH = 0xa5;
 
 static u8* block_memory;
 DEVICE u8* shared_memory() { return block_memory; }
@@ -60,36 +67,63 @@ template <class A, class B> DEVICE u32 dot4(u32 a, u32 b, u32 sum) {
 DEVICE void allow_next_kernel() {}
 DEVICE void await_previous_kernel() {}
 
+using Chores = std::vector<std::function<void()>>;
+
 struct Barrier {
     u32 arrivals, missing, phase;
+    Chores copies;
 };
 
 DEVICE void barrier_init(Barrier* barrier, u32 arrivals) { *barrier = {arrivals, arrivals, 0}; }
 DEVICE void publish_barriers() { __syncthreads(); }
 
 DEVICE void barrier_arrive(Barrier* barrier) {
-    if (--barrier->missing == 0) *barrier = {barrier->arrivals, barrier->arrivals, barrier->phase ^ 1};
+    fibres::progress++;
+    if (--barrier->missing > 0) return;
+    barrier->missing = barrier->arrivals;
+    barrier->phase ^= 1;
 }
 
 DEVICE void barrier_wait(Barrier* barrier, u32 parity) {
-    while (barrier->phase == parity) fibres::yield();
+    for (;; fibres::yield()) {
+        if (barrier->phase == parity) {
+            for (const auto& copy : std::exchange(barrier->copies, {})) copy();
+        }
+        if (barrier->phase != parity) return;
+    }
 }
 
 constexpr u32 ARRIVALS_PER_COPY = 1;
 
+// It spoils what was there at once, and brings the new bytes only when somebody waits for them.
 DEVICE void copy_async(u8* to, const u8* from, u32 bytes, Barrier* done) {
     if (((u64)to | (u64)from | bytes) % 16 != 0) fault("a copy is not aligned");
     sync_warp();
     if (threadIdx.x % 32 != 0) return;
-    memcpy(to, from, bytes);
-    barrier_arrive(done);
+    fibres::progress++;
+    memset(to, RUBBISH, bytes);
+    done->copies.push_back([=] {
+        memcpy(to, from, bytes);
+        barrier_arrive(done);
+    });
 }
 
 DEVICE void finish_copies() {}
-DEVICE void mma_begin() {}
+
+// Each thread's unfinished groups of products, oldest first.
+static std::vector<Chores> products[fibres::MOST];
+
+DEVICE void mma_begin() { products[threadIdx.x].emplace_back(); }
 DEVICE void mma_commit() {}
-template <u32 PENDING> DEVICE void mma_wait() { sync_warp(); }
 template <u32 N> DEVICE void mma_claim(u32 (&)[N]) {}
+
+template <u32 PENDING> DEVICE void mma_wait() {
+    auto& groups = products[threadIdx.x];
+    for (; groups.size() > PENDING; groups.erase(groups.begin())) {
+        for (const auto& product : groups.front()) product();
+    }
+    sync_warp();
+}
 
 // The lane's two rows of `a`, times its rows of `b`.
 template <class A, class B, u32 N>
@@ -115,12 +149,14 @@ DEVICE void mma(u32 (&sums)[N], const u32 (&a)[4], const u8* b, u32 width, bool 
     for (u32 i = 0; i < 4; i++) {
         for (u32 lane = 0; lane < 4; lane++) memcpy(&rows[i % 2][i / 2 * 16 + 4 * lane], &beside[lane].words[i], 4);
     }
-    multiply_rows<A, B>(sums, rows, b, width, adds);
+    products[threadIdx.x].back().push_back([=, &sums] { multiply_rows<A, B>(sums, rows, b, width, adds); });
 }
 
 template <u32 N> DEVICE void mma_shared(u32 (&sums)[N], const u8* a, const u8* b, u32 width, bool adds) {
     const u8* own = a + threadIdx.x / 32 % 4 * 16 * width + threadIdx.x % 32 / 4 * 16;
-    i8 rows[2][32];
-    for (u32 i = 0; i < 4; i++) memcpy(&rows[i % 2][i / 2 * 16], own + i % 2 * 8 * width + i / 2 * 128, 16);
-    multiply_rows<i8, i8>(sums, rows, b, width, adds);
+    products[threadIdx.x].back().push_back([=, &sums] {
+        i8 rows[2][32];
+        for (u32 i = 0; i < 4; i++) memcpy(&rows[i % 2][i / 2 * 16], own + i % 2 * 8 * width + i / 2 * 128, 16);
+        multiply_rows<i8, i8>(sums, rows, b, width, adds);
+    });
 }

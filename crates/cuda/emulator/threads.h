@@ -29,6 +29,8 @@ static jmp_buf scheduler, paused[MOST];
 static bool is_running[MOST];
 static unsigned started;
 static std::function<void()> kernel;
+// Counts whatever may let a fibre that waits go on.
+static unsigned progress;
 
 static void yield() {
     if (!_setjmp(paused[threadIdx.x])) _longjmp(scheduler, 1);
@@ -56,20 +58,35 @@ static void serve() {
     if (!_setjmp(scheduler)) _longjmp(paused[thread], 1);
 }
 
-// Blocks take their threads in opposite orders by turns, so a missing barrier shows whichever way it leans.
+// Runs one warp for as long as it gets anywhere. Returns whether it has yet to end.
+static bool run_warp(unsigned warp, bool is_backward) {
+    bool is_left;
+    unsigned before;
+    do {
+        before = progress;
+        is_left = false;
+        for (unsigned lane = 0; lane < 32; lane++) {
+            const unsigned thread = 32 * warp + (is_backward ? 31 - lane : lane);
+            if (is_running[thread]) resume(thread);
+            is_left |= is_running[thread];
+        }
+    } while (is_left && progress != before);
+    return is_left;
+}
+
+// Each warp gets as far ahead of the rest as it can, and blocks take them in opposite orders by turns.
+// So a missing barrier shows, whichever way it leans.
 static void run_block() {
     static bool is_backward;
     is_backward = !is_backward;
     while (started < blockDim.x) start(started++);
     for (unsigned thread = 0; thread < blockDim.x; thread++) is_running[thread] = true;
-    for (unsigned rounds = 0, running = 1; running > 0; rounds++) {
-        if (rounds > 1 << 20) fault("a block waits for ever");
-        running = 0;
-        for (unsigned i = 0; i < blockDim.x; i++) {
-            const unsigned thread = is_backward ? blockDim.x - 1 - i : i;
-            if (is_running[thread]) resume(thread);
-            running += is_running[thread];
-        }
+    const unsigned warps = blockDim.x / 32;
+    for (bool is_left = true; is_left;) {
+        const unsigned before = progress;
+        is_left = false;
+        for (unsigned i = 0; i < warps; i++) is_left |= run_warp(is_backward ? warps - 1 - i : i, is_backward);
+        if (is_left && progress == before) fault("a block waits for ever");
     }
 }
 
@@ -79,6 +96,7 @@ struct Meeting {
 
     void attend(unsigned expected) {
         const unsigned before = held;
+        progress++;
         if (++present == expected) {
             present = 0;
             held++;
