@@ -13,6 +13,7 @@ and [rejoining](rejoining.md).
 | [import](import.md) | From a GGUF file to the same root everywhere |
 | [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
 | [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |
+| [cuda](cuda.md) | The same bits on a GPU, and testing them with none |
 | [instruction-set](instruction-set.md) | RV64IM and four block instructions |
 | [memory-layout](memory-layout.md) | The address space, and the leaf that keeps a proof under 4 KiB |
 | [node-size](node-size.md) | A node for each operator, or for each layer |
