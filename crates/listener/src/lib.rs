@@ -4,7 +4,7 @@
 //! number do: whoever came first could keep everyone else out. So nobody is turned away. Each
 //! [`Connection`] has a [`Tab`], which is charged for what it makes the process hold. When the
 //! listener's room is used up, it hangs up on whoever holds the most. The [`Scheduler`]
-//! shares out the processor in the same spirit, and a [`FairQueue`] any work that goes on elsewhere.
+//! shares out the processor in the same spirit, and a [`FairSemaphore`] any work that goes on elsewhere.
 
 mod books;
 mod by_owner;
@@ -15,9 +15,9 @@ pub mod http;
 pub mod http2;
 mod listener;
 mod one_task;
-mod queue;
 mod room;
 mod scheduler;
+mod semaphore;
 mod tab;
 mod tables;
 
@@ -26,8 +26,8 @@ pub use by_owner::{ByOwner, OfOwner};
 pub use connection::Connection;
 pub use listener::Listener;
 pub use one_task::{Calls, Executor, in_one_task};
-pub use queue::{FairQueue, Place};
 pub use room::{CONNECTION_BYTES, Room};
 pub use scheduler::Scheduler;
+pub use semaphore::{FairSemaphore, Place};
 pub use tab::{Charge, Tab};
 pub use tables::{OpenCalls, charge_tables};

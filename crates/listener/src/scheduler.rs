@@ -4,6 +4,11 @@
 //! most of it. So a connection runs only during its owner's **turn**, and an owner that has run for
 //! a [slice](SLICE) lets everything else go first. Addresses are cheap, so they share one turn
 //! between them: all strangers together weigh as much as one party, and use at most one thread.
+//!
+//! Stakes are dearer, but a few hundred busy owners would still make every round of turns that many
+//! slices long. So owners who have lately run for more than a small share are **heavy**, and wait in
+//! one line for a thread. Everything else, from a light owner's claim to the judge's tick, then
+//! waits for only a slice or two.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -12,25 +17,67 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
-use tokio::sync::{Mutex as Queue, Notify};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex as Queue, Notify, Semaphore};
 use tokio::task::{coop, yield_now};
+use tokio::time::timeout;
 
 use crate::{ByOwner, Owner};
 
 const SLICE: Duration = Duration::from_millis(1);
+/// A light owner runs for one part in so many of the time, beyond a first slice.
+const LIGHT_PART: u32 = 500;
+/// After so long a heavy owner runs beside the light ones. Its moves are then as late as they may
+/// be, and it is right that the rounds grow longer and the judge's clock slows down.
+const LONGEST_HEAVY_WAIT: Duration = Duration::from_millis(250);
 
 thread_local! {
     static SLICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
-/// Held by the connection that runs. It counts the time used since its holder last gave way.
-type Turn = Queue<Duration>;
-
 /// The turns of one port's connections.
-#[derive(Default)]
 pub struct Scheduler {
-    owners: ByOwner<Turn>,
-    strangers: Turn,
+    /// Each is held by the connection of its owner's that runs.
+    owners: ByOwner<Queue<Usage>>,
+    strangers: Line,
+    heavy: Line,
+}
+
+/// Owners that share a few threads.
+struct Line {
+    threads: Semaphore,
+    /// The time that they have used since one of them last gave way.
+    used: Mutex<Duration>,
+}
+
+#[derive(Default)]
+struct Usage {
+    /// The time that the owner has used since it last gave way.
+    used: Duration,
+    /// When a light owner would have earned all that this one has used.
+    earned_at: Option<Instant>,
+}
+
+impl Usage {
+    fn is_heavy(&self) -> bool {
+        self.earned_at.is_some_and(|at| at > Instant::now() + LIGHT_PART * SLICE)
+    }
+
+    /// No owner stays heavy for more than a second after its last turn.
+    fn charge(&mut self, began: Instant, took: Duration) {
+        let earned_at = self.earned_at.map_or(began, |at| at.max(began)) + LIGHT_PART * took;
+        self.earned_at = Some(earned_at.min(began + LIGHT_PART * 3 * SLICE));
+    }
+}
+
+impl Default for Scheduler {
+    /// For the calling runtime.
+    fn default() -> Self {
+        let line = |threads| Line { threads: Semaphore::new(threads), used: Mutex::default() };
+        let threads = Handle::current().metrics().num_workers();
+        Self { owners: ByOwner::default(), strangers: line(1), heavy: line(threads) }
+    }
 }
 
 impl Scheduler {
@@ -38,32 +85,56 @@ impl Scheduler {
     pub async fn run<F: Future>(&self, owner: impl Fn() -> Owner, work: F) -> F::Output {
         let (mut work, ready) = (pin!(work), Arc::new(Ready::default()));
         let waker = Waker::from(ready.clone());
-        let mut turn = self.owners.get(owner(), Turn::default);
+        let mut turn = self.owners.get(owner(), Queue::default);
         loop {
-            let mut own = turn.lock().await;
-            let mut common =
-                if turn.owner.is_stranger() { Some(self.strangers.lock().await) } else { None };
-            let used = common.as_deref_mut().unwrap_or(&mut own);
-            if *used >= SLICE {
-                *used = Duration::ZERO;
-                yield_now().await;
-            }
-            let began = Instant::now();
-            SLICE_END.set(Some(began + SLICE));
-            let polled = work.as_mut().poll(&mut Context::from_waker(&waker));
-            SLICE_END.set(None);
-            *used += began.elapsed();
-            drop((common, own));
+            let poll = || work.as_mut().poll(&mut Context::from_waker(&waker));
+            let polled = self.in_turn(turn.owner, &mut *turn.lock().await, poll).await;
             match polled {
                 Poll::Ready(output) => return output,
                 Poll::Pending => ready.0.notified().await,
             }
             let owner = owner();
             if owner != turn.owner {
-                turn = self.owners.get(owner, Turn::default);
+                turn = self.owners.get(owner, Queue::default);
             }
         }
     }
+
+    async fn in_turn<T>(&self, owner: Owner, usage: &mut Usage, work: impl FnOnce() -> T) -> T {
+        let (line, _thread) = if owner.is_stranger() {
+            (Some(&self.strangers), Some(self.strangers.threads.acquire().await))
+        } else if usage.is_heavy() {
+            (
+                Some(&self.heavy),
+                timeout(LONGEST_HEAVY_WAIT, self.heavy.threads.acquire()).await.ok(),
+            )
+        } else {
+            (None, None)
+        };
+        let must_give_way = match line {
+            Some(line) => take_slice(&mut line.used.lock()),
+            None => take_slice(&mut usage.used),
+        };
+        if must_give_way {
+            yield_now().await;
+        }
+        let began = Instant::now();
+        SLICE_END.set(Some(began + SLICE));
+        let output = work();
+        SLICE_END.set(None);
+        let took = began.elapsed();
+        match line {
+            Some(line) => *line.used.lock() += took,
+            None => usage.used += took,
+        }
+        usage.charge(began, took);
+        output
+    }
+}
+
+/// Whether a whole slice has been `used`. If so, the count starts again.
+fn take_slice(used: &mut Duration) -> bool {
+    *used >= SLICE && !std::mem::take(used).is_zero()
 }
 
 /// Tells a connection's task to ask for a turn.
@@ -127,5 +198,24 @@ mod tests {
         for turns in [strangers, greedy] {
             assert!((10..200).contains(&turns.load(Relaxed)), "{turns:?} turns against 50");
         }
+    }
+
+    #[tokio::test]
+    async fn other_work_waits_for_a_few_slices_however_many_parties_are_busy() {
+        let scheduler = Arc::<Scheduler>::default();
+        let turns = Arc::<AtomicUsize>::default();
+        for number in 0..20 {
+            tokio::spawn(hog(scheduler.clone(), party(number), turns.clone()));
+        }
+        let count_rounds = async move {
+            let mut rounds = 0;
+            while turns.load(Relaxed) < 300 {
+                yield_now().await;
+                rounds += 1;
+            }
+            rounds
+        };
+        let rounds = tokio::spawn(count_rounds).await.unwrap();
+        assert!(rounds > 300 / 20 * 2, "only {rounds} rounds");
     }
 }

@@ -23,7 +23,7 @@ use serde_json::{Value, json};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_catalog::Tokenizer;
 use tollgate_client::Client;
-use tollgate_listener::{FairQueue, Owner, Tab};
+use tollgate_listener::{FairSemaphore, Owner, Tab};
 use tollgate_protocol::{Identity, Tariff};
 
 use self::completion::Completion;
@@ -71,7 +71,7 @@ pub struct Gateway {
     nonces: Nonces,
     requests: Arc<Semaphore>,
     /// For parsing and tokenising, which can take a core for a second.
-    reading: FairQueue,
+    reading: FairSemaphore,
     on_purchase: Observer,
 }
 
@@ -85,7 +85,7 @@ impl Gateway {
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
             nonces: Nonces::new(seed),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS)),
-            reading: FairQueue::new(cores.div_ceil(2), 0, cores),
+            reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             client,
             buyer,
             tokenizer,

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use tokio::time::timeout;
-use tollgate_listener::{FairQueue, Listener, Owner, Tab, http2};
+use tollgate_listener::{FairSemaphore, Listener, Owner, Tab, http2};
 use tollgate_protocol::{Decline, Delivery, Order, Signed, Token};
 use tonic::{Request, Response, Status};
 
@@ -49,7 +49,7 @@ pub async fn serve(
     server: Arc<dyn OrderTaker>,
     stop: impl Future<Output = ()>,
 ) {
-    let checks = FairQueue::new(CHECKS_PER_OWNER, MAX_CHECKS / 3, MAX_CHECKS / 3 * 2);
+    let checks = FairSemaphore::new(CHECKS_PER_OWNER, MAX_CHECKS / 3, MAX_CHECKS / 3 * 2);
     let service =
         SellerServer::new(Edge { server, checks }).max_decoding_message_size(MAX_REQUEST_BYTES);
     http2::serve(listener, service, MAX_REQUEST_BYTES, stop).await;
@@ -58,7 +58,7 @@ pub async fn serve(
 /// Translates between protobuf and an [`OrderTaker`].
 struct Edge {
     server: Arc<dyn OrderTaker>,
-    checks: FairQueue,
+    checks: FairSemaphore,
 }
 
 #[tonic::async_trait]

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::{ByOwner, OfOwner, Owner};
 
 /// The queue for one kind of work.
-pub struct FairQueue {
+pub struct FairSemaphore {
     owners: ByOwner<Arc<Semaphore>>,
     per_owner: usize,
     strangers: Arc<Semaphore>,
@@ -23,7 +23,7 @@ pub struct Place {
     _owner: Arc<OfOwner<Arc<Semaphore>>>,
 }
 
-impl FairQueue {
+impl FairSemaphore {
     /// The most places at once: for one owner, for all strangers, and for all the others.
     pub fn new(per_owner: usize, strangers: usize, parties: usize) -> Self {
         Self {
@@ -54,7 +54,7 @@ mod tests {
     use crate::books::tests::{party, stranger};
 
     /// A call that has joined the queue.
-    fn waiting(queue: &FairQueue, owner: Owner) -> BoxFuture<'_, Place> {
+    fn waiting(queue: &FairSemaphore, owner: Owner) -> BoxFuture<'_, Place> {
         let mut call = queue.take(owner).boxed();
         assert!((&mut call).now_or_never().is_none());
         call
@@ -62,7 +62,7 @@ mod tests {
 
     #[test]
     fn a_newcomer_passes_a_flood_from_another_address_and_a_party_passes_them_all() {
-        let queue = FairQueue::new(1, 1, 1);
+        let queue = FairSemaphore::new(1, 1, 1);
         let first = queue.take(stranger(1)).now_or_never().unwrap();
         let mut flood = Vec::from_iter((0..1000).map(|_| waiting(&queue, stranger(1))));
         let newcomer = waiting(&queue, stranger(2));
