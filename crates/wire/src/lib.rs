@@ -35,7 +35,7 @@ pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};
 pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, http2_server, server, service};
 pub use socket::peer_channel;
-pub use ticket::{Opening, Ticket, TicketKey};
+pub use ticket::{Opening, Ticket, TicketKey, WAIT_ALERT};
 
 #[expect(clippy::too_many_lines, reason = "generated")]
 mod proto {

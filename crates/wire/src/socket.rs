@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
+use tokio_rustls::rustls::{self, AlertDescription};
 use tonic::transport::{Channel, Endpoint, Uri};
 
 use crate::cluster::tls_name;
@@ -77,11 +78,22 @@ fn connect(
             let (socket, tls) = (Socket::open(address.clone(), replica, key.clone()), tls.clone());
             async move {
                 let name = ServerName::try_from(tls_name(replica)).map_err(io::Error::other)?;
-                let mut stream = tls.connect(name, socket.await?).await?;
+                let mut stream = tls.connect(name, socket.await?).await.map_err(explain)?;
                 stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
                 Ok(stream)
             }
         })
+    }
+}
+
+/// Puts the [`WAIT_ALERT`](crate::WAIT_ALERT) into words.
+fn explain(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(AlertDescription::AccessDenied)) => io::Error::new(
+            io::ErrorKind::ResourceBusy,
+            "told to wait: the replica has too many parties, and this one is in no dispute",
+        ),
+        _ => error,
     }
 }
 

@@ -21,6 +21,10 @@ const HEADER_BYTES: usize = 1 + 32 + 8 + 2 + 32;
 /// Room for a hello with a post-quantum key share.
 const MAX_HELLO_BYTES: usize = 2048;
 
+/// What a replica that has no seat for a party sends in place of its own hello: TLS's alert
+/// `access_denied`.
+pub const WAIT_ALERT: &[u8] = &[21, 3, 3, 0, 2, 2, 49];
+
 /// The secret with which one party's tickets are made and checked.
 #[derive(Clone)]
 pub struct TicketKey {

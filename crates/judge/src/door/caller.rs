@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tollgate_listener::{Owner, Tab};
 use tollgate_protocol::PartyKey;
 
 use super::Door;
+use super::seats::Seat;
 use super::shares::Share;
 use crate::Replica;
 use crate::intake::Origin;
@@ -20,6 +22,9 @@ pub(super) struct Caller {
     /// Whose ticket it has shown.
     pub key: Mutex<Option<PartyKey>>,
     pub share: Mutex<Arc<Share>>,
+    /// For as long as its owner is a party.
+    pub seat: Mutex<Option<Seat>>,
+    pub unseated: Arc<Notify>,
 }
 
 impl Caller {
@@ -35,6 +40,7 @@ impl Caller {
         if share.owner != owner {
             *share = self.door.shares.of(owner);
             self.tab.identify(owner);
+            *self.seat.lock() = party.map(|party| self.door.seats.take(party, &self.unseated));
         }
         share.clone()
     }

@@ -1,19 +1,25 @@
 //! One connection, from its handshake on. It and all its calls are one task, which runs in its
 //! owner's turns.
 
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_rustls::rustls::{HandshakeKind, ProtocolVersion, ServerConnection};
 use tollgate_listener::{Connection, Owner, charge_tables, in_one_task};
+use tollgate_protocol::{PartyKey, Query, Reply};
 use tollgate_wire::{Opening, Ticket};
 
 use super::caller::Caller;
+use super::seats::Seat;
 use super::shares::Place;
 use super::{Door, calls};
+use crate::reads::Asker;
+use crate::state::Machine;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -28,7 +34,11 @@ pub(super) struct Arrival {
 impl Door {
     pub(super) async fn serve(self: Arc<Self>, arrival: Arrival) -> Option<()> {
         let Arrival { stream, address, opening: Opening { ticket, rest }, place } = arrival;
-        let share = place.share.clone();
+        let (share, unseated) = (place.share.clone(), Arc::default());
+        let seat = match share.owner {
+            Owner::Party(party) => self.seat(party, &stream, &unseated).await?,
+            _ => None,
+        };
         let admit = async { Some(self.room.admit(stream.try_into().ok()?, share.owner)) };
         let mut connection = self.scheduler.run(|| share.owner, admit).await?;
         drop(place);
@@ -40,6 +50,8 @@ impl Door {
             address,
             key: key.into(),
             share: share.into(),
+            seat: seat.into(),
+            unseated,
         });
         let evicted = connection.evicted();
         connection.put_back(rest);
@@ -48,8 +60,34 @@ impl Door {
         tokio::select! {
             biased;
             () = evicted => None,
+            () = caller.unseated.notified() => None,
             ended = self.scheduler.run(|| caller.share().owner, conversation) => ended,
         }
+    }
+
+    /// None if `party` has been told to wait. The judge's own probe and the operator need no seat.
+    async fn seat(
+        &self,
+        party: PartyKey,
+        mut stream: &std::net::TcpStream,
+        unseated: &Arc<Notify>,
+    ) -> Option<Option<Seat>> {
+        let Machine { genesis, meters, .. } = &*self.replica.machine;
+        let needs_seat = party != genesis.judge && party != genesis.operator;
+        if needs_seat && !self.seats.make_room(party, |party| self.is_in_dispute(party)).await {
+            meters.parties_told_to_wait.add(1);
+            let _ = stream.write(tollgate_wire::WAIT_ALERT);
+            return None;
+        }
+        Some(needs_seat.then(|| self.seats.take(party, unseated)))
+    }
+
+    /// Whether `party` owes a move, or has a game in which it may at any moment. If this replica is
+    /// behind it may say no, but the party keeps asking them all.
+    async fn is_in_dispute(&self, party: PartyKey) -> bool {
+        let reply = self.replica.reads.ask_rules(Query::Account(party), Asker::Party).await;
+        let Ok(Reply::Account(Some(account))) = reply else { return false };
+        account.owed_moves > 0 || account.obligations.iter().any(|on| on.games > 0)
     }
 
     async fn converse(

@@ -35,6 +35,10 @@ impl Door {
         let (mut silent, mut buffer) = (VecDeque::new(), [0; Opening::MAX_BYTES]);
         loop {
             coop::consume_budget().await;
+            // Each party is sure of a place, so only this keeps a crowd of them from taking every file.
+            while self.shares.waiting() > self.room.capacity() / 3 {
+                sleep(ACCEPT_PAUSE).await;
+            }
             let Ok((stream, from)) = socket.async_io(Interest::READABLE, TcpListener::accept).await
             else {
                 sleep(ACCEPT_PAUSE).await;

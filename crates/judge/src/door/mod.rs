@@ -9,6 +9,7 @@
 //! | `lobby` | accepts every connection, and learns from its first bytes whose it is |
 //! | `tickets` | checks those bytes |
 //! | `shares` | divides handshakes and queries among owners |
+//! | `seats` | says which parties must wait when there are too many |
 //! | `connection`, `calls` | serve one connection, and charge it for the memory that it holds |
 //! | `probe` | holds the leader's clock while a bonded party could not get in |
 
@@ -17,6 +18,7 @@ mod calls;
 mod connection;
 mod lobby;
 mod probe;
+mod seats;
 mod shares;
 #[cfg(test)]
 mod tests;
@@ -33,14 +35,18 @@ use tokio_rustls::TlsAcceptor;
 use tollgate_listener::{Room, Scheduler};
 use tollgate_wire::{Directory, ReplicaSecrets};
 
+use self::seats::Seats;
 use self::shares::Shares;
 use self::tickets::Tickets;
 use crate::Replica;
 
-/// Half of a replica's gibibyte: some 3,300 parties that each have a connection of their own.
+/// Half of a replica's gibibyte.
 pub(crate) const PARTIES_ROOM_BYTES: usize = 512 << 20;
 /// Strangers can count on one part in so many, and may use whatever bonded parties leave.
 const STRANGERS_PART: usize = 8;
+/// Parties have seats for this many eighths of the connections that would fit if they made no calls.
+/// That is 2,047, which leaves a third of the room for those that are busy and for strangers.
+const SEATS_EIGHTHS: usize = 3;
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
 /// What all of the port's connections share.
@@ -50,6 +56,7 @@ pub(crate) struct Door {
     tls: TlsAcceptor,
     room: Room,
     shares: Shares,
+    seats: Seats,
     scheduler: Scheduler,
     tickets: Tickets,
     /// Where connections are served.
@@ -70,6 +77,7 @@ impl Door {
             directory,
             tls: secrets.party_tls()?,
             shares: Shares::new(room.capacity()),
+            seats: Seats::new(room.capacity() * SEATS_EIGHTHS / 8),
             scheduler: Scheduler::default(),
             room,
             tickets: Tickets::new(replica),
@@ -97,6 +105,7 @@ impl Door {
         let meters = &self.replica.machine.meters;
         loop {
             meters.connection_bytes.set(self.room.held_bytes() as u64);
+            meters.seats_taken.set(self.seats.taken() as u64);
             meters.parties_crowded_out.set(self.room.parties_crowded_out());
             tokio::time::sleep(REPORT_PAUSE).await;
         }

@@ -21,6 +21,8 @@ pub(super) struct Shares {
     by_owner: ByOwner<Places>,
     parties_handshakes: Arc<Semaphore>,
     strangers_handshakes: Arc<Semaphore>,
+    /// Each place has a clone.
+    places: Arc<()>,
 }
 
 /// One owner's part. It lasts for as long as anything of the owner's does.
@@ -36,6 +38,7 @@ pub(super) struct Place {
     pub share: Arc<Share>,
     _own: OwnedSemaphorePermit,
     _of_side: Option<OwnedSemaphorePermit>,
+    _counted: Arc<()>,
 }
 
 impl Shares {
@@ -46,7 +49,13 @@ impl Shares {
             by_owner: ByOwner::default(),
             parties_handshakes: line(),
             strangers_handshakes: line(),
+            places: Arc::default(),
         }
+    }
+
+    /// How many connections are in line for a handshake.
+    pub fn waiting(&self) -> usize {
+        Arc::strong_count(&self.places) - 1
     }
 
     pub fn of(&self, owner: Owner) -> Arc<Share> {
@@ -70,7 +79,7 @@ impl Shares {
         let is_party_s_first = is_party && share.handshakes.available_permits() == PARTY_HANDSHAKES;
         let _of_side = if is_party_s_first { None } else { Some(take_of_side()?) };
         let _own = share.handshakes.clone().try_acquire_owned().ok()?;
-        Some(Place { share, _own, _of_side })
+        Some(Place { share, _own, _of_side, _counted: self.places.clone() })
     }
 }
 

@@ -1,5 +1,12 @@
 //! Real replicas behind doors with little room.
 
+#[expect(dead_code, reason = "these tests play no game")]
+#[path = "../../tests/judge/booth.rs"]
+mod booth;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use axum::http::{Request, StatusCode};
 use futures::future::{join_all, select_all};
 use futures::{FutureExt, StreamExt, stream};
@@ -19,6 +26,7 @@ use tollgate_wire::{
 use tonic::body::Body;
 use tower::ServiceExt;
 
+use self::booth::{Booth, OUTPUT, PROMPT};
 use super::*;
 use crate::LocalJudge;
 
@@ -314,10 +322,62 @@ async fn log_time_stands_still_while_the_leader_accepts_no_connection() {
 }
 
 #[tokio::test]
-async fn log_time_stands_still_while_there_is_no_room_for_all_bonded_parties() {
+async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_a_move() {
     let bench = Bench::new().await;
+    let client = Client::connect(bench.judge.cluster());
+    let booth = Booth::open(&client, bench.judge.operator()).await;
+    let (server, watcher) = (booth.party(&client, 1).await, booth.party(&client, 2).await);
+    let receipt = server.claim(&booth.claim(server.key(), 0), &PROMPT, &OUTPUT).await.unwrap();
+    watcher.act(Act::challenge(receipt.body.answer)).await.unwrap();
     let parties = Vec::from_iter((0..ROOM_BYTES / CONNECTION_BYTES).map(|_| new_identity()));
     bench.bond(&parties).await;
+
+    let is_told_to_wait = AtomicBool::new(false);
+    let stay_connected = async |party, replica| loop {
+        match bench.cluster.as_party(party).dial(replica).await {
+            Ok(line) => _ = line.pulses(Pace::Resting).count().await,
+            Err(why) => _ = is_told_to_wait.fetch_or(why.0.contains("told to wait"), Relaxed),
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    };
+    let everywhere = |party| (0..REPLICAS as ReplicaId).map(move |replica| (party, replica));
+    let crowd = parties.iter().flat_map(everywhere).map(|(party, id)| stay_connected(party, id));
+    let disputants = async {
+        let waits = |door: &Arc<Door>| door.replica.machine.meters.parties_told_to_wait.get();
+        until(|| is_told_to_wait.load(Relaxed) && bench.doors.iter().all(|it| waits(it) > 0)).await;
+        let both = [&server, &watcher].into_iter().flat_map(|party| everywhere(party.identity()));
+        let mut lines = join_all(both.map(|(party, replica)| bench.listen(party, replica))).await;
+        // By then every seat has come up for changing hands.
+        let door = &bench.doors[0];
+        let handshakes = || door.replica.machine.meters.handshakes.get();
+        let enough = handshakes() + 2 * door.seats.taken() as u64;
+        until(|| handshakes() > enough).await;
+        bench.wait_for_clock().await;
+        join_all(lines.iter_mut().map(assert_beating)).await;
+    };
+    tokio::select! {
+        _ = join_all(crowd) => {}
+        () = disputants => {}
+    }
+    assert!(bench.doors.iter().all(|door| door.room.parties_crowded_out() == 0));
+    until(|| bench.doors[0].seats.taken() == 0).await;
+    bench.listen(&parties[0], 0).await.next().await.unwrap();
+}
+
+#[tokio::test]
+async fn log_time_stands_still_while_there_is_no_room_for_all_parties_that_are_in_disputes() {
+    let bench = Bench::new().await;
+    let client = Client::connect(bench.judge.cluster());
+    let booth = Booth::open(&client, bench.judge.operator()).await;
+    let server = booth.party(&client, 0).await;
+    let receipt = server.claim(&booth.claim(server.key(), 0), &PROMPT, &OUTPUT).await.unwrap();
+    let challenge = async |number| {
+        let party = booth.party(&client, number as u32).await;
+        party.act(Act::challenge(receipt.body.answer)).await.unwrap();
+        party.identity().clone()
+    };
+    let parties = join_all((1..=ROOM_BYTES / CONNECTION_BYTES).map(challenge)).await;
+    bench.judge.ready().await;
     let stay_connected = async |party, replica| loop {
         if let Ok(line) = bench.cluster.as_party(party).dial(replica).await {
             line.pulses(Pace::Quick).count().await;

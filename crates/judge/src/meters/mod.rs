@@ -75,6 +75,8 @@ meters! {
     strangers_refused, true, "Connections without a ticket that found the line for a handshake full";
     parties_refused, true, "Bonded parties' connections that were refused because the same party had others waiting for a handshake";
     parties_crowded_out, true, "Bonded parties' connections that were closed because there were too many parties";
+    parties_told_to_wait, true, "Bonded parties' connections that were refused because every seat was taken";
+    seats_taken, false, "Connections that bonded parties have open";
     door_held_clock_ms, false, "Time for which this replica, as leader, held log time because bonded parties could not get in";
     connection_bytes, false, "What parties' connections are charged for holding";
     dispute_bytes, false, "The memory that disputes take";
