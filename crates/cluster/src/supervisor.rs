@@ -126,6 +126,16 @@ impl Supervisor {
 
     /// Waits until every living node is ready. Fails as soon as one ends, with its last words.
     pub fn wait_ready(&mut self, patience: Duration) -> anyhow::Result<()> {
+        self.wait_ready_or(patience, |_| false)
+    }
+
+    /// The same, but a node that `will_do` need not be ready.
+    pub fn wait_ready_or(
+        &mut self,
+        patience: Duration,
+        will_do: impl Fn(&Node) -> bool,
+    ) -> anyhow::Result<()> {
+        let is_ready = |node: &Node| is_ready(node) || will_do(node);
         let (started, mut reminders) = (Instant::now(), 1);
         loop {
             if let Some((name, status)) = self.reap().pop() {

@@ -50,9 +50,14 @@ impl Local {
         );
 
         let mut supervisor = Supervisor::new(layout.dir().join("logs"))?;
+        // A gateway is not ready until somebody sells, so then it need only listen.
+        let has_sellers = plan.servers > 0 || plan.cheaters > 0;
+        let will_do = |node: &Node| {
+            node.role == Role::Gateway && !has_sellers && std::net::TcpStream::connect(api).is_ok()
+        };
         let mut start = |nodes: Vec<Node>| {
             nodes.into_iter().try_for_each(|node| supervisor.start(node))?;
-            supervisor.wait_ready(PATIENCE)
+            supervisor.wait_ready_or(PATIENCE, will_do)
         };
         start(layout.judges())?;
         let client = Client::connect(layout.cluster());
