@@ -44,6 +44,7 @@ and [rejoining](rejoining.md).
 | [admission](admission.md) | The design for overload that it replaced |
 | [connections](connections.md) | Whom to hang up on |
 | [bonded-parties-first](bonded-parties-first.md) | Floods at the parties' port: tickets, turns, and a clock that waits |
+| [too-many-parties](too-many-parties.md) | Who waits when there are more parties than fit, or more busy ones than a thread can serve |
 | [feed](feed.md) | Telling parties what happened |
 | [backlog](backlog.md) | Fourteen million answers in level memory |
 | [slow-checks](slow-checks.md) | What lands inside the 1 ms, and two earlier ways to measure it |

@@ -86,7 +86,7 @@ of a party that held under a mebibyte. The leader need know nothing of followers
 
 - Strangers with hundreds of addresses starve other strangers: in those floods a client without a ticket waited from 0.3 s to over 10. A gateway avoids that with a staked `--key`.
 - One thread accepts about 40,000 connections a second (reasoned from 37,000 at 93% of a core). Beyond that the clock slows, because parties really are delayed.
-- Past the room's 3,300 parties the clock stands still for good. That is safe, and no use: idle parties must become cheaper.
+- Past the room's 3,300 parties the clock stands still for good. That is safe, and no use. It was [changed later](too-many-parties.md).
 - Whoever sees a ticket, and gets its copy to the replica first, sends that one connection to the strangers' line.
 - A connection without a ticket still gets a party's share of the log by carrying its batch. Only replicas see batches today. That must go before the log shows their signatures.
 - The probe sees nothing that lies in front of the leader's machine.

@@ -26,8 +26,8 @@ use crate::{Cluster, ReplicaId, ReplicaSecrets, TicketKey};
 
 /// A flooded port's kernel drops some requests to connect, and the hellos of some that it seemed to
 /// grant. TCP would repeat them ever more slowly, so further attempts are started beside the first.
-const ATTEMPT_SPACING: Duration = Duration::from_millis(200);
-const ATTEMPTS: u32 = 10;
+/// They thin out, because a replica that is only busy has to serve them all.
+const ATTEMPTS_AT_MS: [u64; 4] = [0, 200, 600, 1400];
 
 /// The most that TLS encrypts ahead of the socket, and so writes at once. Every write is a system call
 /// that may wake the receiver, and by default a full entry would take five.
@@ -101,14 +101,14 @@ fn explain(error: io::Error) -> io::Error {
 fn first_attempt<T: 'static, F: Future<Output = io::Result<T>> + Send + 'static>(
     attempt: impl Fn() -> F,
 ) -> BoxFuture<'static, io::Result<TokioIo<T>>> {
-    let delayed = |number| match number {
+    let delayed = |at_ms| match at_ms {
         0 => attempt().boxed(),
         _ => {
             let attempt = attempt();
-            sleep(number * ATTEMPT_SPACING).then(|()| attempt).boxed()
+            sleep(Duration::from_millis(at_ms)).then(|()| attempt).boxed()
         }
     };
-    select_all((0..ATTEMPTS).map(delayed)).map(|(first, ..)| first.map(TokioIo::new)).boxed()
+    select_all(ATTEMPTS_AT_MS.map(delayed)).map(|(first, ..)| first.map(TokioIo::new)).boxed()
 }
 
 /// Puts a ticket in front of the first thing written, which is the TLS hello.

@@ -1,0 +1,42 @@
+# Too many parties
+
+**Decision.** A replica has 2,047 seats for bonded parties' connections. When all are taken, a newcomer is told to wait before any cryptography
+is done for it, unless it is in a dispute. The seated go undisturbed, and log time runs. Separately, parties that use much of the port's thread
+wait in one line, so that the others and the clock do not wait for each of them.
+
+## The problem
+
+A full room let each newcomer in by evicting the oldest party, which then dialled again. *Measured* with 4,200 processes on separate machines, a leader
+made 76,000 handshakes and 63,000 evictions in 200 s, while log time gained 10 s. Nobody was served, and it did not end.
+
+## Who waits
+
+All but the last were only reasoned about.
+
+| Option | Why not |
+|---|---|
+| Stop the clock until all fit, as before | Safe, but 10,000 stakes then stop the market for good |
+| First come, first seated | A server that is outside when it is challenged forfeits |
+| The same, but whoever is in a dispute gets in | Stakes that came first keep every watcher out for good, and lies become final |
+| **That, and ten seats a second change hands** | With twice too many parties, each then waits about 200 s for a seat (reasoned) |
+
+A party that is outside hears of no demand. It need not: it asks a replica about once a second, and the replica looks up its account. A refusal costs an
+`accept`, one hash, that lookup and seven bytes, which are a TLS alert, so any client can read it.
+
+If the seated are all in disputes too, a disputing newcomer still gets in. The room then overflows and log time stands still, as it did before.
+
+A dial used to start a new attempt every 200 ms, ten in all, to get past a flooded kernel. Against a replica that was only busy, that multiplied
+its work by ten. There are now four, at doubling intervals. The floods of [bonded-parties-first](bonded-parties-first.md) were not run again with that.
+
+## Busy parties
+
+Each owner had a turn of 1 ms in every round, and the task that ticks had one too. So 20 flooding keys halved the clock's pace, and 200 nearly stopped it.
+Now an owner that has used more than a 500th of the time is *heavy*, and heavy owners share one place in the round for each thread.
+
+That must not let the clock outrun an honest heavy party. So none waits in that line for more than 250 ms. With more than about 250 keys that use their whole
+slices, rounds grow long again and the clock slows, which is then right.
+
+## What is left
+
+- A standby is in no dispute of its own, so it waits like any other party.
+- Whoever loses a seat in the middle of a sale may file its claim too late.
