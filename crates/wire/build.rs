@@ -3,5 +3,7 @@
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let files = protox::compile(["tollgate/v1/judge.proto", "tollgate/v1/sale.proto"], ["proto"])?;
-    Ok(tonic_prost_build::configure().bytes(".").compile_fds(files)?)
+    let config = tonic_prost_build::configure().bytes(".");
+    let config = config.extern_path(".tollgate.v1.Bulletin", "crate::encoded::EncodedBulletin");
+    Ok(config.compile_fds(files)?)
 }

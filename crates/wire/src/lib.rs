@@ -8,6 +8,7 @@
 mod cluster;
 mod convert;
 mod directory;
+mod encoded;
 mod file;
 mod founding;
 #[cfg(feature = "fuzzing")]
@@ -24,6 +25,7 @@ mod tls;
 
 pub use cluster::{Addresses, Cluster, REPLICAS};
 pub use directory::Directory;
+pub use encoded::Encodings;
 pub use file::{FileError, check_secret};
 pub use founding::{BadCluster, Founding, found};
 pub use judge::{
@@ -39,6 +41,8 @@ pub use ticket::{Opening, Ticket, TicketKey, WAIT_ALERT};
 
 #[expect(clippy::too_many_lines, reason = "generated")]
 mod proto {
+    pub use crate::encoded::EncodedBulletin as Bulletin;
+
     tonic::include_proto!("tollgate.v1");
 }
 

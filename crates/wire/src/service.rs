@@ -8,12 +8,13 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use hyper::server::conn::http2;
 use hyper_util::rt::TokioTimer;
+use tollgate_protocol::Topics;
 use tonic::transport::Server;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::convert::{BadMessage, Convert};
 use crate::proto::judge_server::{self, JudgeServer};
-use crate::{Cursor, Directory, Judge, Pace, Pulse, STREAM_WINDOW_BYTES, proto};
+use crate::{Cursor, Directory, Encodings, Judge, Pace, Pulse, STREAM_WINDOW_BYTES, proto};
 
 /// The largest message that a replica reads; a larger one ends its stream.
 ///
@@ -56,14 +57,20 @@ pub fn http2_server<E>(executor: E) -> http2::Builder<E> {
 }
 
 /// `judge` as a service to add to a [`server`]. Its pulses pass on what `directory` knows.
-pub fn service(judge: Arc<dyn Judge>, directory: Directory) -> JudgeServer<Edge> {
-    JudgeServer::new(Edge { judge, directory }).max_decoding_message_size(MAX_REQUEST_BYTES)
+pub fn service(
+    judge: Arc<dyn Judge>,
+    directory: Directory,
+    encodings: Encodings,
+) -> JudgeServer<Edge> {
+    JudgeServer::new(Edge { judge, directory, encodings })
+        .max_decoding_message_size(MAX_REQUEST_BYTES)
 }
 
 /// Translates between protobuf and a [`Judge`].
 pub struct Edge {
     judge: Arc<dyn Judge>,
     directory: Directory,
+    encodings: Encodings,
 }
 
 type Returned<T> = Result<Response<T>, Status>;
@@ -113,6 +120,13 @@ impl judge_server::Judge for Edge {
 
     async fn feed(&self, request: Request<proto::FeedRequest>) -> Returned<Self::FeedStream> {
         let proto::FeedRequest { after, topics } = request.into_inner();
-        respond(self.judge.feed(after.map(Cursor), Convert::from_proto(topics)?))
+        let topics: Topics = Convert::from_proto(topics)?;
+        let is_shared = topics.only_server().is_none();
+        let bulletins = self.judge.feed(after.map(Cursor), topics);
+        if !is_shared {
+            return respond(bulletins);
+        }
+        let encodings = self.encodings.clone();
+        Ok(Response::new(bulletins.map(move |bulletin| Ok(encodings.of(&bulletin))).boxed()))
     }
 }

@@ -52,8 +52,10 @@ pub(super) fn answer(
         axum::body::Body::from_stream(charge_messages(frames, decoder.clone(), MAX_REQUEST_BYTES))
     });
     let directory = caller.door.directory.clone();
+    let encodings = caller.door.encodings.clone();
     let reception = Reception { replica: caller.replica().clone(), caller };
-    let response = tollgate_wire::service(Arc::new(reception), directory).oneshot(request);
+    let response =
+        tollgate_wire::service(Arc::new(reception), directory, encodings).oneshot(request);
     response.map_ok(|response| charge_response(response, tab, (decoder, call)))
 }
 

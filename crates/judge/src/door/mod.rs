@@ -33,7 +33,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio_rustls::TlsAcceptor;
 use tollgate_listener::{Room, Scheduler};
-use tollgate_wire::{Directory, ReplicaSecrets};
+use tollgate_wire::{Directory, Encodings, ReplicaSecrets};
 
 use self::seats::Seats;
 use self::shares::Shares;
@@ -53,6 +53,7 @@ const REPORT_PAUSE: Duration = Duration::from_millis(200);
 pub(crate) struct Door {
     replica: Replica,
     directory: Directory,
+    encodings: Encodings,
     tls: TlsAcceptor,
     room: Room,
     shares: Shares,
@@ -75,6 +76,7 @@ impl Door {
         Ok(Arc::new(Self {
             replica: replica.clone(),
             directory,
+            encodings: Encodings::default(),
             tls: secrets.party_tls()?,
             shares: Shares::new(room.capacity()),
             seats: Seats::new(room.capacity() * SEATS_EIGHTHS / 8),

@@ -6,10 +6,9 @@ use tollgate_protocol::{Event, Sampling, Task, Topics, Transcript};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::event::Kind;
-use crate::{Bulletin, Pulse, proto};
+use crate::{Pulse, proto};
 
 messages! {
-    Bulletin => Bulletin { cursor, now, gap, events }
     Topics => Topics { claims, games, settlements, refunds, servers, dissections, resting }
     Transcript => Transcript {
         answer, id, server, model, task, prompt, output, root, window_closes_at

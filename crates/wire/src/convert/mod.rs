@@ -47,7 +47,7 @@ mod tests;
 /// A message that is valid protobuf and still means nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed message: {0}")]
-pub(crate) struct BadMessage(&'static str);
+pub(crate) struct BadMessage(pub &'static str);
 
 const UNKNOWN_CASE: BadMessage = BadMessage("a choice is missing, or is one of a later release");
 
