@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, pending, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -252,7 +252,7 @@ fn delayed<T: Send + 'static>(
 pub struct Cable {
     pub switch: Switch,
     pub id: ReplicaId,
-    /// While it is set, the replica answers calls and those that it makes go nowhere.
+    /// While it is set, the replica answers calls and those that it makes or has open go nowhere.
     pub is_mute: Arc<AtomicBool>,
     pub delays: Delays,
 }
@@ -273,6 +273,12 @@ impl Network for Cable {
         if is_cut(&switch.borrow()) {
             return stream::iter([Err(ErrorKind::HostUnreachable.into())]).boxed();
         }
+        let is_mute = self.is_mute.clone();
+        let silence = move |request| match is_mute.load(Ordering::Relaxed) {
+            true => pending().boxed(),
+            false => ready(request).boxed(),
+        };
+        let requests = requests.then(silence).boxed();
         let delays = self.delays.clone();
         let delay = move || {
             let delays = *delays.lock();
