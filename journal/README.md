@@ -78,6 +78,7 @@ and [rejoining](rejoining.md).
 | [storm-bounds](storm-bounds.md) | What bounded the storm then, and the choice of arity |
 | [storm-second-pass](storm-second-pass.md) | From 1.65 s to about one |
 | [receipt-time](receipt-time.md) | Where a receipt's milliseconds go |
+| [reads-and-the-pipeline](reads-and-the-pipeline.md) | A claim hop by hop, reads that cost no messages, and a pipeline of 8 ms |
 | [etcd](etcd.md) | A goal that was missed, and why |
 
 | Finding what is wrong | |

@@ -75,6 +75,7 @@ known to hold. More credit lets a connection hold more memory, and made receipts
 **About half is unexplained,** and so is most of the judge's extra processor time. These had no switch: the rules' loading and metering,
 their assertions, the fair queues, sequence numbers, the parties' scheduler, and the read for each purchase. Nor was it traced why p99 grew
 more than p50, or why the judge's time grew more in the full storm than in the short one.
+Much of the processor time [turned out to be the read](reads-and-the-pipeline.md).
 
 ## What was fixed
 

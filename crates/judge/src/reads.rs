@@ -1,25 +1,28 @@
 //! Linearizable reads, on any replica.
 //!
 //! A read waits until this replica has applied all that the leader had committed when the read
-//! began. Asking the leader costs a round of heartbeats, so reads that arrive together share one.
+//! began. Asking the leader can cost a round of heartbeats, so reads that arrive together share one.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::ReadPolicy;
+use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tollgate_protocol::{Query, Reply};
 use tollgate_wire::Unavailable;
 
 use crate::ReplicaId;
-use crate::peer::Peers;
-use crate::raft::{Leadership, Raft};
+use crate::peer::{Peers, ReadIndexes};
+use crate::raft::{self, Leadership, Raft};
 use crate::rejoin::Rejoin;
 use crate::state::Machine;
 
 /// A replica that takes longer is cut off or far behind, and another will do better.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How long a busy leader takes to propose an entry and have it acknowledged, on one site.
+const NEXT_ENTRY: Duration = Duration::from_millis(5);
 /// Queries share the rules' thread, and an entry waits behind no more than this many.
 const RUNNING_FOR_PARTIES: usize = 4;
 /// The same for strangers, who wait in a line of their own.
@@ -53,13 +56,20 @@ impl Reads {
     ) -> (Self, impl Future<Output = ()>) {
         let (asking, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<u64>>();
         let task = async move {
-            let mut readers = vec![];
+            let (mut readers, mut call) = (vec![], None);
             while asked.recv_many(&mut readers, usize::MAX).await > 0 {
-                let leader = leadership.borrow_and_update().leader;
+                let now = *leadership.borrow_and_update();
                 let asking = async {
-                    match leader? {
+                    match now.leader? {
                         leader if leader == id => lead_read(&raft).await.ok(),
-                        leader => peers.read_index(leader).await.ok(),
+                        leader => {
+                            let open = call.take().filter(|(opened_under, _)| *opened_under == now);
+                            let open =
+                                open.map_or_else(|| ReadIndexes::open(&peers, leader), |it| it.1);
+                            let (index, open) = open.ask().await?;
+                            call = Some((now, open));
+                            Some(index)
+                        }
                     }
                 };
                 let index = tokio::select! {
@@ -83,7 +93,17 @@ impl Reads {
 
 /// The index that a read must wait for, once a quorum has confirmed that this replica still leads.
 /// No lease is used, so a paused process or a jumping clock cannot make a read stale.
+///
+/// Acknowledgements of entries confirm it as well as those of heartbeats do, and cost nothing more.
+/// So while entries are under way, the next is given a moment to come.
 pub(crate) async fn lead_read(raft: &Raft) -> io::Result<u64> {
+    let by_entries =
+        LinearizerOption::new(Some(Duration::ZERO), false).with_wait_timeout(NEXT_ENTRY);
+    if raft::is_replicating(raft)
+        && let Ok(read) = raft.get_read_linearizer(by_entries).await
+    {
+        return Ok(read.read_log_id().index());
+    }
     let read = raft.get_read_linearizer(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
     Ok(read.read_log_id().index())
 }

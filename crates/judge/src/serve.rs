@@ -16,6 +16,7 @@ use crate::proto::response::Kind as Answer;
 use crate::proto::snapshot_part::End;
 use crate::proto::{Campaign, Forward, Forwarded, Nothing, Request, Response, SnapshotPart};
 use crate::raft::{self, Commands, SnapshotData, Types, Wire};
+use crate::reads;
 use crate::state::Command;
 
 /// About half a second of a storm: more than a save makes a healthy follower fall behind.
@@ -64,7 +65,7 @@ impl Replica {
             }
             Asked::Doubt(leader) => Answer::Candidacy(self.takeover.candidacy(leader).await?),
             Asked::Campaign(campaign) => self.vote(campaign).await?,
-            Asked::ReadIndex(_) => Answer::ReadIndex(crate::reads::lead_read(&self.raft).await?),
+            Asked::ReadIndex(_) => return Ok(self.lead_reads(only!(Asked::ReadIndex, all(first)))),
             Asked::RollCall(_) => Answer::Report(encode(&self.rejoin.report().await?).into()),
             Asked::Vouch(vouch) => {
                 let report = self.rejoin.vouch(&borsh::from_slice(&vouch)?).await?;
@@ -143,6 +144,15 @@ impl Replica {
     async fn commit(&self, commands: Commands) -> io::Result<Answer> {
         let written = self.raft.client_write(commands).await.map_err(io::Error::other)?;
         Ok(Answer::Committed(written.log_id.encode()))
+    }
+
+    fn lead_reads(&self, reads: impl Stream<Item = Nothing> + Send + 'static) -> Answers {
+        let raft = self.raft.clone();
+        let lead = move |Nothing {}| {
+            let raft = raft.clone();
+            async move { reads::lead_read(&raft).await.map(Answer::ReadIndex) }
+        };
+        reads.then(lead).boxed()
     }
 
     fn take_forwards(&self, forwards: impl Stream<Item = Forward> + Send + 'static) -> Answers {

@@ -20,8 +20,8 @@ pub const BATCH_WEIGHT: u64 = 4 << 10;
 const BEST_WEIGHT_PER_US: u64 = 200;
 /// How many entries are in flight beyond those that a round trip calls for.
 const SPARE_ENTRIES: u64 = 4;
-/// The longest that those may take the rules.
-const SPARE_TIME: Duration = Duration::from_millis(40);
+/// The longest that those may take the rules. In a storm every claim waits about this long.
+const SPARE_TIME: Duration = Duration::from_millis(8);
 const LONGEST_TRIP: Duration = Duration::from_millis(100);
 /// Three full batches of picks. With less, the cost of an entry would outweigh that of its contents.
 const LEAST_ROOM: u64 = 160 << 10;

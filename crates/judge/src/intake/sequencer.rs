@@ -24,11 +24,10 @@ use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
 use crate::state::{Command, Machine};
 use crate::ticker::Ticker;
 
-/// An entry that is not full follows the last no sooner than this. Each costs four round trips and
-/// five flushes, whatever it holds.
+/// An entry that is not full goes at once if none is in flight. Otherwise it follows the last no sooner
+/// than this, or twice this behind several. Each costs four round trips and five flushes, whatever it
+/// holds, and would only wait for the flushes before it.
 const SPACING: Duration = Duration::from_millis(2);
-/// With less than this in flight the judge has time to spare, and halves the spacing.
-const LIGHT_WEIGHT: u64 = ENTRY_WEIGHT / 16;
 /// How often the tick rule is consulted when nothing else happens.
 const POLL: Duration = Duration::from_millis(4);
 /// What a tick of no length takes the rules while they have chores. An entry carries as much of
@@ -46,9 +45,17 @@ struct Shared {
     signatures: FairQueue<Job>,
     guarantees: Guarantees,
     admitted: Notify,
-    /// When the proposer means to look again. Its timer can be over a millisecond late.
-    again_at: Mutex<Instant>,
+    alarm: Mutex<Alarm>,
     machine: Arc<Machine>,
+}
+
+/// When the proposer wants to be woken by a batch that is not the first to wait.
+#[derive(Clone, Copy)]
+struct Alarm {
+    /// Its own timer can be over a millisecond late.
+    at: Instant,
+    /// As much as fills an entry.
+    weight: u64,
 }
 
 pub struct Waiting {
@@ -65,7 +72,7 @@ impl Sequencer {
             signatures,
             guarantees: Guarantees::new(machine.genesis.settings),
             admitted: Notify::new(),
-            again_at: Instant::now().into(),
+            alarm: Alarm { at: Instant::now(), weight: 0 }.into(),
             machine,
         }))
     }
@@ -91,9 +98,10 @@ impl Sequencer {
         let _hold = hold.or_else(|| self.hold(flow, cost));
         let place = self.0.queue.push(flow, weight, Waiting { command, weight, fate, _hold });
         let queued = self.0.queue.cost();
+        let alarm = *self.0.alarm.lock();
         // Otherwise the proposer knows of the others and is waiting its turn, and waking it costs
         // more than a claim.
-        if queued <= weight || queued >= ENTRY_WEIGHT || Instant::now() >= *self.0.again_at.lock() {
+        if queued <= weight || queued >= alarm.weight || Instant::now() >= alarm.at {
             self.0.admitted.notify_one();
         }
         async {
@@ -132,7 +140,8 @@ impl Sequencer {
                 true => proposer.propose(term).await,
                 false => proposer.stand_down(),
             };
-            *proposer.shared.again_at.lock() = again_at;
+            *proposer.shared.alarm.lock() =
+                Alarm { at: again_at, weight: proposer.pipeline.entry_weight() };
             tokio::select! {
                 biased;
                 _ = leadership.changed() => {}
@@ -189,9 +198,9 @@ impl Proposer {
     /// Proposes all that may be proposed now, and says when to try again.
     async fn propose(&mut self, term: u64) -> Instant {
         while self.weight_in_flight() < self.pipeline.room() {
-            let is_light = self.weight_in_flight() < LIGHT_WEIGHT;
-            let spaced_at = self.proposed_at + if is_light { SPACING / 2 } else { SPACING };
-            if Instant::now() < spaced_at && self.shared.queue.cost() < ENTRY_WEIGHT {
+            let spaced_at = self.proposed_at + SPACING * self.flights.len().min(2) as u32;
+            if Instant::now() < spaced_at && self.shared.queue.cost() < self.pipeline.entry_weight()
+            {
                 return spaced_at;
             }
             if !self.propose_entry(term).await {

@@ -20,6 +20,8 @@ const CHECK_BYTES: usize = 512 << 10;
 const PIECE_BYTES: usize = 40 << 10;
 /// More than any check has been seen to take.
 const STACK_BYTES: usize = 256 << 10;
+/// Other threads may draw on a reserve too, so after this long it is filled however idle its own is.
+const KEEPS: Duration = Duration::from_millis(40);
 
 /// A thread's stock of touched pages.
 ///
@@ -29,12 +31,20 @@ const STACK_BYTES: usize = 256 << 10;
 #[derive(Clone, Copy)]
 pub struct Reserve {
     pieces: usize,
+    /// For how much of the thread's working time.
     lasts: Duration,
 }
 
+#[derive(Clone, Copy)]
+struct Stock {
+    reserve: Reserve,
+    /// When it runs out, if the thread works from now on.
+    used_up_at: Instant,
+    filled_at: Instant,
+}
+
 thread_local! {
-    /// And when it is next to be filled.
-    static OWN: Cell<Option<(Reserve, Instant)>> = const { Cell::new(None) };
+    static OWN: Cell<Option<Stock>> = const { Cell::new(None) };
 }
 
 impl Reserve {
@@ -51,15 +61,24 @@ impl Reserve {
 
     /// Fills the calling thread's reserve, if it has one and that is due.
     pub fn refill() {
-        if let Some((reserve, _)) = OWN.get().filter(|&(_, due)| due <= Instant::now()) {
-            reserve.fill();
+        let now = Instant::now();
+        let is_due =
+            |it: &Stock| now >= it.used_up_at.min(it.filled_at + KEEPS.max(it.reserve.lasts));
+        if let Some(stock) = OWN.get().filter(is_due) {
+            stock.reserve.fill();
         }
+    }
+
+    /// The calling thread has had no job for `span`, and so has used none of its reserve.
+    pub fn handle_rest(span: Duration) {
+        OWN.set(OWN.get().map(|it| Stock { used_up_at: it.used_up_at + span, ..it }));
     }
 
     fn fill(self) {
         let sizes = iter::once(CHECK_BYTES).chain(iter::repeat_n(PIECE_BYTES, self.pieces));
         drop(black_box(sizes.map(touched).collect::<Vec<_>>()));
-        OWN.set(Some((self, Instant::now() + self.lasts)));
+        let filled_at = Instant::now();
+        OWN.set(Some(Stock { reserve: self, used_up_at: filled_at + self.lasts, filled_at }));
     }
 }
 

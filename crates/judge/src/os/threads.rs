@@ -2,7 +2,7 @@
 
 use std::io;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 use rustix::time::{ClockId, clock_gettime};
@@ -67,15 +67,18 @@ fn work(cpu: &Queues, jobs: &Receiver<Job>, stopped: &Receiver<()>, reserve: Opt
     if let Some(reserve) = reserve {
         reserve.keep();
     }
+    let mut idle_since = Instant::now();
     loop {
         let job = select_biased! {
             recv(stopped) -> _ => return,
             recv(jobs) -> job => job,
         };
         let Ok(job) = job else { return };
+        Reserve::handle_rest(idle_since.elapsed());
         // Before any job, since a check may be given the rest of a run of pages that it begins.
         Reserve::refill();
         job();
+        idle_since = Instant::now();
         control::run(cpu, || jobs.is_empty());
     }
 }

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use tollgate_protocol::{Root, Signed, encode};
@@ -85,13 +86,6 @@ impl Peers {
         }
     }
 
-    pub(crate) async fn read_index(&self, leader: ReplicaId) -> io::Result<u64> {
-        match self.ask(leader, request::Kind::ReadIndex(Nothing {})).await? {
-            response::Kind::ReadIndex(index) => Ok(index),
-            _ => Err(unexpected()),
-        }
-    }
-
     pub(crate) async fn ask(
         &self,
         peer: ReplicaId,
@@ -120,6 +114,28 @@ impl Peers {
         let requests = requests.map(|kind| Request { kind: Some(kind) }).boxed();
         let responses = self.0.exchange(peer, link, requests);
         responses.map(|response| response?.kind.ok_or_else(unexpected)).boxed()
+    }
+}
+
+/// One call to a leader, for all the reads of its term. A call for each would cost more than they do.
+pub(crate) struct ReadIndexes {
+    requests: mpsc::UnboundedSender<request::Kind>,
+    responses: BoxStream<'static, io::Result<response::Kind>>,
+}
+
+impl ReadIndexes {
+    pub fn open(peers: &Peers, leader: ReplicaId) -> Self {
+        let (requests, outgoing) = mpsc::unbounded();
+        Self { requests, responses: peers.exchange(leader, Link::Control, outgoing) }
+    }
+
+    /// The call comes back only with its answer, so a late one is never taken for the next read's.
+    pub async fn ask(mut self) -> Option<(u64, Self)> {
+        self.requests.unbounded_send(request::Kind::ReadIndex(Nothing {})).ok()?;
+        match tokio::time::timeout(PATIENCE, self.responses.next()).await.ok()??.ok()? {
+            response::Kind::ReadIndex(index) => Some((index, self)),
+            _ => None,
+        }
     }
 }
 

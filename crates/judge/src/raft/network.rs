@@ -22,6 +22,7 @@ use super::applier::SnapshotData;
 use super::compaction::Transfers;
 use super::convert::Wire;
 use super::patience::Patience;
+use super::piggyback::piggyback;
 use super::types::Types;
 use crate::halt::Halt;
 use crate::host::{Cpu, Link};
@@ -98,7 +99,7 @@ impl NetStreamAppend<Types> for Connection {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
-        let requests = appends.map(|append| request::Kind::Append(append.encode()));
+        let requests = piggyback(appends).map(|append| request::Kind::Append(append.encode()));
         let responses = self.via.peers.exchange(self.peer, self.appends, requests);
         let appended = responses.map(|response| match response? {
             response::Kind::Appended(appended) => Wire::decode(appended),
