@@ -107,8 +107,8 @@ After the last fixes, and with declared speed and refunds (`b3ad081`), all 25 pa
 
 - The guarantee is the limit. Thirty backlogged owners are owed 60,000 acts a log-second, and the shared core does 25,000 to 40,000.
   [Two hundred stakes](attacks-repeated.md) nearly stop the clock of a replica with two cores.
-- **About one in a thousand of the simulator's `overload` runs still fails**, and no limit was changed for them. All three known ones have sixteen flooders on one core that is 200 times too slow.
+- **About one in a thousand of the simulator's `overload` runs failed**, and no limit was changed for them. All three known ones have sixteen flooders on one core that is 200 times too slow.
   At seed 860 a flooder's own batch waits too long, probably behind further connections of the same stake. Seed 569 failed the same check at `8fef86b`, and passes since the
-  scenarios changed. At seed 110291 log time freezes for over 9 s. None was traced.
+  scenarios changed. At seed 110291 log time freezes for over 9 s. They have [since been traced and fixed](guarantees-that-fill-a-core.md).
 - The guaranteed rate is tied to the longest tick. A longer tick, for distant sites, would lower it and lengthen deadlines.
 - `tollgate check` does not hold a history against the guaranteed rate. Only the judge's and the client's tests do.

@@ -27,7 +27,6 @@ struct State {
     taken: u64,
 }
 
-#[derive(Default)]
 struct Account {
     /// When each of its holds was taken, oldest first.
     holds: BTreeMap<u64, Instant>,
@@ -72,7 +71,9 @@ impl Guarantees {
         let mut state = self.0.lock();
         let number = state.taken;
         state.taken += 1;
-        state.accounts.entry(flow).or_default().holds.insert(number, Instant::now());
+        // Nothing is owed for the time in which a flow had nothing waiting.
+        let idle = Account { holds: BTreeMap::new(), paid_until: state.now };
+        state.accounts.entry(flow).or_insert(idle).holds.insert(number, Instant::now());
         Hold { guarantees: self.clone(), flow, number, paid_ms }
     }
 
@@ -134,6 +135,15 @@ mod tests {
             let served = served(step_ms, cost);
             assert!(served.abs_diff(guaranteed) <= 4, "{served} of {cost} by {step_ms} ms");
         }
+    }
+
+    #[test]
+    fn a_flow_that_was_idle_holds_a_tick_for_one_batch_and_not_two() {
+        let guarantees = Guarantees::new(Settings::default());
+        guarantees.arrears(LogTime(1000));
+        let [first, _second] = [(); 2].map(|()| guarantees.hold(FLOW, Batch::GUARANTEED_COST));
+        drop(first);
+        assert_eq!(guarantees.arrears(LogTime(1000)), []);
     }
 
     #[test]

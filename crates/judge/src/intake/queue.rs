@@ -5,12 +5,12 @@
 //! item is served, and the lowest tag goes first. So a small item of a quiet owner is served almost
 //! at once, however much the others have waiting. Items that log time is waiting for are
 //! [expedited](FairQueue::expedite) past the other moves and challenges, or each tick would wait for
-//! a whole round.
+//! a whole round. Those could take all the service, so the rest have a [way past](FairQueue::rescue) them.
 //!
 //! The queue refuses nothing. [Credit](super::credit) bounds what each session has in it, and an
 //! item leaves as soon as nobody waits for its result.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ struct State<T> {
     classes: [Class<T>; WEIGHTS.len()],
     /// The weighted service of the class that was served last.
     served: u64,
+    /// These go first, in this order. Each is a class and a key in it.
+    rescued: VecDeque<(usize, Key)>,
     pushed: u64,
     cost: u64,
 }
@@ -124,6 +126,27 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Puts the moves and challenges that have waited longest ahead of everything, if that is over
+    /// `overdue`. It takes them until they come to `cost`, and replaces the last call's choice.
+    pub fn rescue(&self, overdue: Duration, mut cost: u64) {
+        let state = &mut *self.0.lock();
+        let Some(cutoff) = Instant::now().checked_sub(overdue) else { return };
+        let mut late = vec![];
+        for (at, class) in state.classes.iter().enumerate() {
+            let items =
+                class.items.iter().filter(|(_, it)| it.flow.is_timed() && it.queued_at < cutoff);
+            late.extend(items.map(|(&key, item)| (key, at, item.cost)));
+        }
+        late.sort_unstable_by_key(|(key, ..)| key.number);
+        let is_within = |&(.., taken): &(_, _, u64)| {
+            let left = cost;
+            cost = left.saturating_sub(taken);
+            left > 0
+        };
+        state.rescued =
+            late.into_iter().take_while(is_within).map(|(key, at, _)| (at, key)).collect();
+    }
+
     /// The item whose turn it is.
     pub fn pop(&self) -> Option<T> {
         self.pop_for(false)
@@ -133,6 +156,11 @@ impl<T> FairQueue<T> {
     /// yet to be served, and whenever the clock `is_late`.
     pub fn pop_for(&self, is_late: bool) -> Option<T> {
         let state = &mut *self.0.lock();
+        while let Some((class, key)) = state.rescued.pop_front() {
+            if let Some(value) = state.remove(class, key) {
+                return Some(value);
+            }
+        }
         let is_urgent = is_late || state.classes.iter().any(|class| !class.expedited.is_empty());
         let head = |(at, (class, weight)): (usize, (&mut Class<T>, u64))| {
             let &key = class.expedited.first().or(class.items.keys().next())?;
@@ -204,7 +232,16 @@ impl<T> Default for FairQueue<T> {
             tag: 0,
             served: 0,
         };
-        Self(Arc::new(State { classes: WEIGHTS.map(class), served: 0, pushed: 0, cost: 0 }.into()))
+        Self(Arc::new(
+            State {
+                classes: WEIGHTS.map(class),
+                served: 0,
+                rescued: [].into(),
+                pushed: 0,
+                cost: 0,
+            }
+            .into(),
+        ))
     }
 }
 
@@ -255,6 +292,18 @@ mod tests {
         let _places = [fill(&queue, light, LONE, 100), fill(&queue, heavy, FULL, 3)];
         queue.expedite(heavy);
         assert_eq!(serve(&queue, 4), [heavy, light, light, light]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_bounded_part_of_what_is_overdue_goes_ahead_of_what_is_expedited() {
+        let (overdue, owed) = (party(0, Lane::Moves), party(1, Lane::Moves));
+        let queue = FairQueue::default();
+        let _old = [fill(&queue, Flow::Stranger(0), FULL, 1), fill(&queue, overdue, FULL, 5)];
+        tokio::time::advance(Duration::from_secs(3)).await;
+        let _new = fill(&queue, owed, LONE, 1);
+        queue.expedite(owed);
+        queue.rescue(Duration::from_secs(2), 2 * FULL);
+        assert_eq!(serve(&queue, 3), [overdue, overdue, owed]);
     }
 
     #[test]

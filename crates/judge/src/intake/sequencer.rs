@@ -10,7 +10,7 @@ use openraft::type_config::alias::CommittedLeaderIdOf;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{LogTime, encode};
+use tollgate_protocol::{Batch, LogTime, encode};
 use tollgate_rules::Entry;
 
 use super::checked::{Applied, Checked, Fate};
@@ -35,6 +35,11 @@ const POLL: Duration = Duration::from_millis(4);
 const CHORE_WEIGHT: u64 = ENTRY_WEIGHT / 8;
 /// The longest that batches wait for a late tick. The clock may be standing still for other reasons.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// Log time may crawl, and a party that has been served ahead of its guarantee waits for log time. So
+/// after each tick, some of what has waited this long in real time goes first.
+const OVERDUE: Duration = Duration::from_secs(2);
+/// How much: what one more bonded party would be owed, which bounds the cost to the clock.
+const RESCUED_COST: u64 = Batch::GUARANTEED_COST;
 
 #[derive(Clone)]
 pub struct Sequencer(Arc<Shared>);
@@ -264,6 +269,10 @@ impl Proposer {
             if has_chores { self.pipeline.entry_weight().div_ceil(CHORE_WEIGHT) } else { 0 };
         for step_ms in step_ms.into_iter().chain((0..chore_ticks).map(|_| 0)) {
             commands.extend(encode(&Command::Rules(Entry::Tick { step_ms })));
+        }
+        if step_ms.is_some() {
+            self.shared.signatures.rescue(OVERDUE, RESCUED_COST);
+            self.shared.queue.rescue(OVERDUE, RESCUED_COST);
         }
         if commands.is_empty() {
             return false;
