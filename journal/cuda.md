@@ -36,9 +36,12 @@ A 16-bit number is a signed high byte and an unsigned low one. Sums wrap, so pro
 
 ## What the emulator shows
 
-It runs a block's threads as fibres. The tests hold single nodes from hostile memory, and whole runs in any batches, against the reference. They take 15 s of one core.
+It runs a block's threads as fibres. The tests hold single nodes from hostile memory, and whole runs in any batches, against the reference. They take about 20 s of one core.
 Of 16 bugs planted by hand they first caught 13. Two that passed were missing barriers, since the fibres ran in step. Now each warp runs as far ahead as it can, and copies and
 products finish as late as they may, and both are caught. The last was off by one in a square root of 32 bits, which changes about one result in 100,000, and only at perfect squares.
+
+By hand, with an H200's count of multiprocessors, `tollgate run` gave the processor's tokens and root for smollm2 and for the whole of `7b-shape`, on short prompts. The two
+workloads for a GPU, cut down to a few short answers of `tiny`, kept every promise with the shipped roles as processes.
 
 It does not run `kernels/hardware`: some 200 lines of inline PTX. Those assemble for both architectures, and Hopper's layouts were read against CUTLASS's. It cannot show a race between
 two kernels either, nor any speed. So a party tests the real device against the reference before it stakes, and holds each size of projection against the others.
