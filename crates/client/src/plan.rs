@@ -233,6 +233,8 @@ impl Plan {
         {
             self.slots[self.order[place] as usize].dialled_at = Some(now);
             search.place = place + 1;
+            // A judge that has kept it out for long may be facing thousands like it.
+            search.pause = search.pause.max(self.rest.min((now - search.began) / 2));
             search.step_at = now + self.around(search.pause);
             self.is_due(search.step_at, now);
         }

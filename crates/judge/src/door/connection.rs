@@ -8,7 +8,8 @@ use std::time::Duration;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::rustls::{HandshakeKind, ProtocolVersion, ServerConnection};
 use tollgate_listener::{Connection, Owner, charge_tables, in_one_task};
 use tollgate_protocol::{PartyKey, Query, Reply};
@@ -21,7 +22,10 @@ use super::{Door, calls};
 use crate::reads::Asker;
 use crate::state::Machine;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Half of what a client waits for a dial, so that a handshake which is begun is still wanted.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// A connection as the lobby hands it over.
 pub(super) struct Arrival {
@@ -39,6 +43,9 @@ impl Door {
             Owner::Party(party) => self.seat(party, &stream, &unseated).await?,
             _ => None,
         };
+        if !share.owner.is_stranger() {
+            self.wait_in_line(&stream, place.since).await?;
+        }
         let admit = async { Some(self.room.admit(stream.try_into().ok()?, share.owner)) };
         let mut connection = self.scheduler.run(|| share.owner, admit).await?;
         drop(place);
@@ -88,6 +95,19 @@ impl Door {
         let reply = self.replica.reads.ask_rules(Query::Account(party), Asker::Party).await;
         let Ok(Reply::Account(Some(account))) = reply else { return false };
         account.owed_moves > 0 || account.obligations.iter().any(|on| on.games > 0)
+    }
+
+    /// Starts only a few parties' handshakes in each round of the runtime, so those under way finish
+    /// first. Thousands that took turns would all finish too late, and their callers would call again.
+    /// Strangers need no line, since they have one turn between them.
+    async fn wait_in_line(&self, stream: &std::net::TcpStream, since: Instant) -> Option<()> {
+        let Ok(_turn) = timeout_at(since + LONGEST_WAIT, self.handshakes.acquire()).await else {
+            self.replica.machine.meters.parties_refused.add(1);
+            return None;
+        };
+        yield_now().await;
+        let has_hung_up = matches!(stream.peek(&mut [0]), Ok(0));
+        (!has_hung_up).then_some(())
     }
 
     async fn converse(

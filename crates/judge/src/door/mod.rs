@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tollgate_listener::{Room, Scheduler};
 use tollgate_wire::{Directory, Encodings, ReplicaSecrets};
@@ -47,6 +48,7 @@ const STRANGERS_PART: usize = 8;
 /// Parties have seats for this many eighths of the connections that would fit if they made no calls.
 /// That is 2,047, which leaves a third of the room for those that are busy and for strangers.
 const SEATS_EIGHTHS: usize = 3;
+const HANDSHAKES_A_ROUND: usize = 8;
 const REPORT_PAUSE: Duration = Duration::from_millis(200);
 
 /// What all of the port's connections share.
@@ -59,6 +61,8 @@ pub(crate) struct Door {
     shares: Shares,
     seats: Seats,
     scheduler: Scheduler,
+    /// Turns to begin a party's handshake.
+    handshakes: Semaphore,
     tickets: Tickets,
     /// Where connections are served.
     runtime: Handle,
@@ -81,6 +85,7 @@ impl Door {
             shares: Shares::new(room.capacity()),
             seats: Seats::new(room.capacity() * SEATS_EIGHTHS / 8),
             scheduler: Scheduler::default(),
+            handshakes: Semaphore::new(HANDSHAKES_A_ROUND),
             room,
             tickets: Tickets::new(replica),
             runtime: Handle::current(),

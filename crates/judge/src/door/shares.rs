@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 use tollgate_listener::{ByOwner, OfOwner, Owner};
 
 /// How many of a party's connections may wait for their handshake to begin.
@@ -36,6 +37,7 @@ pub(super) struct Places {
 /// A place in line for a handshake.
 pub(super) struct Place {
     pub share: Arc<Share>,
+    pub since: Instant,
     _own: OwnedSemaphorePermit,
     _of_side: Option<OwnedSemaphorePermit>,
     _counted: Arc<()>,
@@ -79,7 +81,7 @@ impl Shares {
         let is_party_s_first = is_party && share.handshakes.available_permits() == PARTY_HANDSHAKES;
         let _of_side = if is_party_s_first { None } else { Some(take_of_side()?) };
         let _own = share.handshakes.clone().try_acquire_owned().ok()?;
-        Some(Place { share, _own, _of_side, _counted: self.places.clone() })
+        Some(Place { share, since: Instant::now(), _own, _of_side, _counted: self.places.clone() })
     }
 }
 

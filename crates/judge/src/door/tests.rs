@@ -458,3 +458,19 @@ async fn a_dial_whose_first_attempts_go_unanswered_gets_in_with_a_later_one() {
         .await
         .unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_whose_handshake_cannot_begin_in_time_is_hung_up_on_while_those_inside_are_served()
+{
+    let (bench, parties) = (Bench::new().await, [new_identity(), new_identity()]);
+    bench.bond(&parties).await;
+    let mut inside = bench.listen(&parties[0], 0).await;
+    let turns = bench.doors[0].handshakes.acquire_many(HANDSHAKES_A_ROUND as u32).await;
+    let mut outside = bench.begin_handshake(Some(&parties[1]), 0).await;
+    let began = std::time::Instant::now();
+    assert_eq!(outside.read(&mut [0]).await.unwrap(), 0);
+    assert!(began.elapsed() < connection::HANDSHAKE_TIMEOUT);
+    inside.next().await.unwrap();
+    drop(turns);
+    let _pulses = bench.listen(&parties[1], 0).await;
+}
