@@ -1,5 +1,6 @@
 //! What a node tells those who monitor it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, RwLock};
 
@@ -15,6 +16,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::{Metric, Registry};
 
+type Counter = Arc<dyn Fn() -> u64 + Send + Sync>;
 type Readiness = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
 
 /// A node's readiness and metrics. It can be served before the node has started, and filled in as
@@ -25,12 +27,20 @@ pub struct Probes(Arc<RwLock<Parts>>);
 struct Parts {
     readiness: Readiness,
     registry: Registry,
+    counters: BTreeMap<String, Counter>,
 }
 
 impl Default for Probes {
     fn default() -> Self {
         let readiness = Box::new(|| Err("starting".to_owned()));
-        Self(Arc::new(Parts { readiness, registry: Registry::with_prefix("tollgate") }.into()))
+        Self(Arc::new(
+            Parts {
+                readiness,
+                registry: Registry::with_prefix("tollgate"),
+                counters: BTreeMap::new(),
+            }
+            .into(),
+        ))
     }
 }
 
@@ -57,7 +67,9 @@ impl Probes {
 
     /// Publishes a running total that is read at each scrape, as `tollgate_NAME_total`.
     pub fn counter(&self, name: &str, help: &str, read: impl Fn() -> u64 + Send + Sync + 'static) {
-        self.register(name, help, Reading::Counter(Box::new(read)));
+        let read: Counter = Arc::new(read);
+        self.0.write().expect("no holder panics").counters.insert(name.to_owned(), read.clone());
+        self.register(name, help, Reading::Counter(read));
     }
 
     /// Publishes a running total of time that is read at each scrape, as `tollgate_NAME_total`.
@@ -65,17 +77,9 @@ impl Probes {
         self.register(name, help, Reading::Seconds(Box::new(read)));
     }
 
-    /// The value of the counter that was published as `name`.
+    /// The value of the counter that was published as `name`. Unlike a scrape, it reads no other.
     pub fn total(&self, name: &str) -> Option<u64> {
-        let start = format!("tollgate_{name}_total ");
-        self.encode().lines().find_map(|line| line.strip_prefix(&start)?.parse().ok())
-    }
-
-    fn encode(&self) -> String {
-        let mut text = String::new();
-        let registry = &self.0.read().expect("no holder panics").registry;
-        prometheus_text::encode(&mut text, registry).expect("writing to memory cannot fail");
-        text
+        self.0.read().expect("no holder panics").counters.get(name).map(|read| read())
     }
 
     /// `/livez`, `/readyz` and `/metrics`.
@@ -96,12 +100,15 @@ async fn readyz(State(probes): State<Probes>) -> impl IntoResponse {
 }
 
 async fn metrics(State(probes): State<Probes>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], probes.encode())
+    let mut body = String::new();
+    let registry = &probes.0.read().expect("no holder panics").registry;
+    prometheus_text::encode(&mut body, registry).expect("writing to memory cannot fail");
+    ([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body)
 }
 
 enum Reading {
     Gauge(Box<dyn Fn() -> f64 + Send + Sync>),
-    Counter(Box<dyn Fn() -> u64 + Send + Sync>),
+    Counter(Counter),
     Seconds(Box<dyn Fn() -> f64 + Send + Sync>),
 }
 
