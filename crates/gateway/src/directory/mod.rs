@@ -10,7 +10,7 @@ mod tests;
 mod upkeep;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -194,19 +194,20 @@ impl State {
     }
 
     fn candidates(&self, named: Option<&[PartyKey]>) -> impl Iterator<Item = &Entry> {
-        self.listed().filter(move |entry| match named {
-            Some(keys) => keys.contains(&entry.listing.server),
-            None => !entry.has_been_overturned,
-        })
+        let keys = BTreeSet::from_iter(named.into_iter().flatten().copied());
+        let chosen = keys.into_iter().filter_map(|key| self.entries.get(&key));
+        let others = named.is_none().then(|| self.listed().filter(|it| !it.has_been_overturned));
+        chosen.filter(|entry| entry.is_listed).chain(others.into_iter().flatten())
     }
 
     /// Anyone can take any name, so a name that two servers share chooses neither, and what reads as
     /// a key is never taken for a name.
     fn find(&self, name: &str) -> Result<PartyKey, NoRoute> {
-        let key = name.parse::<PartyKey>().ok();
-        let is_it =
-            |entry: &&Entry| key.map_or(entry.name == name, |it| it == entry.listing.server);
-        let mut found = self.listed().filter(is_it);
+        if let Ok(key) = name.parse() {
+            let is_listed = self.entries.get(&key).is_some_and(|entry| entry.is_listed);
+            return is_listed.then_some(key).ok_or_else(|| NoRoute::Unknown(name.to_owned()));
+        }
+        let mut found = self.listed().filter(|entry| entry.name == name);
         match (found.next(), found.next()) {
             (Some(entry), None) => Ok(entry.listing.server),
             (None, _) => Err(NoRoute::Unknown(name.to_owned())),

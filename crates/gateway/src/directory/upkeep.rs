@@ -12,6 +12,8 @@ use super::Directory;
 use crate::buyer::Buyer;
 
 const REFRESH: Duration = Duration::from_secs(2);
+/// A large market is read less often, so that a gateway costs the judge the same in any.
+const REFRESH_PER_OFFER: Duration = Duration::from_millis(4);
 const BETWEEN_PROBES: Duration = Duration::from_millis(100);
 const PROBES_AT_ONCE: usize = 256;
 
@@ -35,9 +37,11 @@ impl Directory {
 }
 
 async fn follow_offers(client: Client, directory: impl Fn() -> Option<Directory>) {
+    let mut pause = REFRESH;
     loop {
-        sleep(REFRESH).await;
+        sleep(pause).await;
         let offers = client.offers().await;
+        pause = REFRESH.max(REFRESH_PER_OFFER * offers.len() as u32);
         let Some(directory) = directory() else { return };
         directory.update(offers);
     }
