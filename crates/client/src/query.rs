@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, Duty, Manifest, Overview, Page, PartyKey, Query,
-    Reply, Scope, Story, Transcript,
+    AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Duty, Manifest, Overview, Page,
+    PartyKey, PurchaseView, Query, Reply, Scope, Story, Transcript,
 };
 
 use crate::routes::Prefer;
@@ -77,6 +77,11 @@ impl Client {
     /// An answer with the first page of its games, if such a claim was acknowledged.
     pub async fn answer(&self, answer: AnswerRef) -> Option<AnswerView> {
         ask!(self, Query::Answer { answer, games_from: 0 } => Answer)
+    }
+
+    /// Whether `user` can pay, and whether the purchase that `id` is for has been used up.
+    pub async fn purchase(&self, user: PartyKey, id: AnswerId) -> PurchaseView {
+        ask!(self, Query::Purchase { user, id } => Purchase)
     }
 
     /// An answer with all its games. Later pages may be of a later moment than the rest.

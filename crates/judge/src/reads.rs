@@ -23,10 +23,13 @@ use crate::state::Machine;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long a busy leader takes to propose an entry and have it acknowledged, on one site.
 const NEXT_ENTRY: Duration = Duration::from_millis(5);
-/// Queries share the rules' thread, and an entry waits behind no more than this many.
-const RUNNING_FOR_PARTIES: usize = 4;
+/// Queries share the rules' thread, and an entry waits behind no more than this weight of them.
+/// Places are taken up once in each round of the parties' thread, so small queries need many.
+const RUNNING_FOR_PARTIES: usize = 4 * Query::PAGE_WEIGHT as usize;
 /// The same for strangers, who wait in a line of their own.
-const RUNNING_FOR_STRANGERS: usize = 2;
+const RUNNING_FOR_STRANGERS: usize = 2 * Query::PAGE_WEIGHT as usize;
+
+const LONGEST_REST: Duration = Duration::from_millis(6);
 
 /// Which line a query waits in. How long the lines get is bounded by the ports.
 #[derive(Clone, Copy)]
@@ -77,11 +80,15 @@ impl Reads {
                     index = asking => index,
                     _ = leadership.changed() => None,
                 };
+                let rest = rest_after(readers.len());
                 for reader in readers.drain(..) {
                     // One that is dropped learns that there is no leader to be had.
                     if let Some(index) = index {
                         let _ = reader.send(index);
                     }
+                }
+                if !rest.is_zero() {
+                    tokio::time::sleep(rest).await;
                 }
             }
         };
@@ -89,6 +96,12 @@ impl Reads {
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
         (Self { id, rejoin, machine, asking, parties, strangers }, task)
     }
+}
+
+/// A round costs the same packets however many reads share it. So a crowd waits a little, to need
+/// fewer rounds. One party that asks one thing at a time never waits.
+fn rest_after(readers: usize) -> Duration {
+    LONGEST_REST.min(Duration::from_millis(2 * (readers as u64 - 1)))
 }
 
 /// The index that a read must wait for, once a quorum has confirmed that this replica still leads.
@@ -132,7 +145,8 @@ impl Reads {
             Asker::Party => &self.parties,
             Asker::Stranger => &self.strangers,
         };
-        let place = line.clone().acquire_owned().await.expect("it is never closed");
+        let place =
+            line.clone().acquire_many_owned(query.weight()).await.expect("it is never closed");
         self.machine.query(query, place).await.map_err(|_| self.unavailable("has stopped"))
     }
 

@@ -38,7 +38,7 @@ pub use order::{Order, Tariff};
 pub use outcome::{By, Done, Fund, Outcome, Refusal, Status, Verdict};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Duty, Funds, GameView, Obligation, Overview, Page,
-    Query, RecentSales, Record, Reply, Scope, Story, StoryRound, Turn,
+    PurchaseView, Query, RecentSales, Record, Reply, Scope, Story, StoryRound, Turn,
 };
 pub use sale::{CROWDING, Decline, Delivery};
 pub use settings::{Genesis, Settings, Terms};

@@ -31,6 +31,13 @@ pub enum Query {
         /// 0, or the last page's `next`.
         games_from: u64,
     },
+    /// All that a server needs to know before it runs an order.
+    Purchase {
+        /// Who is to pay.
+        user: PartyKey,
+        /// The id that the answer would have.
+        id: AnswerId,
+    },
     /// One game, round by round.
     Story {
         /// The answer.
@@ -58,9 +65,38 @@ pub enum Reply {
     Account(Option<AccountView>),
     Offers(Page<AccountView>),
     Answer(Option<AnswerView>),
+    Purchase(PurchaseView),
     Story(Option<Story>),
     Transcripts(Page<Transcript>),
     Duties(Page<Duty>),
+}
+
+impl Query {
+    /// What a query that may fill a page weighs.
+    pub const PAGE_WEIGHT: u32 = 32;
+
+    /// How much it can cost to answer, where one lookup with a small reply is 1.
+    pub fn weight(&self) -> u32 {
+        match self {
+            Self::Overview | Self::Purchase { .. } => 1,
+            Self::Models
+            | Self::Account(_)
+            | Self::Offers { .. }
+            | Self::Answer { .. }
+            | Self::Story { .. }
+            | Self::Transcripts(_)
+            | Self::Duties { .. } => Self::PAGE_WEIGHT,
+        }
+    }
+}
+
+/// Whether a purchase could be claimed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PurchaseView {
+    /// The user's, if it has an account.
+    pub balance: Option<Credits>,
+    /// The answer that has used the purchase up, if one has. It may have another id.
+    pub spent_on: Option<AnswerId>,
 }
 
 /// A way to name an answer.
@@ -70,8 +106,6 @@ pub enum AnswerRef {
     Id(AnswerId),
     /// The name that moves use.
     No(AnswerNo),
-    /// Whichever answer has used up the purchase that this id is for. It may have another id.
-    Purchase(AnswerId),
 }
 
 /// A set of answers.

@@ -4,8 +4,8 @@ use std::iter;
 
 use itertools::Itertools;
 use tollgate_protocol::{
-    AccountView, AnswerNo, AnswerRef, AnswerView, Duty, GameView, Overview, Page, PartyKey, Query,
-    Reply, Scope, Side, Status, Story, StoryRound, Transcript, Turn, Verdict,
+    AccountView, AnswerNo, AnswerRef, AnswerView, Duty, GameView, Overview, Page, PartyKey,
+    PurchaseView, Query, Reply, Scope, Side, Status, Story, StoryRound, Transcript, Turn, Verdict,
 };
 
 use crate::dispute::{Dispute, Game, Standing};
@@ -36,6 +36,10 @@ impl<S: Store> Rules<S> {
             Query::Answer { answer, games_from } => {
                 Reply::Answer(self.answer(*answer, *games_from))
             }
+            Query::Purchase { user, id } => Reply::Purchase(PurchaseView {
+                balance: ledger.find(*user).map(|no| ledger[no].funds().balance),
+                spent_on: self.read(&(), || self.court.purchased(*id)).flatten().map(|it| it.id),
+            }),
             Query::Story { answer, challenger } => Reply::Story(self.story(*answer, *challenger)),
             Query::Transcripts(scope) => Reply::Transcripts(self.transcripts(scope)),
             Query::Duties { party, scope } => Reply::Duties(self.duties(*party, scope)),
@@ -86,7 +90,6 @@ impl<S: Store> Rules<S> {
                 self.read(&(), || court.purchased(id))?.filter(|answer| answer.id == id)?
             }
             AnswerRef::No(no) => self.read(&(), || court.answer(no))?,
-            AnswerRef::Purchase(id) => self.read(&(), || court.purchased(id))??,
         };
         let disputed = self.shelf.read(&self.store, answer.no, |dispute| {
             let from = account_from(games_from);

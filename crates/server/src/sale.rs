@@ -9,8 +9,8 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
-    AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Excerpt, Fund,
-    Lengths, Order, Receipt, Refusal, Side, Signed, Token, Transcript,
+    AnswerId, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Excerpt, Fund, Lengths,
+    Order, PurchaseView, Receipt, Refusal, Side, Signed, Token, Transcript,
 };
 use tollgate_rules::Quote;
 
@@ -69,11 +69,11 @@ impl Sale {
         let tokens = u64::from(longest.prompt + longest.output);
         let risk = Risk { user: self.order.signer, price: order.tariff.price(longest), tokens };
         self.check_time(longest)?;
-        self.reserve_price(risk).await?;
+        let purchase = self.reserve_price(risk).await?;
         let _ = funded.send(());
 
         let mut cost = Cost::default();
-        let result = self.serve_on_trust(longest, &mut cost).await;
+        let result = self.serve_on_trust(longest, purchase, &mut cost).await;
         self.shared.exposures.lock().release(risk, cost.price, cost.unpaid_tokens, Instant::now());
         result
     }
@@ -82,14 +82,18 @@ impl Sale {
     async fn serve_on_trust(
         &self,
         longest: Lengths,
+        purchase: Option<PurchaseView>,
         cost: &mut Cost,
     ) -> Result<Signed<Receipt>, Decline> {
         // Defence comes first: a forfeit costs a hundred times what a sale earns.
         timeout(ADVOCATE_PATIENCE, self.shared.config.advocate.idle()).await.map_err(|_| BUSY)?;
-        let purchase = self.shared.config.client.answer(AnswerRef::Purchase(self.id));
-        if let Some(earlier) = ask(&self.shared.customer_queries, purchase).await? {
+        let purchase = match purchase {
+            Some(purchase) => purchase,
+            None => self.read_purchase(&self.shared.customer_queries).await?,
+        };
+        if let Some(by) = purchase.spent_on {
             cost.unpaid_tokens = SPENT_NONCE_TOKENS;
-            return Err(Refusal::Superseded { by: earlier.receipt.id }.into());
+            return Err(Refusal::Superseded { by }.into());
         }
         let load = |lengths| self.shared.config.manifest.worst_move(Side::Server, lengths);
         let reservation = timeout(JUDGE_PATIENCE, self.provider().capacity.reserve(load(longest)));
@@ -116,17 +120,23 @@ impl Sale {
     }
 
     /// Sets aside the most that the claim can take from the user, asking the judge only if in doubt.
-    async fn reserve_price(&self, risk: Risk) -> Result<(), Decline> {
-        let Shared { exposures, stranger_queries, config, .. } = &*self.shared;
+    /// Returns the judge's reply, if it has asked.
+    async fn reserve_price(&self, risk: Risk) -> Result<Option<PurchaseView>, Decline> {
+        let Shared { exposures, stranger_queries, .. } = &*self.shared;
         let reading = exposures.lock().poll_reading(risk, Instant::now());
+        let mut purchase = None;
         if let Some(asked) = reading {
             // Not even a free answer can be claimed from a key that has no account.
             let unknown = Decline::Unfunded { needed: risk.price, available: Credits::ZERO };
-            let account = ask(stranger_queries, config.client.account(risk.user)).await?;
-            let balance = account.ok_or(unknown)?.funds.balance;
+            let view = purchase.insert(self.read_purchase(stranger_queries).await?);
+            let balance = view.balance.ok_or(unknown)?;
             exposures.lock().handle_reading(risk.user, asked, balance, Instant::now());
         }
-        exposures.lock().reserve(risk, Instant::now())
+        exposures.lock().reserve(risk, Instant::now()).map(|()| purchase)
+    }
+
+    async fn read_purchase(&self, places: &Semaphore) -> Result<PurchaseView, Decline> {
+        ask(places, self.shared.config.client.purchase(self.order.signer, self.id)).await
     }
 
     /// The same for the provider's stake.

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::time::sleep;
 use tollgate_client::{Client, Party};
-use tollgate_protocol::{AnswerRef, Topics};
+use tollgate_protocol::Topics;
 use tollgate_wire::REPLICAS;
 
 use crate::booth::{OUTPUT, PROMPT, identity};
@@ -127,8 +127,7 @@ impl Crowd {
         let server = &self.servers[nonce as usize % self.servers.len()];
         let (client, claim) = (server.client(), self.market.booth.claim(server.key(), nonce));
         let ordered = Instant::now();
-        client.account(claim.order.signer).await;
-        client.answer(AnswerRef::Purchase(claim.order.id(client.cluster()))).await;
+        client.purchase(claim.order.signer, claim.order.id(client.cluster())).await;
         server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
         ordered.elapsed()
     }

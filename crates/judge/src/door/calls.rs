@@ -135,12 +135,13 @@ impl Judge for Reception {
 async fn ask(caller: Arc<Caller>, query: Query) -> Result<Reply, Unavailable> {
     caller.replica().reads.become_current().await?;
     let share = caller.share();
-    let _in_line = share.queries.acquire().await;
+    let _in_line = share.queries.acquire_many(query.weight()).await;
+    let reply_bytes = REPLY_BYTES * query.weight() as usize / Query::PAGE_WEIGHT as usize;
     let asker = if share.owner.is_stranger() { Asker::Stranger } else { Asker::Party };
     // In a task of its own, since the line for the rules must not wait for this owner's turn.
     let (asking, reply) = async move {
         let reply = caller.replica().reads.ask_rules(query, asker).await;
-        (reply, caller.tab.charge(REPLY_BYTES))
+        (reply, caller.tab.charge(reply_bytes))
     }
     .remote_handle();
     tokio::spawn(asking);

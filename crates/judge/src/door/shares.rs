@@ -8,6 +8,7 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tollgate_listener::{ByOwner, OfOwner, Owner};
+use tollgate_protocol::Query;
 
 /// How many of a party's connections may wait for their handshake to begin.
 const PARTY_HANDSHAKES: usize = 8;
@@ -15,8 +16,9 @@ const PARTY_HANDSHAKES: usize = 8;
 const ADDRESS_HANDSHAKES: usize = 64;
 /// All parties, and all strangers, may have one waiting for every so many that the room holds.
 const CONNECTIONS_PER_HANDSHAKE: usize = 12;
-/// How many of an owner's queries may be in line for the rules, or have a reply that it has yet to take.
-const QUERIES: usize = 4;
+/// The weight of an owner's queries that may be in line for the rules, or have a reply that it has
+/// yet to take.
+const QUERIES: usize = 4 * Query::PAGE_WEIGHT as usize;
 
 pub(super) struct Shares {
     by_owner: ByOwner<Places>,

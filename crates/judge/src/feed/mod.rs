@@ -35,6 +35,9 @@ const READS_PER_MS: usize = 4;
 /// But none waits longer than this, since anyone can add to their number.
 const LONGEST_SPACING: Duration = Duration::from_millis(25);
 
+/// Those who follow no games have no deadline that hangs on the feed, and wait so many times as long.
+const UNTIMED_SPACINGS: u32 = 4;
+
 #[derive(Clone)]
 pub(crate) struct Feed {
     ring: Arc<RwLock<Ring>>,
@@ -167,7 +170,10 @@ impl Subscriber {
         let _ = timeout_at(self.heartbeat_at, self.news.changed()).await;
         if self.topics.only_server().is_none() {
             let spacing_ms = self.feed.news.receiver_count() / READS_PER_MS;
-            let due = caught_up_at + LONGEST_SPACING.min(Duration::from_millis(spacing_ms as u64));
+            let spacing = LONGEST_SPACING.min(Duration::from_millis(spacing_ms as u64));
+            let is_timed =
+                self.topics.games || self.topics.dissections || !self.topics.servers.is_empty();
+            let due = caught_up_at + if is_timed { spacing } else { UNTIMED_SPACINGS * spacing };
             if due > Instant::now() {
                 sleep_until(due).await;
             }

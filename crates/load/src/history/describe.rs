@@ -169,7 +169,7 @@ pub fn read(
     reply: Result<Reply, Unavailable>,
 ) -> Value {
     let asked = match answer {
-        AnswerRef::Id(id) | AnswerRef::Purchase(id) => json!({ "id": id }),
+        AnswerRef::Id(id) => json!({ "id": id }),
         AnswerRef::No(answer) => json!({ "answer": answer }),
     };
     let got = match reply {

@@ -109,5 +109,7 @@ fn a_purchase_is_found_by_the_id_of_any_of_its_orders() {
     other.0[31] ^= 1;
     let find = |answer| ask!(room, Answer { answer, games_from: 0 }).map(|it| it.receipt.answer);
     assert_eq!(find(AnswerRef::Id(other)), None);
-    assert_eq!(find(AnswerRef::Purchase(other)), Some(answer));
+    let (user, id) = (room.answer(answer).user, room.answer(answer).receipt.id);
+    let view = ask!(room, Purchase { user, id: other });
+    assert_eq!((view.spent_on, view.balance.is_some()), (Some(id), true));
 }

@@ -210,11 +210,15 @@ impl History {
             (Query::Answer { answer, .. }, Reply::Answer(None)) => {
                 let was_known = match *answer {
                     AnswerRef::No(no) => no.0 < asked.claimed,
-                    AnswerRef::Id(id) | AnswerRef::Purchase(id) => {
+                    AnswerRef::Id(id) => {
                         self.numbers.get(&id).is_some_and(|no| no.0 < asked.claimed)
                     }
                 };
                 require!(self.story, Durability, !was_known, "{replica} has lost {answer:?}");
+            }
+            (Query::Purchase { id, .. }, Reply::Purchase(view)) if view.spent_on.is_none() => {
+                let was_known = self.numbers.get(id).is_some_and(|no| no.0 < asked.claimed);
+                require!(self.story, Durability, !was_known, "{replica} has lost purchase {id}");
             }
             (Query::Duties { party, .. }, Reply::Duties(duties)) => {
                 duties.items.iter().for_each(|duty| self.check_duty(asked.moment, *party, duty));

@@ -2,8 +2,8 @@
 
 use tollgate_protocol::{
     AccountView, AnswerRef, AnswerView, Counts, Duty, FloorSpeed, Funds, GameView, Lengths,
-    Manifest, Obligation, Offer, Overview, Page, Query, Receipt, RecentSales, Record, Reply, Scope,
-    Settings, Story, StoryRound, Tariff, Terms, Transcript, Turn, Verdict,
+    Manifest, Obligation, Offer, Overview, Page, PurchaseView, Query, Receipt, RecentSales, Record,
+    Reply, Scope, Settings, Story, StoryRound, Tariff, Terms, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -48,6 +48,7 @@ messages! {
     Receipt => Receipt {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at
     }
+    PurchaseView => PurchaseView { balance, spent_on }
     Lengths => Lengths { prompt, output }
     GameView => GameView { challenger, rounds, interval, verdict, fees }
     Verdict => Verdict { winner, by }
@@ -72,6 +73,9 @@ impl Convert<proto::Query> for Query {
             &Self::Answer { answer, games_from } => {
                 Kind::Answer(proto::AnswerQuery { answer: answer.to_proto(), games_from })
             }
+            Self::Purchase { user, id } => {
+                Kind::Purchase(proto::PurchaseQuery { user: user.to_proto(), id: id.to_proto() })
+            }
             Self::Story { answer, challenger } => Kind::Story(proto::StoryQuery {
                 answer: answer.0,
                 challenger: challenger.to_proto(),
@@ -95,6 +99,9 @@ impl Convert<proto::Query> for Query {
             Kind::Answer(proto::AnswerQuery { answer, games_from }) => {
                 Self::Answer { answer: get(answer)?, games_from }
             }
+            Kind::Purchase(proto::PurchaseQuery { user, id }) => {
+                Self::Purchase { user: get(user)?, id: get(id)? }
+            }
             Kind::Story(proto::StoryQuery { answer, challenger }) => {
                 Self::Story { answer: get(answer)?, challenger: get(challenger)? }
             }
@@ -115,6 +122,7 @@ impl Convert<proto::Reply> for Reply {
             Self::Account(view) => Kind::Account(proto::AccountReply { account: view.to_proto() }),
             Self::Offers(page) => Kind::Offers(page.to_proto()),
             Self::Answer(view) => Kind::Answer(proto::AnswerReply { answer: view.to_proto() }),
+            Self::Purchase(view) => Kind::Purchase(view.to_proto()),
             Self::Story(story) => Kind::Story(proto::StoryReply { story: story.to_proto() }),
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
             Self::Duties(page) => Kind::Duties(page.to_proto()),
@@ -130,6 +138,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Account(reply) => Self::Account(get(reply.account)?),
             Kind::Offers(page) => Self::Offers(get(page)?),
             Kind::Answer(reply) => Self::Answer(get(reply.answer)?),
+            Kind::Purchase(view) => Self::Purchase(get(view)?),
             Kind::Story(reply) => Self::Story(get(reply.story)?),
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
             Kind::Duties(page) => Self::Duties(get(page)?),
@@ -142,7 +151,6 @@ impl Convert<Option<answer_query::Answer>> for AnswerRef {
         Some(match self {
             Self::Id(id) => answer_query::Answer::Id(id.to_proto()),
             Self::No(no) => answer_query::Answer::No(no.0),
-            Self::Purchase(id) => answer_query::Answer::Purchase(id.to_proto()),
         })
     }
 
@@ -150,7 +158,6 @@ impl Convert<Option<answer_query::Answer>> for AnswerRef {
         match answer.ok_or(UNKNOWN_CASE)? {
             answer_query::Answer::Id(id) => get(id).map(Self::Id),
             answer_query::Answer::No(no) => get(no).map(Self::No),
-            answer_query::Answer::Purchase(id) => get(id).map(Self::Purchase),
         }
     }
 }
