@@ -34,7 +34,7 @@ fn agree(recipe: Recipe, position: usize, seed: u64, is_second: bool) {
         let node = NodeIndex(shape.first_node(position).0 + place as u32);
         reference::apply(model.weights(), &mut memory, node);
 
-        let slot = Slot { run: 0, position, token: token };
+        let slot = Slot { run: 0, position, token };
         gpu.apply(op, slot, &mut *cache, &mut scratch).unwrap();
         assert!(scratch == memory.scratch, "scratch after {}", shape.node(node));
     }
