@@ -28,6 +28,7 @@ and [rejoining](rejoining.md).
 | [log-time](log-time.md) | A clock that stalls and floods cannot cheat |
 | [ticks-between-sites](ticks-between-sites.md) | Keeping log time at real time when a commit takes longer than a tick |
 | [bonds](bonds.md) | What is locked, burned and rewarded |
+| [reference-schedule](reference-schedule.md) | Giving a staller the time for its moves once, and why they are not priced warm |
 | [least-stake](least-stake.md) | Why winning cannot unbond a watcher |
 | [refunds](refunds.md) | A challenger buys the purchase, and one finder takes the reward |
 | [prices](prices.md) | Fees and tariffs that follow from a model's cost |

@@ -21,6 +21,24 @@ Delay cannot be abolished, because a staller looks like an honest server under s
 A party's *load* is one worst move for each pending answer and open game. The judge refuses a claim that would take it past the speed times the operator's *horizon*.
 A speed can be lowered only with nothing open. So `owed / speed` is at most the horizon while each answer has one move owed.
 
+A server's deadline may come sooner still, by its [reference schedule](reference-schedule.md).
+
+## A challenge past the cap
+
+The cap refuses no challenge. At first, one past the challenger's own cap locked a larger bond: the price of the time that its moves would be given.
+In a simulated run (seed 101279 of `deadlines`, at `65b0883`) decoys took both watchers past their caps. A challenge then locked 8,740 credits in place of 6,220, neither could afford that,
+and a wrong answer became final. So a larger bond is a refusal for load by another name.
+
+| Option | Verdict |
+|---|---|
+| Always lock the price of the time | Load no longer matters, but every poor watcher is worse off |
+| Lock as much of it as the challenger can afford | An attacker keeps nothing spare, and decoys still drain a watcher faster |
+| Give no time for what is not paid for | An honest watcher forfeits |
+| **Lock no more, and take the unspent reserve too if the game is lost** | Chosen |
+
+The judge cannot tell a poor watcher from a poor attacker, so either both get the time cheaply or both are refused. A slow false challenger now pays at most 9.7 prices
+for a game on a 7B answer, where the full price of its time is up to 42 more. It can delay a right answer's payment by that, and can change no verdict.
+
 ## Why an honest party is never late
 
 Say that the party has *m* threads, each at least as fast as the floor, and that together they have its declared speed *v*. It starts moves in the order in which the judge counted them.
@@ -89,16 +107,15 @@ At `b3ad081`, in a release build, each run on a quiet virtual machine of 8 cores
 | `storm-silent.json` | 59.0, 59.0, 59.6 s | 65 | **1.24, 1.31, 1.79 s** |
 | `storm-stalling.json` | 194.4, 194.4, 194.7 s | 220 | 0.78, 0.86, **1.12 s** |
 
-`siege.json`, `siege-capped.json` and `two-faced.json` had no forfeit. Nor had 10,000 `deadlines` runs (seeds 100,000 on), of which about half are at exactly the declared speed. **Four of them broke other checks**, which were left as they are:
+`siege.json`, `siege-capped.json` and `two-faced.json` had no forfeit. Nor had 10,000 `deadlines` runs (seeds 100,000 on), of which about half are at exactly the declared speed. **Four of them broke other checks**:
 
-- At seed 101279 a wrong answer became final. Both watchers had the least stake, and decoys had taken them past their caps. A challenge then locked 8,740 credits in place of 6,220,
-  and neither could afford that. So the price of going past the cap helps decoys to shut out a poor watcher. It needs another rule.
-- At seeds 100905, 105389 and 108367 a watcher that only won ended 1 or 2 credits poorer, as in four of 2,000 `overload` runs (by up to 8). The likely cause is the [cap on repaid fees](refunds.md#the-finder), of which the check knows nothing.
+- At seed 101279 a wrong answer became final, which changed [the rule for a challenge past the cap](#a-challenge-past-the-cap).
+- At seeds 100905, 105389 and 108367 a watcher that only won ended 1 or 2 credits poorer, as in four of 2,000 `overload` runs (by up to 8). The cause is the [cap on repaid fees](refunds.md#the-finder),
+  of which the check knew nothing. It excused any loss once fees passed the whole reward, and none below that. It now works out what the cap leaves unpaid, to the credit.
 
 ## What is left
 
-- **The horizon is still in every round.** A server that has just dissected an answer has its trace, so a prompt pick could be priced warm. But a server cannot keep 8,000 traces at 7B, and the rule above promises
-  no forfeit with nothing cached. This was not built.
+- **The horizon is still in every round.** Warm pricing takes it out, and [makes honest servers forfeit](reference-schedule.md#warm-pricing).
 - Accomplices who scatter add moves that the cap does not count. They pay a fee for each.
 - A watcher measures itself only when it starts. `load` does not take a `backlog` under a horizon.
 - One key that plays on two models, or one process that plays for two keys, must have the sum of their speeds. Nothing checks that.
