@@ -212,6 +212,11 @@ impl Trace for EditedReplay {
         self.replay.prove_next(node, &prover)
     }
 
+    fn is_narrowed(&self) -> bool {
+        let is_in_attention = self.replay.has_earlier_rows();
+        !self.roots.is_empty() && !is_in_attention || self.replay.is_narrowed()
+    }
+
     fn shed(&mut self) {
         self.replay.shed();
     }

@@ -14,6 +14,8 @@ use tollgate_protocol::{AnswerNo, Transcript};
 pub(crate) enum Need {
     /// A game might start.
     Possible,
+    /// A game is under way, and will seldom miss what its trace can shed.
+    Slight,
     /// A game is under way.
     Likely,
 }
@@ -66,7 +68,11 @@ impl Cache {
         {
             if let Item { transcript, mut trace, rank: (need, Form::Whole, put), .. } = item {
                 trace.shed();
-                self.insert(transcript, trace, (need, Form::Shed, put));
+                self.insert(
+                    transcript,
+                    trace,
+                    (if need == Need::Slight { Need::Likely } else { need }, Form::Shed, put),
+                );
             }
         }
     }
@@ -77,11 +83,22 @@ impl Cache {
 
     /// Shed traces may not fill the cache, or a server that had run for long would have no whole one
     /// of its latest answers, which are the likeliest to be challenged.
+    ///
+    /// While they are few, none is dropped as long as any trace can be shed. That would free next to
+    /// nothing, and cost a whole replay.
     fn least_needed(&self) -> Option<AnswerNo> {
-        let is_crowded = self.bytes[Form::Shed as usize] > self.budget_bytes / 4 * 3;
-        let from = (Need::Possible, if is_crowded { Form::Shed } else { Form::Whole }, 0);
-        let ranked = self.by_rank.range(from..(Need::Likely, Form::Whole, 0));
-        ranked.chain(&self.by_rank).next().map(|(_, &answer)| answer)
+        let shed_bytes = self.bytes[Form::Shed as usize];
+        let oldest =
+            |(need, form)| self.by_rank.range((need, form, 0)..=(need, form, u64::MAX)).next();
+        let first_choice = if shed_bytes > self.budget_bytes / 4 * 3 {
+            oldest((Need::Possible, Form::Shed))
+        } else {
+            let is_spared = shed_bytes <= self.budget_bytes / 16;
+            let needs = [Need::Possible, Need::Slight, Need::Likely];
+            let whole = needs.into_iter().take(if is_spared { 3 } else { 2 });
+            whole.map(|need| (need, Form::Whole)).find_map(oldest)
+        };
+        first_choice.or(self.by_rank.first_key_value()).map(|(_, &answer)| answer)
     }
 
     fn insert(&mut self, transcript: Arc<Transcript>, trace: Box<dyn Trace>, rank: Rank) {

@@ -46,6 +46,11 @@ pub trait Trace: Send {
     /// The proof of what `step` of `node` does.
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8>;
 
+    /// Whether its game has come so far that the rest will seldom miss what it can [shed](Self::shed).
+    fn is_narrowed(&self) -> bool {
+        false
+    }
+
     /// Gives up what memory it can, for the price of re-executing more.
     fn shed(&mut self);
 
@@ -84,6 +89,10 @@ impl Trace for Replay {
 
     fn refutes_claim(&self) -> bool {
         self.run().has_left_expectation()
+    }
+
+    fn is_narrowed(&self) -> bool {
+        Replay::is_narrowed(self)
     }
 
     fn shed(&mut self) {

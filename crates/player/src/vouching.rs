@@ -49,6 +49,10 @@ impl Trace for UntilWrong {
         self.0.prove(node, step)
     }
 
+    fn is_narrowed(&self) -> bool {
+        self.0.is_narrowed()
+    }
+
     fn shed(&mut self) {
         self.0.shed();
     }

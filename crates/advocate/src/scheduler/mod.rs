@@ -291,7 +291,8 @@ impl Scheduler {
             && (!is_unfinished || self.cache.transcript(answer).is_none())
         {
             self.cache.take(answer);
-            self.cache.put(job.transcript, trace, Need::Likely);
+            let need = if trace.is_narrowed() { Need::Slight } else { Need::Likely };
+            self.cache.put(job.transcript, trace, need);
         }
         self.relist(answer);
     }

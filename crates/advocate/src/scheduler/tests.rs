@@ -10,7 +10,10 @@ const MOVE_MS: u64 = 10;
 const PICKED_AT: Interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(9) };
 
 /// The scheduler never looks inside a trace.
-struct Ballast(usize);
+struct Ballast {
+    bytes: usize,
+    is_narrowed: bool,
+}
 
 impl Trace for Ballast {
     fn advance(&mut self, _: Interval) -> bool {
@@ -26,16 +29,20 @@ impl Trace for Ballast {
     }
 
     fn shed(&mut self) {
-        self.0 = TRACE_BYTES / 8;
+        self.bytes = TRACE_BYTES / 8;
     }
 
     fn heap_bytes(&self) -> usize {
-        self.0
+        self.bytes
+    }
+
+    fn is_narrowed(&self) -> bool {
+        self.is_narrowed
     }
 }
 
 fn ballast() -> Box<dyn Trace> {
-    Box::new(Ballast(TRACE_BYTES))
+    Box::new(Ballast { bytes: TRACE_BYTES, is_narrowed: false })
 }
 
 fn scheduler(workers: usize, cache_bytes: usize) -> Scheduler {
@@ -308,6 +315,19 @@ fn older_traces_are_shed_before_any_is_dropped_but_leave_room_for_the_newest() {
     assert_eq!([0, 39].map(|answer| cached(&mut scheduler, answer)), [1, 8]);
     (40..999).for_each(|answer| scheduler.keep(transcript(answer), ballast()));
     assert_eq!([900, 960, 998].map(|answer| cached(&mut scheduler, answer)), [0, 1, 8]);
+}
+
+#[test]
+fn a_game_that_has_narrowed_sheds_first_and_no_small_trace_is_dropped_for_a_whole_one() {
+    let mut scheduler = scheduler(1, 10 * TRACE_BYTES + TRACE_BYTES / 2);
+    scheduler.keep(transcript(99), ballast());
+    for answer in 0..11 {
+        owe(&mut scheduler, answer, 10);
+        let job = scheduler.take().unwrap();
+        let trace = Box::new(Ballast { bytes: TRACE_BYTES, is_narrowed: answer == 5 });
+        scheduler.finish(Job { trace: Some(trace), ..job });
+    }
+    assert_eq!([99, 0, 5].map(|answer| cached(&mut scheduler, answer)), [1, 8, 1]);
 }
 
 #[test]

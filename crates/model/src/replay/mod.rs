@@ -104,6 +104,17 @@ impl Replay {
         self.record.shed();
     }
 
+    /// Whether it has looked inside a position, and is not stepping through a node that reads the cache.
+    /// Only such a node of that position would have it make its cache again.
+    pub fn is_narrowed(&self) -> bool {
+        self.focus.is_some() && !self.has_earlier_rows()
+    }
+
+    /// Whether the node that was last stepped through reads the earlier rows.
+    pub fn has_earlier_rows(&self) -> bool {
+        self.earlier.bytes() > 0
+    }
+
     /// The tokens that the run produces.
     pub fn output(&mut self) -> &[Token] {
         self.record.reach(usize::MAX);
