@@ -18,6 +18,9 @@ and [rejoining](rejoining.md).
 | [memory-layout](memory-layout.md) | The address space, and the leaf that keeps a proof under 4 KiB |
 | [node-size](node-size.md) | A node for each operator, or for each layer |
 | [traces](traces.md) | Any root or proof from one replay |
+| [backends](backends.md) | The graph as data, and a device that may fail at any call |
+| [replays-on-all-cores](replays-on-all-cores.md) | Lending idle cores without breaking a deadline, and what a shed trace keeps |
+| [prefixes](prefixes.md) | Not reading a chat again at every turn |
 
 | The game | |
 |---|---|

@@ -1,5 +1,7 @@
 # Traces: any root, from the order and the output
 
+[Later](replays-on-all-cores.md), replays came to borrow idle cores, to run only as far as they are asked about, and to keep more when they shed. Lies [became a wrapper](backends.md#lies-are-a-wrapper).
+
 ## The problem
 
 A player must be able to state the root at any node and any step, and prove any step, without having
@@ -144,6 +146,5 @@ a first step whose result is wrong.
 ## Known weaknesses
 
 - The memory for traces in hand is a share of the machine's, whatever else runs there, and no flag sets it. Fewer `--threads` hold fewer.
-- A replay runs on its caller's thread. Many answers use many cores; one long answer uses one.
 - The prover assumes that no routine writes to an earlier position's cache. It panics otherwise.
   The judge assumes nothing of the kind. Only a model's own program is ever proved.

@@ -119,12 +119,13 @@ impl EditedReplay {
         let position = self.position_of(node);
         let tree = self.replay.cache_tree(position).clone();
         let mut timeline = Timeline::new(&image, &tree, position);
+        let mut ram = Ram::default();
         let mut entry = Prover { machine: Machine::entering(node), ram: Ram::default() };
         self.walk(patch, NodeIndex(u32::MAX), |replay, at| {
-            let ram = ram(replay, at);
+            at.write(replay.model(), replay.run(), &mut ram);
             timeline.record(&ram);
             if at.next == node {
-                entry.ram = ram;
+                entry.ram = ram.clone();
             }
         });
         self.roots = timeline.roots();
