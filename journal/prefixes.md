@@ -22,6 +22,8 @@ All reasoned.
 
 The store is a sorted map, so the longest match is one of a prompt's two neighbours. A chat's new turn replaces the turn before, and otherwise the least recently used gives way. A match of under 32 tokens is not used.
 
+A model as small as `tiny` keeps none unless it is asked to. It would hold gigabytes to save a millisecond, and each of its games would start with a copy.
+
 Only finished runs go in, so two prompts that are read at the same time share nothing. That also bounds [what a buyer can learn](../docs/security.md#not-covered) from timing.
 
 ## Results

@@ -14,6 +14,9 @@ use tollgate_protocol::{Act, AnswerNo, By, Manifest, PartyKey, Refusal, Side, St
 /// Where the system does not say.
 const ASSUMED_MEMORY_BYTES: usize = 8 << 30;
 
+/// A model with fewer weights reads a typical prompt in milliseconds, so by default it keeps no prefixes.
+const SMALL_MODEL_BYTES: usize = 4 << 20;
+
 /// The machine's, or the container's if that has less.
 static MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
     let Ok(mut system) = System::new() else { return ASSUMED_MEMORY_BYTES };
@@ -121,7 +124,9 @@ pub fn equip(
 ) -> Engine {
     let bytes = |mib: u32| (mib as usize) << 20;
     let cache_bytes = cache_mib.map_or(memory_bytes(&engine) / 16, bytes);
-    engine.with_shared_cores(cores.get()).with_prefixes(prefix_mib.map_or(cache_bytes / 2, bytes))
+    let is_small = engine.model().weights().bytes().len() < SMALL_MODEL_BYTES;
+    let prefix_bytes = prefix_mib.map_or(if is_small { 0 } else { cache_bytes / 2 }, bytes);
+    engine.with_shared_cores(cores.get()).with_prefixes(prefix_bytes)
 }
 
 fn memory_bytes(engine: &Engine) -> usize {

@@ -64,7 +64,7 @@ pub struct Hardware {
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<u32>,
     /// Memory for the starts of recent runs, which later prompts need not run again; 0 keeps none
-    /// [default: half of --cache-mib]
+    /// [default: half of --cache-mib, or 0 for a model as small as tiny]
     #[arg(long, value_name = "MIB")]
     prefix_mib: Option<u32>,
 }
