@@ -41,6 +41,7 @@ FIGURES = {
     "clearing_s": "clearing_s.p99",
     "receipt_ms": "receipt_ms.p99",
     "storm_ms": "storm_receipt_ms.p99",
+    "purchase_ms": "purchase_ms.p99",
     "refused": "answers.refused",
     "outage_s": "longest_outage_s",
     "cpu_s": "judge.cpu_s",

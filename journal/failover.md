@@ -32,5 +32,18 @@ Everything else is still Raft's to time out, in 0.6 to 0.8 s: a leader that can 
 
 ## Measured
 
-`tollgate load workloads/failover.json` kills or pauses the leader six times. On a shared machine with a load of 70 on 32 cores, the longest outage was 0.30 s over six kills
-and 0.28 s over six pauses, and each election took one term. With a load of 150 it was 0.69 s.
+`tollgate load workloads/failover.json` kills the leader three times and pauses it three times. Each row is one run, and its outage is the longest of the six.
+
+| Machine | Outage, s | Terms for six faults |
+|---|--:|--:|
+| 32 cores, little other work | 0.27 | 6 |
+| The same, once clients kept a single connection | 0.27 | 6 |
+| The same as the first, with `--round-trip 80ms` | 0.95 | 6 |
+| Shared, at a load of 70: six kills; six pauses | 0.30; 0.28 | 6; 6 |
+| Shared, at a load of 150, twice | 0.69, 0.81 | 6, 6 |
+| The same with `--round-trip 80ms` | 1.69 | 7 |
+
+At 80 ms the outage was 1.5 to 1.8 s before, on separate machines. A receipt alone takes three round trips there.
+
+On the quiet machine there was no needless election: not in `calm.json` at 80 ms, nor in four floods with all five replicas on one core. At a load of 150, `calm.json` at 80 ms had one.
+It was not traced to either timer.

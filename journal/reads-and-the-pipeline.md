@@ -45,9 +45,21 @@ most of the processor time that [was unexplained](cost-of-closing-the-holes.md).
 
 The short pipeline is a trade: it costs verdicts about 4%, since the rules now and then run dry.
 
+## What is left
+
+**Both goals are missed.** The market's is 10 ms. On the finished code its receipts had a p99 of 12.8, 13.5 and 16.1 ms (the last *busy*), and its purchases 55, 64 and 68.
+A flush alone takes 4.5 to 5 ms at p99, since five logs and their checkpoints share a virtual disk. Another 3 ms are spent before the judge has read the claim and after it has answered.
+
+The storm's is 20 ms. Receipts had 28.5 and 28.9 ms with the scheduling described below, and 39 and 40 ms without; purchases had 45 to 53. In the last two, one flush in a hundred took over 25 ms, which was not traced.
+Otherwise a claim's longest wait is for the rules to apply the entries ahead of it: 17 ms at p99, where the pipeline means 8. Weights are estimates, and the rules' thread shares two cores with three others.
+
+The Raft library is not what stands in the way. A commit takes 0.6 ms longer than a flush, at p50 and at p99.
+
 ## Not kept, and wrong guesses
 
 - **The control loop yielding its core every 80 us.** I expected it to be delaying the threads that a job had just woken. Receipts were 16.0 ms with it and 13.4 without.
 - **Writing the log into files that already exist.** Five processes each flushed 5 KB every 3 ms, on a busy machine. Appending took 0.68 to 0.83 ms at p50, overwriting 0.49 to 0.52, and direct
   I/O 0.43 to 0.46. At p99 all three took 3.2 to 4.7. `raft-log` cannot do it, and a log of our own would not have cut the tail.
+  Beside a running market on the quiet machine, p99 was 5.6 to 6.6 ms appending, 5.0 to 6.7 overwriting, and 4.5 to 4.9 direct.
+- **Time slices of 100 us** for the threads of Raft, the parties and the flushes, so that they preempt the others on waking. Receipts in the market had 12.5, 12.8 and 19.6 ms (*busy*), which is no clear gain.
 - The intake's own code was suspected: two scans of the guarantees for each entry, and two locks for each hold. Neither is among a profile's first 45 symbols, down to 0.25%.

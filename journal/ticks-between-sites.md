@@ -35,4 +35,5 @@ The model of the ticker now also runs with replicas 50 ms apart. Every earlier p
 6,021,896 states with four waits. The default tests use three. A ticker that overestimates the distance breaks the new property.
 
 On a paused clock with 80 ms between replicas and flushes of 5 ms, log time keeps within 1% of real time, which is a test.
-`tollgate load workloads/calm.json --round-trip 80ms` measures it with real processes.
+`tollgate load workloads/calm.json --round-trip 80ms` measures it with real processes. In one run on a quiet machine, log time
+ran at 1.00 of real time. On one with a load of 150 on 32 cores it ran at 0.59: a commit that takes over 20 to 40 ms more than the network does still loses time.
