@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use tokio::task::AbortHandle;
 use tokio::time::sleep;
 use tollgate_client::{Client, Party};
 use tollgate_protocol::Topics;
@@ -22,13 +23,14 @@ const SERVERS_PER_WATCHER: u32 = 20;
 const PURCHASES_PER_S: u32 = 2300;
 const SECOND: Duration = Duration::from_secs(1);
 
-pub struct Crowd {
+struct Crowd {
     market: Arc<Market>,
     servers: Vec<Party>,
     watchers: Vec<Party>,
 }
 
 pub async fn run(replicas: &mut Replicas, market: &Arc<Market>, servers: u32) {
+    measure(replicas, "alone", sleep(10 * SECOND)).await;
     let crowd = Crowd::gather(replicas, market, servers).await;
     // Until the lines that the opening took have been closed.
     sleep(25 * SECOND).await;
@@ -84,19 +86,20 @@ pub fn allow_all_files() {
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
 }
 
-/// Reads `topics` for ever.
-pub fn follow(client: &Client, topics: Topics) {
+/// Reads `topics` until it is aborted.
+pub fn follow(client: &Client, topics: Topics) -> AbortHandle {
     let mut feed = client.feed(topics);
-    tokio::spawn(async move {
+    let reading = async move {
         loop {
             feed.next().await;
         }
-    });
+    };
+    tokio::spawn(reading).abort_handle()
 }
 
 impl Crowd {
     /// Each party follows the feeds that its role does.
-    pub async fn gather(replicas: &Replicas, market: &Arc<Market>, servers: u32) -> Arc<Self> {
+    async fn gather(replicas: &Replicas, market: &Arc<Market>, servers: u32) -> Arc<Self> {
         allow_all_files();
         let join = async |number| {
             let client = Client::connect_as(&replicas.founding.cluster, &identity(number));
@@ -116,7 +119,7 @@ impl Crowd {
     }
 
     /// Sells on a schedule until `work` ends. The times include the reads before each claim.
-    pub async fn sell_during<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> (T, Times) {
+    async fn sell_during<T>(self: &Arc<Self>, work: impl Future<Output = T>) -> (T, Times) {
         let crowd = self.clone();
         beside(PURCHASES_PER_S, move || crowd.clone().sell(), work).await
     }

@@ -10,6 +10,8 @@
 //! cargo bench -p tollgate-judge -- games [GAMES]    whole games alone, 40,000 open at a time
 //! cargo bench -p tollgate-judge -- failover [TIMES] the leader is killed, or paused, under claims
 //! cargo bench -p tollgate-judge -- crowd [SERVERS]  a client for each: idle, selling, and in faults
+//! cargo bench -p tollgate-judge -- excess [PARTIES] more clients than there are seats, and then fewer
+//! cargo bench -p tollgate-judge -- hogs [PARTIES]   log time and receipts while they ask without pause
 //! cargo bench -p tollgate-judge -- refusals [PARTIES] how far moves that are refused slow log time
 //! ```
 //!
@@ -23,6 +25,7 @@ mod backlog;
 mod booth;
 mod crowd;
 mod etcd;
+mod excess;
 mod goods;
 mod moves;
 mod pending;
@@ -77,6 +80,8 @@ fn main() {
             "storm" => storm::run(&replicas, &market, size(8000)).await,
             "refusals" => refusals::run(&replicas, &market, size(200) as usize).await,
             "crowd" => crowd::run(&mut replicas, &market, size(4000) as u32).await,
+            "excess" => excess::too_many(&replicas, &market, size(20_000) as u32).await,
+            "hogs" => excess::hogs(&replicas, &market, size(200) as u32).await,
             "moves" => moves::run(replicas, &market, size(8000)).await,
             "games" => moves::whole_games(&replicas, &market, size(40_000)).await,
             "failover" => failover(&mut replicas, &market, size(5)).await,

@@ -5,7 +5,7 @@
 //! ring has moved on without it.
 //!
 //! Most subscribers are servers, and each is woken only by its own events. The others are woken by
-//! everything, so the more there are of them, the more entries each reads at a time.
+//! every game or by everything, so the more there are of them, the more entries each reads at a time.
 
 mod ring;
 #[cfg(test)]
@@ -30,7 +30,7 @@ const BULLETIN_FRAMES: usize = 256;
 /// A resting server has the time from its pulses. Its heartbeats only keep its cursor fresh enough
 /// for another replica to go on from.
 const RESTS_PER_SERVER_HEARTBEAT: u32 = 10;
-/// Subscribers that everything wakes read this many times a millisecond between them.
+/// Subscribers other than single servers read this many times a millisecond between them.
 const READS_PER_MS: usize = 4;
 /// But none waits longer than this, since anyone can add to their number.
 const LONGEST_SPACING: Duration = Duration::from_millis(25);
@@ -43,12 +43,14 @@ pub(crate) struct Feed {
     ring: Arc<RwLock<Ring>>,
     /// Changes with each frame. Entries with no events wake nobody.
     news: watch::Sender<()>,
+    /// Changes with those that are about games. A busy market has few.
+    game_news: watch::Sender<()>,
 }
 
 impl Feed {
     /// A feed that knows nothing up to `index`.
     pub fn new(index: u64, now: LogTime) -> Self {
-        let feed = Self { ring: Arc::default(), news: watch::Sender::new(()) };
+        let feed = Self { ring: Arc::default(), news: <_>::default(), game_news: <_>::default() };
         feed.restart(index, now);
         feed
     }
@@ -56,6 +58,7 @@ impl Feed {
     /// The state has jumped to `index`.
     pub fn restart(&self, index: u64, now: LogTime) {
         self.ring.write().restart(index, now);
+        self.game_news.send_replace(());
         self.news.send_replace(());
     }
 
@@ -64,9 +67,12 @@ impl Feed {
         let mut ring = self.ring.write();
         (ring.applied, ring.now) = (index, now);
         if !events.is_empty() {
+            let games = games();
+            let has_games = events.iter().any(|event| games.include(event));
             ring.push(events);
             drop(ring);
             self.news.send_replace(());
+            self.game_news.send_if_modified(|()| has_games);
         }
     }
 
@@ -84,9 +90,16 @@ impl Feed {
             (true, None) => Pace::Resting.period(settings),
             (true, Some(_)) => RESTS_PER_SERVER_HEARTBEAT * Pace::Resting.period(settings),
         };
+        let news = match server {
+            Some(server) => self.ring.write().listen(server),
+            None if topics == Topics { resting: topics.resting, ..games() } => {
+                self.game_news.subscribe()
+            }
+            None => self.news.subscribe(),
+        };
         let subscriber = Subscriber {
             feed: self.clone(),
-            news: server.map_or_else(|| self.news.subscribe(), |it| self.ring.write().listen(it)),
+            news,
             topics,
             read: after.map(|cursor| cursor.0),
             told: after.map(|cursor| cursor.0),
@@ -125,6 +138,10 @@ impl Feed {
         }
         (bulletin, true)
     }
+}
+
+fn games() -> Topics {
+    Topics { games: true, ..Topics::default() }
 }
 
 struct Subscriber {
@@ -169,7 +186,8 @@ impl Subscriber {
         let Some(caught_up_at) = self.caught_up_at else { return };
         let _ = timeout_at(self.heartbeat_at, self.news.changed()).await;
         if self.topics.only_server().is_none() {
-            let spacing_ms = self.feed.news.receiver_count() / READS_PER_MS;
+            let readers = self.feed.news.receiver_count() + self.feed.game_news.receiver_count();
+            let spacing_ms = readers / READS_PER_MS;
             let spacing = LONGEST_SPACING.min(Duration::from_millis(spacing_ms as u64));
             let is_timed =
                 self.topics.games || self.topics.dissections || !self.topics.servers.is_empty();

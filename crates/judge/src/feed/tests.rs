@@ -15,10 +15,6 @@ fn dissected(answer: u64) -> Event {
     }
 }
 
-fn games() -> Topics {
-    Topics { games: true, ..Topics::default() }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_subscriber_that_the_ring_has_left_behind_is_told_of_a_gap() {
     let feed = Feed::new(0, LogTime(0));
