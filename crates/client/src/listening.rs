@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::channel::mpsc;
+use futures::future::OptionFuture;
+use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::Settings;
+use tollgate_protocol::{LogTime, Settings};
 use tollgate_wire::{Judge, Pace, Pulse, ReplicaId};
 
 use crate::line::Line;
@@ -58,18 +60,23 @@ pub(crate) async fn listen(
     let mut acks = judge.submit(outgoing.boxed());
     let Open { line, .. } = &Open { line: Line::new(replica, judge, submissions).into(), router };
     let mut vigil = Vigil::new(line, settings);
-    let mut pace = Pace::Resting;
-    let mut pulses = line.judge.pulses(pace);
+    let mut resting = line.judge.pulses(Pace::Resting);
+    let mut quick: Option<BoxStream<Pulse>> = None;
     let mut timer = pin!(sleep_until(vigil.due_at));
     while vigil.missed_beats * vigil.beat <= SILENCE {
         tokio::select! {
             biased;
-            pulse = pulses.next() => {
+            pulse = resting.next() => {
                 let Some(pulse) = pulse else { return };
-                router.handle_pulse(line, pulse);
+                vigil.pulse_due_at = Instant::now() + vigil.rest + vigil.beat / 2;
+                vigil.handle_pulse(pulse, router);
                 line.forget_neglected(pulse.now, settings.response_window_ms);
-                if vigil.handle_pulse(pulse) {
-                    router.want_witness();
+            }
+            Some(pulse) = OptionFuture::from(quick.as_mut().map(StreamExt::next)) => {
+                let Some(pulse) = pulse else { return };
+                // Only the stream that is as old as the line shows that its other streams live.
+                if Instant::now() < vigil.pulse_due_at {
+                    vigil.handle_pulse(pulse, router);
                 }
             }
             ack = acks.next() => {
@@ -85,15 +92,16 @@ pub(crate) async fn listen(
             () = line.needed.notified() => vigil.handle_need(),
         }
         timer.as_mut().reset(vigil.due_at);
-        if std::mem::replace(&mut pace, vigil.pace()) != pace {
-            pulses = line.judge.pulses(pace);
-        }
+        quick = match vigil.pace() {
+            Pace::Quick => quick.or_else(|| Some(line.judge.pulses(Pace::Quick))),
+            Pace::Resting => None,
+        };
     }
 }
 
 /// When word from a line is due.
 struct Vigil<'a> {
-    line: &'a Line,
+    line: &'a Arc<Line>,
     beat: Duration,
     rest: Duration,
     /// When the next beat is missed, if nothing comes first.
@@ -101,31 +109,48 @@ struct Vigil<'a> {
     /// When the next resting pulse is overdue.
     pulse_due_at: Instant,
     missed_beats: u32,
+    /// The term and the time of the last pulse that was passed on.
+    latest: (u64, LogTime),
     /// How many more pulses should be quick because an answer is late.
     quick_pulses: u32,
 }
 
 impl<'a> Vigil<'a> {
-    fn new(line: &'a Line, settings: &Settings) -> Self {
+    fn new(line: &'a Arc<Line>, settings: &Settings) -> Self {
         let (beat, rest) = (beat(settings), Pace::Resting.period(settings));
         let due_at = Instant::now() + beat;
-        Self { line, beat, rest, due_at, pulse_due_at: due_at, missed_beats: 0, quick_pulses: 0 }
+        Self {
+            line,
+            beat,
+            rest,
+            due_at,
+            pulse_due_at: due_at,
+            missed_beats: 0,
+            latest: (0, LogTime(0)),
+            quick_pulses: 0,
+        }
     }
 
     fn pace(&self) -> Pace {
         if self.quick_pulses > 0 || self.line.keeps_time() { Pace::Quick } else { Pace::Resting }
     }
 
-    /// Says whether an answer is late, and the replica has not heard from its leader either.
-    fn handle_pulse(&mut self, pulse: Pulse) -> bool {
+    fn handle_pulse(&mut self, pulse: Pulse, router: &Router) {
+        // The two streams may overtake each other.
+        let is_overtaken = self.pace() == Pace::Quick && (pulse.term, pulse.now) < self.latest;
+        if !is_overtaken || pulse.leader.is_none() {
+            self.latest = (pulse.term, pulse.now);
+            router.handle_pulse(self.line, pulse);
+        }
         let is_late = self.quick_pulses > 0 && self.line.is_awaited();
         self.quick_pulses = if is_late { self.quick_pulses - 1 } else { 0 };
         if is_late && self.quick_pulses == 0 {
             self.line.note_wait(self.rest);
         }
-        self.pulse_due_at = Instant::now() + self.rest + self.beat / 2;
         self.handle_word();
-        is_late && Duration::from_millis(pulse.lag_ms) > self.beat * 2 / 3
+        if is_late && Duration::from_millis(pulse.lag_ms) > self.beat * 2 / 3 {
+            router.want_witness();
+        }
     }
 
     fn handle_word(&mut self) {

@@ -103,8 +103,11 @@ async fn pulses_are_quick_only_while_somebody_follows_the_clock() {
     sleep(ROUND_TRIP).await;
     clock.changed().await.unwrap();
     drop(clock);
+    sleep(MINUTE / 60).await;
+    stage.seen.lock().unwrap().pulses = 0;
     sleep(MINUTE).await;
-    assert_eq!(stage.seen.lock().unwrap().paces[2..], [Pace::Quick, Pace::Resting]);
+    let seen = stage.seen.lock().unwrap();
+    assert_eq!((&seen.paces[2..], seen.pulses), (&[Pace::Quick][..], 300));
 }
 
 #[tokio::test(start_paused = true)]
@@ -115,5 +118,14 @@ async fn a_judge_that_is_slow_for_good_is_asked_for_nothing_more() {
         party.stake(Credits(total)).await.unwrap();
     }
     assert_eq!(stage.dials(), 2);
-    assert_eq!(stage.seen.lock().unwrap().paces[2..], [Pace::Quick, Pace::Resting]);
+    assert_eq!(stage.seen.lock().unwrap().paces[2..], [Pace::Quick]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_whose_first_streams_are_dead_is_replaced_though_new_ones_work() {
+    let (stage, party) = rested().await;
+    stage.edit(|script| script.boots += 1);
+    let _clock = party.client().clock();
+    sleep(MINUTE / 60).await;
+    assert!(stage.dials() > 2);
 }

@@ -32,6 +32,8 @@ pub struct Script {
     pub oldest_cursor: u64,
     /// They are five seconds behind, and say so.
     pub lagging: Vec<ReplicaId>,
+    /// Streams of pulses that were opened before this last changed fall silent.
+    pub boots: u64,
     settings: Settings,
     ticks: u64,
 }
@@ -44,6 +46,7 @@ pub struct Seen {
     /// The replica of each connection that has been made, and whether that is still open.
     lines: Vec<(ReplicaId, Weak<Replica>)>,
     pub paces: Vec<Pace>,
+    pub pulses: usize,
     pub most_in_flight: usize,
     /// By lane, as the judge counts them.
     in_flight: [usize; 4],
@@ -156,10 +159,13 @@ impl Judge for Replica {
     fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
         self.stage.seen.lock().unwrap().paces.push(pace);
         let period = pace.period(&self.stage.script.borrow().settings);
+        let boots = self.stage.script.borrow().boots;
         let pulse = move |(replica, told): (Self, Option<Pulse>)| async move {
             let is_news = |it: &Script| told.is_none_or(|told| told.term != it.term);
             let _ = tokio::time::timeout(period, replica.when(is_news)).await;
-            let Script { term, leader, ticks, lagging, .. } = replica.when(|_| true).await;
+            let Script { term, leader, ticks, lagging, .. } =
+                replica.when(|it| it.boots == boots).await;
+            replica.stage.seen.lock().unwrap().pulses += 1;
             let lag_ms = if lagging.contains(&replica.id) { 5000 } else { 0 };
             let now = LogTime((ticks * TICK_MS).saturating_sub(lag_ms));
             let pulse = Pulse { term, leader: Some(leader), now, lag_ms };
