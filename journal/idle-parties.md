@@ -39,3 +39,38 @@ That is why a home is never the leader. A first move goes by way of the home too
 The sales and the defence now share connections. Each has its own line of queries and signs its own batches. Claims and moves have separate credit,
 and usually go to different replicas. What they share is the task that carries the bytes, whose work for the sales is bounded by the orders
 that the port lets in.
+
+## The feed
+
+A subscriber that names one server is woken only by that server's events, and skips to them. One that follows only games is not woken by claims.
+The rest read several entries at a time, the more the more of them there are. Each event is encoded once for all of them, which [had been dropped](feed.md#cost) when there were 50.
+
+## Measured
+
+`cargo bench -p tollgate-judge -- crowd` gives 4,200 clients connections of their own. It was run three times, on three builds, on a shared 32-core machine at a load average
+of 100 to 200. That inflates processor times and makes wall-clock times worthless.
+
+| Cores of each replica | Followers | Leader |
+|---|--:|--:|
+| With 8 clients, last build | 0.06 to 0.07 | 0.13 |
+| With 4,200 idle parties, last build | 0.12 to 0.13 | 0.13 |
+| The same, first build | 0.12 to 0.13 | 0.14 |
+| The same, a development build | 0.14 to 0.17 | 0.21 |
+
+So 1,050 idle parties cost a follower about 0.06 of a core, and the leader nothing. The goal of a tenth of a core in all is missed, and half of what is used is the log's ticks.
+Followers peaked at 128 to 168 MiB while idle. In all three runs the process that holds the clients was starved, and could not keep up 2,300 purchases a second:
+they took seconds. After a power cut the last party of the last run was back in 27 s. On separate machines, with real processes, it was 12 s.
+
+## Wrong guesses
+
+- At first any line that was waited for in silence asked for quick pulses, for as long as the wait lasted. In overload that is every line, so it added to the load that caused it.
+- With the leader and a client's home lost together, receipts took 716 ms to resume. A client whose answer is late now listens to a second follower if its home has not heard from the leader either.
+- Changing pace first replaced the stream of pulses. In the simulator, where streams fail one by one, a rebooted replica's new pulses then vouched for a dead feed,
+  and 9 runs in 1,500 broke a promise. The first stream now lasts as long as its line.
+
+## What is left
+
+- Followers that are saturated look as if they lagged, so their clients open more lines. On separate machines each then held 1,500 to 1,900 connections for 1,050 parties.
+  A second opinion that cannot be had is no longer asked for again; that change has not been measured.
+- Every watcher is still sent every dissection and every claim's tokens. Those bytes now bound a storm with 200 watchers.
+- A connection without a ticket can still be claimed by its first batch. The simulator and the workloads' shared connections rely on that.

@@ -36,6 +36,15 @@ Now an owner that has used more than a 500th of the time is *heavy*, and heavy o
 That must not let the clock outrun an honest heavy party. So none waits in that line for more than 250 ms. With more than about 250 keys that use their whole
 slices, rounds grow long again and the clock slows, which is then right.
 
+## Measured
+
+One run each, on a shared machine at a load average of about 150, so the times say little. Neither has been run on a quiet one.
+
+| `cargo bench -p tollgate-judge --` | Result |
+|---|---|
+| `excess`: 20,000 parties at once | 9,943 were served, in 322 MiB. Log time ran at 0.33 while they arrived. The benchmark then ran out of files, so recovery is shown only by the door's test |
+| `hogs`: 200 keys open streams at the leader without pause | Log time ran at 0.46, and receipts took 90 ms at the median. The leader got only 0.29 of a core |
+
 ## What is left
 
 - A standby is in no dispute of its own, so it waits like any other party.

@@ -134,6 +134,8 @@ impl Plan {
         let slot = &mut self.slots[replica as usize];
         (slot.dialled_at, slot.redial_at) = (None, now + pause);
         slot.pause = SLOWEST_REDIAL.min(2 * slot.pause);
+        // A second opinion is not worth calling again and again at a replica that is too busy.
+        self.witness_until = now;
         if let Some(search) = &mut self.search {
             search.pause = self.rest.min(2 * search.pause);
         }

@@ -40,9 +40,14 @@ pub async fn too_many(replicas: &Replicas, market: &Arc<Market>, parties: u32) {
         let feed = follow(&client, Topics { servers: [party.key()].into(), ..Topics::default() });
         (client, feed)
     };
-    let mut clients = Vec::from_iter(bond(market, parties).await.iter().map(join));
+    let mut clients = vec![];
+    // Dials under way hold files too, and this one process has them all.
+    for group in bond(market, parties).await.chunks(1000) {
+        clients.extend(group.iter().map(join));
+        sleep(SPAN / 10).await;
+    }
     let served = |clients: &[(Client, _)]| clients.iter().filter(|it| it.0.is_ready()).count();
-    for what in ["arriving", "too many", "still too many"] {
+    for what in ["too many", "still too many"] {
         observe(replicas, market, what).await;
         println!("{} of {parties} are served", served(&clients));
     }
