@@ -65,6 +65,7 @@ they took seconds. After a power cut the last party of the last run was back in 
 
 - At first any line that was waited for in silence asked for quick pulses, for as long as the wait lasted. In overload that is every line, so it added to the load that caused it.
 - With the leader and a client's home lost together, receipts took 716 ms to resume. A client whose answer is late now listens to a second follower if its home has not heard from the leader either.
+  That still failed one run in four of the test, since a home that turns batches away at once is never late. That now counts too.
 - Changing pace first replaced the stream of pulses. In the simulator, where streams fail one by one, a rebooted replica's new pulses then vouched for a dead feed,
   and 9 runs in 1,500 broke a promise. The first stream now lasts as long as its line.
 

@@ -14,7 +14,7 @@ use futures::future::OptionFuture;
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep_until};
 use tollgate_protocol::{LogTime, Settings};
-use tollgate_wire::{Judge, Pace, Pulse, ReplicaId};
+use tollgate_wire::{Judge, Pace, Pulse, ReplicaId, Response};
 
 use crate::line::Line;
 use crate::routes::Router;
@@ -81,6 +81,10 @@ pub(crate) async fn listen(
             }
             ack = acks.next() => {
                 let Some(ack) = ack else { return };
+                // Being turned away at once is no more use than waiting.
+                if matches!(ack.response, Response::Elsewhere { .. }) {
+                    vigil.quick_pulses = QUICK_PULSES;
+                }
                 line.handle_ack(ack, router.now());
                 vigil.handle_word();
             }
@@ -109,6 +113,8 @@ struct Vigil<'a> {
     /// When the next resting pulse is overdue.
     pulse_due_at: Instant,
     missed_beats: u32,
+    /// Whether `due_at` is when an answer is due, ahead of the next pulse.
+    is_timing_answer: bool,
     /// The term and the time of the last pulse that was passed on.
     latest: (u64, LogTime),
     /// How many more pulses should be quick because an answer is late.
@@ -126,6 +132,7 @@ impl<'a> Vigil<'a> {
             due_at,
             pulse_due_at: due_at,
             missed_beats: 0,
+            is_timing_answer: false,
             latest: (0, LogTime(0)),
             quick_pulses: 0,
         }
@@ -147,7 +154,10 @@ impl<'a> Vigil<'a> {
         if is_late && self.quick_pulses == 0 {
             self.line.note_wait(self.rest);
         }
-        self.handle_word();
+        // A pulse is no answer, and must not put off the moment at which one counts as late.
+        if self.pace() == Pace::Quick || self.missed_beats > 0 || !self.is_timing_answer {
+            self.handle_word();
+        }
         if is_late && Duration::from_millis(pulse.lag_ms) > self.beat * 2 / 3 {
             router.want_witness();
         }
@@ -155,6 +165,7 @@ impl<'a> Vigil<'a> {
 
     fn handle_word(&mut self) {
         self.missed_beats = 0;
+        self.is_timing_answer = false;
         self.due_at = match self.pace() {
             Pace::Quick => Instant::now() + self.beat,
             Pace::Resting if self.line.is_awaited() => self.answer_due_at(),
@@ -167,18 +178,21 @@ impl<'a> Vigil<'a> {
         if self.missed_beats == 0 && self.quick_pulses == 0 {
             self.due_at = match self.pace() {
                 Pace::Quick => self.due_at.min(Instant::now() + self.beat),
-                Pace::Resting => self.answer_due_at(),
+                Pace::Resting => self.answer_due_at().min(self.pulse_due_at + self.beat),
             };
         }
     }
 
-    fn answer_due_at(&self) -> Instant {
-        self.pulse_due_at.min(Instant::now() + self.beat.max(2 * self.line.last_wait()))
+    fn answer_due_at(&mut self) -> Instant {
+        let patience = self.beat.max(2 * self.line.last_wait());
+        self.is_timing_answer = patience < self.rest;
+        if self.is_timing_answer { Instant::now() + patience } else { self.pulse_due_at }
     }
 
     /// Gives the number of beats that have been missed.
     fn handle_timer(&mut self) -> u32 {
         let is_awaited = self.line.is_awaited();
+        self.is_timing_answer = false;
         if is_awaited || self.pace() == Pace::Quick || Instant::now() >= self.pulse_due_at {
             self.missed_beats += 1;
             self.due_at = Instant::now() + self.beat;

@@ -130,12 +130,14 @@ impl Plan {
 
     /// The line to `replica` has broken, or could not be opened.
     pub fn handle_failure(&mut self, replica: ReplicaId, now: Instant) {
+        // A second opinion is not worth calling again and again at a replica that is too busy.
+        if self.is_open(replica) {
+            self.witness_until = now;
+        }
         let pause = self.around(self.slots[replica as usize].pause);
         let slot = &mut self.slots[replica as usize];
         (slot.dialled_at, slot.redial_at) = (None, now + pause);
         slot.pause = SLOWEST_REDIAL.min(2 * slot.pause);
-        // A second opinion is not worth calling again and again at a replica that is too busy.
-        self.witness_until = now;
         if let Some(search) = &mut self.search {
             search.pause = self.rest.min(2 * search.pause);
         }
