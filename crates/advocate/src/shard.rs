@@ -22,9 +22,6 @@ use crate::{Notice, Setup};
 /// workers need not wait for the end of a burst.
 const MESSAGES_AT_ONCE: usize = 128;
 
-/// Calls do not count towards that. Challenges that fall due together are then put in order together.
-const MOST_CALLS_AT_ONCE: usize = 4096;
-
 /// Transcripts are fetched this many at a time, so that work starts before the last has come.
 const TRANSCRIPTS_AT_ONCE: usize = 128;
 
@@ -95,14 +92,8 @@ impl<D: Docket + 'static> Shard<D> {
                 }
                 Some(message) = messages.recv() => self.handle_message(message),
             }
-            let mut read = 0;
-            for _ in 0..MOST_CALLS_AT_ONCE {
-                let Ok(message) = messages.try_recv() else { break };
-                read += usize::from(!matches!(message, Message::Call(_)));
-                self.handle_message(message);
-                if read == MESSAGES_AT_ONCE {
-                    break;
-                }
+            for _ in 0..messages.len().min(MESSAGES_AT_ONCE) {
+                messages.try_recv().into_iter().for_each(|message| self.handle_message(message));
             }
             self.flush();
             let now = self.shared.client.now();

@@ -62,7 +62,7 @@ impl Prosecution {
             parties: iter::zip(challengers.iter().copied(), (0..).map(PartyNo)).collect(),
             disputes: FxHashMap::default(),
             challenges: Outbox::new(challengers.len()),
-            shuffle: Shuffle::new(&settings),
+            shuffle: Shuffle::new(challengers.first(), &settings),
             planner: Planner::new(challengers.len(), graph, settings, strategy),
             settled: Settled::default(),
             reviewed_at: LogTime(0),
@@ -78,13 +78,14 @@ impl Prosecution {
         }
         let (answer, now) = (transcript.answer, self.planner.now);
         let whole = self.planner.course().whole(transcript.lengths());
+        let waiting = self.shuffle.place(transcript, now);
         let dispute = self.disputes.entry(answer).or_insert_with(|| self.planner.open(answer));
         dispute.games.reserve_exact(parties.len());
         for &party in parties {
-            let key = self.keys[party.index()];
-            if self.planner.admit(dispute, (party, key), whole, 0, GameState::Challenging) {
+            let challenger = (party, self.keys[party.index()]);
+            if self.planner.admit(dispute, challenger, whole, 0, GameState::Challenging) {
                 dispute.unanswered_challenges += 1;
-                self.challenges.push(party, now, self.shuffle.place(key, transcript, now));
+                self.challenges.push(party, now, waiting);
             }
         }
     }

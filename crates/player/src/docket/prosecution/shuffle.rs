@@ -9,7 +9,7 @@ use tollgate_protocol::{AnswerNo, Batch, LogTime, PartyKey, Settings, Transcript
 /// Neighbours stay together in runs of this many, so that an act can name them briefly.
 const RUN: u64 = 1 << 7;
 /// No answer changes places with one that is further off.
-const SPAN: u64 = 1 << 13;
+const SPAN: u64 = 1 << 15;
 
 /// A challenge's place in the outbox. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,20 +26,21 @@ impl Waiting {
 }
 
 pub(super) struct Shuffle {
+    mask: u64,
     /// Twice what an overloaded judge may take over the challenges of a whole span.
     spare_ms: u64,
 }
 
 impl Shuffle {
-    pub fn new(settings: &Settings) -> Self {
+    pub fn new(challenger: Option<&PartyKey>, settings: &Settings) -> Self {
+        let draw = challenger.map_or(0, |key| u64::from(key.0[0]));
         let span_ms = settings.service_time(SPAN * Batch::CHALLENGE_COST).ms();
-        Self { spare_ms: 2 * span_ms }
+        Self { mask: draw * RUN % SPAN, spare_ms: 2 * span_ms }
     }
 
-    pub fn place(&self, challenger: PartyKey, transcript: &Transcript, now: LogTime) -> Waiting {
+    pub fn place(&self, transcript: &Transcript, now: LogTime) -> Waiting {
         let Transcript { answer, window_closes_at, .. } = *transcript;
         let has_time = window_closes_at.since(now) > self.spare_ms;
-        let mask = u64::from(challenger.0[0]) * RUN % SPAN;
-        Waiting { shuffled: has_time.then_some(answer.0 ^ mask), answer }
+        Waiting { shuffled: has_time.then_some(answer.0 ^ self.mask), answer }
     }
 }
