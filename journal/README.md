@@ -64,6 +64,7 @@ and [rejoining](rejoining.md).
 | [idle-parties](idle-parties.md) | One connection and one slow pulse for each of 4,000 servers |
 | [players-and-dockets](players-and-dockets.md) | Playing thousands of games at once |
 | [order-of-work](order-of-work.md) | Keeping deadlines without knowing them |
+| [followers](followers.md) | Challengers who owe nothing until they move or are called; one act for many challenges |
 | [staggered-moves](staggered-moves.md) | Why most challengers can wait |
 | [selling](selling.md) | How a server batches buyers, and what it keeps |
 | [unclaimable-orders](unclaimable-orders.md) | What a buyer can make a server risk |
@@ -82,6 +83,7 @@ and [rejoining](rejoining.md).
 | [baseline](baseline.md) | The first system that worked |
 | [storm-bounds](storm-bounds.md) | What bounded the storm then, and the choice of arity |
 | [storm-second-pass](storm-second-pass.md) | From 1.65 s to about one |
+| [storm-third-pass](storm-third-pass.md) | Why followers did not make it quick, and where its time goes |
 | [receipt-time](receipt-time.md) | Where a receipt's milliseconds go |
 | [reads-and-the-pipeline](reads-and-the-pipeline.md) | A claim hop by hop, reads that cost no messages, and a pipeline of 8 ms |
 | [etcd](etcd.md) | A goal that was missed, and why |

@@ -1,5 +1,7 @@
 # Staggered proofs and picks
 
+Since [followers](followers.md), most challengers have no deadline to keep, and make no pick while they wait. The rest of this stands.
+
 ## The problem
 
 Fifty honest watchers on one wrong answer make the same picks and reach the same step. One proof ends all
