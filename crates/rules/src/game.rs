@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, Answers, Batch, By, Done, Event, Fund, Interval, NodeIndex, Refusal, Root,
-    SequenceNo, Side, Status, StepIndex,
+    AnswerNo, Answers, By, Done, Event, Fund, Interval, NodeIndex, Refusal, Root, SequenceNo, Side,
+    Status, StepIndex,
 };
 use tollgate_vm::{entry_root, halted_root};
 
@@ -44,10 +44,6 @@ impl<S: Store> Rules<S> {
     }
 
     /// Challenges each of `answers` in a check of its own.
-    ///
-    /// A refusal is free, and one on an answer that is not in dispute takes a read of the disk. So an
-    /// act gets no more of those than single challenges of the same cost would. The answers after that
-    /// are to be sent again.
     pub(crate) fn challenge_many(
         &mut self,
         signer: Option<AccountNo>,
@@ -55,24 +51,17 @@ impl<S: Store> Rules<S> {
         refunds: bool,
         observer: &mut impl Observer,
     ) -> Done {
-        let count = answers.count();
-        let mut reads_left = (count as u64 * Batch::CHALLENGE_COST).div_ceil(Batch::cost_for(0));
-        let mut outcomes = Vec::with_capacity(count);
+        let mut outcomes = Vec::with_capacity(answers.count());
         let mut ahead = answers.iter();
         for answer in answers.iter() {
-            if reads_left == 0 {
-                break;
-            }
             if !outcomes.is_empty() {
                 observer.checked();
             }
             self.prefetch_challenges(outcomes.len(), &mut ahead);
             let outcome =
                 self.play(answer, observer, |court, it| court.challenge(it, signer, refunds));
-            reads_left -= u64::from(outcome.is_err() && !self.shelf.is_live(answer));
             outcomes.push(outcome);
         }
-        outcomes.resize(count, Err(Refusal::Busy { retry_after_ms: 0 }));
         Done::Each(outcomes)
     }
 }

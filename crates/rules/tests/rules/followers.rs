@@ -1,7 +1,7 @@
 //! Challengers behind the first: each has its own bond, and can always play for itself.
 
 use tollgate_protocol::{
-    Act, AnswerNo, Answers, Batch, By, Done, Event, LogTime, Refusal, Settings, Side, Status, Turn,
+    Act, AnswerNo, Answers, By, Done, Event, LogTime, Refusal, Settings, Side, Status, Turn,
     Verdict,
 };
 
@@ -225,13 +225,14 @@ fn a_follower_at_floor_speed_has_time_for_all_the_picks_that_it_is_called_to_at_
 }
 
 #[test]
-fn a_challenge_of_many_answers_gets_no_more_free_reads_than_it_has_paid_for() {
+fn a_challenge_is_taken_however_many_before_it_in_the_same_act_were_refused() {
     let mut room = Courtroom::new();
-    let answers = Answers::pack((0..256).map(AnswerNo)).remove(0);
-    let act = Act::ChallengeMany { answers, refunds: false };
-    let Done::Each(outcomes) = room.must(WATCHER, act.clone()) else { panic!("one for each") };
-    let read = outcomes.iter().take_while(|it| **it == Err(Refusal::UnknownAnswer)).count();
-    let [many, singles] = [vec![act], vec![Act::challenge(AnswerNo(0)); read]];
-    assert_eq!(Batch { acts: many }.cost(), Batch { acts: singles }.cost());
-    assert_eq!(outcomes[read..], vec![Err(Refusal::Busy { retry_after_ms: 0 }); 256 - read]);
+    (0..40).for_each(|_| _ = room.sell(&Run::honest()));
+    room.wait(SETTINGS.challenge_window_ms);
+    let open = room.sell(&Run::honest());
+    let answers = Answers::pack((0..=open.0).map(AnswerNo)).remove(0);
+    let outcome = room.must(WATCHER, Act::ChallengeMany { answers, refunds: false });
+    let mut expected = vec![Err(Refusal::Settled(Status::Final)); 40];
+    expected.push(Ok(Done::Arrived { ahead: 0, sequence: None }));
+    assert_eq!(outcome, Done::Each(expected));
 }
