@@ -31,7 +31,7 @@ impl Neon {
             match tile.count {
                 1 => tile::run::<Lanes, W, 1, 8, 1, 1>([tile]),
                 2 => tile::run::<Lanes, W, 1, 4, 2, 1>([tile]),
-                3 => tile::run::<Lanes, W, 1, 4, 3, 1>([tile]),
+                3 => tile::run::<Lanes, W, 1, 2, 3, 1>([tile]),
                 4 => tile::run::<Lanes, W, 1, 2, 4, 1>([tile]),
                 5 => tile::run::<Lanes, W, 1, 2, 5, 1>([tile]),
                 6 => tile::run::<Lanes, W, 1, 2, 6, 1>([tile]),
