@@ -1,8 +1,9 @@
 """Times Tollgate's engine beside llama.cpp's Q8_0 and Q4_0, on smollm2 or on random weights of 7B shape.
 
 Both read a 512-token prompt and then write tokens after it, on whichever cores the system gives
-them. llama-bench warms up first and samples nothing. Tollgate is timed from a cold process, sampling
-included, and its prefill is charged with committing to the whole run.
+them. Both warm up first by reading the prompt once, and keep nothing of it. llama-bench samples
+nothing. Tollgate does, and its prefill is charged with committing to the whole run. Its prefill
+without the warm-up is recorded too: on a virtual machine, touching fresh memory can take as long again.
 
 llama.cpp is built for this processor on first use, from a source package on pip. That needs a C++
 compiler, and with AMX it must be clang-19 with its OpenMP: gcc 12's build crashes. The 7B trials need
@@ -42,7 +43,7 @@ class Llama:
             for format_name in FORMATS:
                 if not self.file(format_name).exists():
                     self.prepare(binary, format_name)
-            turns = [self.time_ours(binary) | self.time_theirs() for _ in range(self.turns)]
+            turns = [self.take_turn(binary) for _ in range(self.turns)]
         except subprocess.CalledProcessError as failure:
             return {"failed": f"{failure.cmd[0]}: {failure.stderr.strip()[-300:]}"}
         figures = {name: statistics.median(turn[name] for turn in turns) for name in turns[0]}
@@ -52,15 +53,19 @@ class Llama:
         figures["decode_q8_0_times"] = figures["decode_per_s"] / figures["q8_0_decode_per_s"]
         return {name: float(f"{figure:.4g}") for name, figure in figures.items()}
 
-    def time_ours(self, binary):
+    def take_turn(self, binary):
+        cold = {"cold_prefill_per_s": self.time_ours(binary, 1)["prefill_per_s"]}
+        return cold | self.time_ours(binary, self.decoded_tokens, "--warm-up") | self.time_theirs()
+
+    def time_ours(self, binary, decoded_tokens, *options):
         report = json.loads(call(
             binary, "run", "--json", "--model", self.model, "--threads", self.threads, "--raw",
-            "--prompt", ONE_TOKEN[self.model] * PROMPT_TOKENS, "--ignore-eos",
-            "--max-tokens", self.decoded_tokens + 1,  # the prefill makes the first
+            "--prompt", ONE_TOKEN[self.model] * PROMPT_TOKENS, "--ignore-eos", *options,
+            "--max-tokens", decoded_tokens + 1,  # the prefill makes the first
         ))
         assert report["prompt_tokens"] == PROMPT_TOKENS
         prefill_s, share = PROMPT_TOKENS / report["prefill_tok_s"], report["commit_share"]
-        commit_s = (prefill_s + self.decoded_tokens / report["decode_tok_s"]) * share / (1 - share)
+        commit_s = (prefill_s + decoded_tokens / report["decode_tok_s"]) * share / (1 - share)
         return {
             "prefill_per_s": PROMPT_TOKENS / (prefill_s + commit_s),
             "decode_per_s": report["decode_tok_s"],

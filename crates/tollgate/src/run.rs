@@ -32,6 +32,10 @@ pub struct Args {
     #[arg(long)]
     ignore_eos: bool,
 
+    /// Read the prompt once beforehand, so that the speeds leave out the first touch of memory
+    #[arg(long)]
+    warm_up: bool,
+
     /// From 0, which always takes the likeliest token, to 100
     #[arg(long = "temperature", value_name = "T", default_value = "0", value_parser = temperature)]
     temperature_q16: u32,
@@ -75,6 +79,10 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         task.stop.clear();
     }
     let mut run = Run::new(engine.model(), task, prompt)?;
+    if args.warm_up {
+        let mut rehearsal = Run::new(engine.model(), run.task().clone(), run.prompt().to_vec())?;
+        next_token(&engine, &mut rehearsal, &mut Spent::default());
+    }
 
     let (mut spent, mut decoder) = (Spent::default(), Decoder::default());
     while !run.is_finished() {

@@ -105,7 +105,7 @@ fn a_sampled_answer_depends_on_its_seed_and_on_nothing_else() {
         (report["tokens"].clone(), report["root"].clone())
     };
     let first = answer("--seed 1 --threads 1 --kernels scalar");
-    assert_eq!(answer("--seed 1 --threads 3"), first);
+    assert_eq!(answer("--seed 1 --threads 3 --warm-up"), first);
     assert_ne!(answer("--seed 2").0, first.0);
 }
 
