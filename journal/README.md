@@ -14,6 +14,8 @@ and [rejoining](rejoining.md).
 | [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
 | [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |
 | [cuda](cuda.md) | The same bits on a GPU, and testing them with none |
+| [tiles](tiles.md) | AMX and NEON on the same panels, and llama.cpp with AMX |
+| [cache-width](cache-width.md) | A cache of 16 bits, against one of 8 with rotated keys |
 | [instruction-set](instruction-set.md) | RV64IM and four block instructions |
 | [memory-layout](memory-layout.md) | The address space, and the leaf that keeps a proof under 4 KiB |
 | [node-size](node-size.md) | A node for each operator, or for each layer |
@@ -110,8 +112,7 @@ and [rejoining](rejoining.md).
 | Signatures checked one at a time | [receipt-time](receipt-time.md#capacity) |
 | jemalloc | [slow-checks](slow-checks.md#the-allocator) |
 | Fixed members, and how one is replaced | [replica-faults](replica-faults.md#replacing-a-replica) |
-| Acts that name totals, and so need no nonce | [ticks-between-sites](ticks-between-sites.md) | Keeping log time at real time when a commit takes longer than a tick |
-| [bonds](bonds.md#changes-to-the-first-design) |
+| Acts that name totals, and so need no nonce | [bonds](bonds.md#changes-to-the-first-design) |
 | Telling parties of a follower that cannot call its leader | [client-failover](client-failover.md#what-it-does), [bugs](bugs.md#found-on-separate-machines) |
 | The first check of histories | [bugs](bugs.md#found-by-checking-histories-under-load) |
 

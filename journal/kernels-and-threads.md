@@ -8,7 +8,7 @@ the same bits whatever the kernels, threads and batch.
 Figures are measured on a shared 32-core machine with AVX-512 VNNI, while other jobs ran. Those that
 depend on memory moved by half from one minute to the next, so only figures taken side by side are
 compared. `cargo bench -p tollgate-model --bench engine` and `bench/run.py llama-1 llama-8` repeat them.
-The last section has the latest design and figures.
+The kernels for AMX and NEON came later, and are in [tiles.md](tiles.md).
 
 ## One product
 
