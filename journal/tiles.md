@@ -85,3 +85,31 @@ Attention, and products with one or two vectors, use the plain kernel. That thre
 
 `.ci/arm` holds each kernel to the exact product on hostile numbers, and checks that older processors are given the right one. Building the whole engine for ARM took four minutes on two cores,
 so the kernels became a crate of their own, which takes 46 s. `.ci/arm --roots` still does the rest: every node against the reference on hostile models, and `tiny`'s golden roots. It passed.
+
+## Against llama.cpp
+
+`bench/run.py llama-1 llama-8 llama-7b-1 llama-7b-8`. llama.cpp is the one in `llama-cpp-python` 0.3.38, built by clang-19 with AMX. Tokens a second for a prompt of 512, and for decoding after it.
+Our prefill includes the commitment. The two took turns, at a load average of 45 to 170.
+
+| Model, threads | Phase | Tollgate | Q8_0 | Q4_0 | Times the faster | Goal |
+|---|---|---|---|---|---|---|
+| smollm2, 1 | Prefill | 951, 899, 1,594 | 396, 400, 578 | 528, 348, 444 | 1.80, 2.25, 2.76 | 1.5 |
+| | Decode | 51, 38, 45 | 29, 26, 34 | 39, 36, 46 | 1.29, 1.06, **0.98** | 1 |
+| smollm2, 8 | Prefill | 8,494, 7,620, 6,189 | 2,990, 3,256, 2,392 | 3,517, 2,445, 3,314 | 2.42, 2.34, 1.87 | 1.5 |
+| | Decode | 471, 431, 329 | 146, 143, 88 | 172, 166, 143 | 2.74, 2.60, 2.30 | 1 |
+| 7B, 1 | Prefill | 43, 35, 26 | 7.5, 6.7, 5.6 | 16.6, 15.9, 15.0 | 2.62, 2.18, 1.76 | 1.5 |
+| | Decode | 0.88, 0.79, 0.87 | 0.49, 0.61, 0.66 | 1.29, 1.35, 1.52 | Q8_0's: 1.78, 1.30, 1.31 | 1 |
+| 7B, 8 (one run) | Prefill | 261 | 82 | 41 | 3.18 | 1.5 |
+| | Decode | 8.0 | 2.2 | 1.0 | Q8_0's: 3.70 | 1 |
+
+**A busy machine flatters us on eight threads**, since llama.cpp's wait for each other at every node. At a load of about 30, and decoding from an empty cache, it read smollm2 at up to 3,260 and decoded
+at 342; at 7B it read at 119, and Q8_0 decoded at 7.1. Our first AMX kernels made 6,900 to 8,800 and 495 to 545 in those minutes, and at 7B 249 to 313 and 8.0 to 9.0. So expect a quiet machine to show about
+twice for prefill, and for decoding 1.5 on smollm2 and little over 1 at 7B. Two more runs of 7B on eight threads were given up when the load rose.
+
+**Decoding on one thread is bound by memory, and the lead is within the noise.** Five other runs of smollm2 gave 0.97, 1.21, 1.25, 1.25 and 1.25 times Q4_0's speed. Four others at 7B, beside builds, gave 0.97, 1.15, 2.5 and 7.5 times Q8_0's.
+
+**The warm-up matters now.** llama-bench warms up, and we used not to. This machine hands free pages back to its host, and [touching them again](kernels-and-threads.md#why-prefill-seemed-to-have-slowed) took 280 ms
+in one profile, nearly as long as the prefill. From a cold process smollm2 read at 383, 775 and 621 on one thread, which is 0.7 to 1.9 times llama.cpp's warm speed, and at 4,471, 4,613 and 3,428 on eight, which is 1.0 to 1.4.
+Three earlier cold runs on one thread gave 0.97, 1.73 and 1.91. At 7B it costs an eighth at most. A server that has been up for a while has the pages, so the trial now warms both, and records our cold figure too.
+
+A typical 7B answer's 1,148 positions, read as one prompt and committed to, took 23 to 26 core-seconds in three runs. The build before these kernels took 71 beside them, for the same root.
