@@ -39,7 +39,6 @@ impl Machine {
         let frozen_bytes = rules.store().frozen_bytes();
         let row_bytes = rules.store().fresh_bytes() + frozen_bytes;
         rules.shed(schedule.poll_room(self.meters.connection_bytes.get() as usize, row_bytes));
-        schedule.handle_shed(rules.take_shed_bytes(), rules.now());
         self.meters.dispute_bytes.set(rules.held_bytes() as u64);
         let memory = Memory {
             fresh_bytes: rules.store().fresh_bytes(),

@@ -5,6 +5,7 @@
 //! proportion to what it would write of them. One that lasts is still written, once: when enough else
 //! has happened, when a restart would take too long, or when memory is short.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tollgate_protocol::LogTime;
@@ -39,15 +40,9 @@ const SAVED_PER_ENTRY_BYTE: usize = 16;
 
 /// The memory for disputes and for rows that are not yet on the disk. Disputes that do not fit are
 /// read from the store.
-const USUAL_ROOM_BYTES: usize = 256 << 20;
-/// To shed a dispute once costs little, and to shed it in every round costs ten times its moves. So once
-/// a whole room's worth has been shed, the room grows by whatever else is, up to this.
-const MOST_ROOM_BYTES: usize = 448 << 20;
-/// That count starts again when nothing has been shed for this long.
-const CALM_MS: u64 = 30_000;
-/// The room gives way to parties' connections, which have no store to fall back on.
+const ROOM_BYTES: RangeInclusive<usize> = 224 << 20..=448 << 20;
+/// That gives way to parties' connections, which have no store to fall back on.
 const SHARED_BYTES: usize = 544 << 20;
-const LEAST_ROOM_BYTES: usize = 224 << 20;
 
 /// What the state has in memory.
 #[derive(Clone, Copy, Default)]
@@ -84,9 +79,6 @@ pub struct Schedule {
     /// While a checkpoint is being saved, how much of it the last entry left.
     left_bytes: Option<usize>,
     room_bytes: usize,
-    /// How much of open disputes has been shed, and when the last of that was.
-    shed_bytes: usize,
-    shed_at: LogTime,
 }
 
 impl Schedule {
@@ -99,9 +91,7 @@ impl Schedule {
             peak_bytes: 0,
             peak_at: LogTime(0),
             left_bytes: None,
-            room_bytes: USUAL_ROOM_BYTES,
-            shed_bytes: 0,
-            shed_at: LogTime(0),
+            room_bytes: *ROOM_BYTES.end(),
         }
     }
 
@@ -144,21 +134,10 @@ impl Schedule {
     /// How much memory disputes may take after this entry, beside `row_bytes` of buffered rows. The
     /// room shrinks by no more than is saved at once.
     pub fn poll_room(&mut self, connection_bytes: usize, row_bytes: usize) -> usize {
-        let wanted = self.shed_bytes.clamp(USUAL_ROOM_BYTES, MOST_ROOM_BYTES);
-        let wanted =
-            wanted.min(SHARED_BYTES.saturating_sub(connection_bytes)).max(LEAST_ROOM_BYTES);
+        let wanted = SHARED_BYTES.saturating_sub(connection_bytes);
+        let wanted = wanted.clamp(*ROOM_BYTES.start(), *ROOM_BYTES.end());
         self.room_bytes = wanted.max(self.room_bytes - SAVED_AT_ONCE_BYTES);
         self.room_bytes.saturating_sub(row_bytes)
-    }
-
-    /// Takes how much of open disputes had to leave memory after an entry.
-    pub fn handle_shed(&mut self, bytes: usize, now: LogTime) {
-        if bytes > 0 {
-            self.shed_bytes += bytes;
-            self.shed_at = now;
-        } else if now.since(self.shed_at) > CALM_MS {
-            self.shed_bytes = 0;
-        }
     }
 
     pub fn handle_checkpoint(&mut self) {
@@ -172,7 +151,7 @@ mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
-    const ROOM: usize = USUAL_ROOM_BYTES;
+    const ROOM: usize = *ROOM_BYTES.end();
 
     fn schedule() -> Schedule {
         Schedule::new(0, 512 << 20)
@@ -194,7 +173,7 @@ mod tests {
     fn games_that_are_played_straight_through_are_never_saved_while_they_are_open() {
         let mut schedule = schedule();
         for round in 1..=10 {
-            assert_eq!(schedule.handle_entry(entry(12 * MIB), disputes(round * 18 * MIB)), None);
+            assert_eq!(schedule.handle_entry(entry(20 * MIB), disputes(round * 30 * MIB)), None);
         }
     }
 
@@ -212,7 +191,7 @@ mod tests {
     fn no_number_of_games_makes_a_restart_slow_or_keeps_the_log_from_being_purged() {
         let slow = Applied { time: MOST_REPLAY, ..entry(0) };
         for entry in [slow, entry(256 * MIB)] {
-            assert!(schedule().handle_entry(entry, disputes(100 * MIB)).is_some());
+            assert!(schedule().handle_entry(entry, disputes(200 * MIB)).is_some());
         }
     }
 
@@ -245,25 +224,8 @@ mod tests {
     fn the_state_gives_way_to_connections_little_by_little_but_keeps_room_for_a_storm() {
         let mut schedule = schedule();
         assert_eq!(schedule.poll_room(usize::MAX, 0), ROOM - SAVED_AT_ONCE_BYTES);
-        assert_eq!(
-            (0..1000).map(|_| schedule.poll_room(usize::MAX, 0)).min(),
-            Some(LEAST_ROOM_BYTES)
-        );
+        assert_eq!((0..1000).map(|_| schedule.poll_room(usize::MAX, 0)).min(), ROOM_BYTES.min());
         assert_eq!(schedule.poll_room(0, 0), ROOM);
-    }
-
-    #[test]
-    fn the_room_grows_only_for_disputes_that_are_shed_again_and_again() {
-        let mut schedule = schedule();
-        let mut room_after = |bytes, now| {
-            schedule.handle_shed(bytes, LogTime(now));
-            (0..1000).map(|_| schedule.poll_room(0, 0)).min().unwrap()
-        };
-        assert_eq!(room_after(ROOM, 0), ROOM);
-        assert_eq!(room_after(MIB, 0), ROOM + MIB);
-        assert_eq!(room_after(ROOM, 0), MOST_ROOM_BYTES);
-        assert_eq!(room_after(0, CALM_MS), MOST_ROOM_BYTES);
-        assert_eq!(room_after(0, CALM_MS + 1), ROOM);
     }
 
     #[test]

@@ -91,11 +91,6 @@ impl<S: Store> Rules<S> {
         self.shelf.shed(&mut self.store, most_bytes, SHED_PORTION_BYTES);
     }
 
-    /// How much of open disputes has been [shed](Self::shed) since this was last called.
-    pub fn take_shed_bytes(&mut self) -> usize {
-        std::mem::take(&mut self.shelf.shed_bytes)
-    }
-
     /// The store, as it is between saves: answers are up to date, accounts and games are not.
     pub fn store(&self) -> &S {
         &self.store

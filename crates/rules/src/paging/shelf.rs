@@ -33,8 +33,6 @@ pub(crate) struct Shelf {
     weight: Cell<Weight>,
     /// Saving and shedding go round from here, so that the busiest are not dealt with again and again.
     hand: AnswerNo,
-    /// All that has been dropped for lack of room.
-    pub(super) shed_bytes: usize,
 }
 
 /// A dispute that is in memory.
@@ -213,9 +211,7 @@ impl Shelf {
             if self.unsaved.contains(&self.hand) {
                 return;
             }
-            let before = self.weight().held_bytes;
             self.forget(self.hand);
-            self.shed_bytes += before - self.weight().held_bytes;
         }
     }
 
