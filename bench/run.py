@@ -167,6 +167,20 @@ TRIALS = {
         },
         short="2100000",
     ),
+    # It needs 30 GB of disk and half an hour. Cut down to answers of two tokens, 16 GB.
+    "pending-50m": Bench(
+        "-p tollgate-judge -- pending 50000000",
+        {
+            "claim_14m_us": r"\n14000000 pending: ([\d.]+) us",
+            "claim_50m_us": r"\n50000000 pending: ([\d.]+) us",
+            "rss_14m_mib": r"\n14000000 pending: .* peak (\d+)",
+            "rss_50m_mib": r"\n50000000 pending: .* peak (\d+)",
+            "restart_s": r"answering ([\d.]+) s",
+        },
+        short="2",
+    ),
+    "games": Bench("-p tollgate-judge -- games", {"moves_per_s": r"(\d+) moves a second"}),
+    "games-sustained": Bench("-p tollgate-judge -- games 200000", {"moves_per_s": r"(\d+) moves a second"}),
     **{f"arity-{k}": Load("storm", ("--arity", k), suits_baseline=False) for k in ARITIES},
     "claims": Bench("-p tollgate-judge -- claims", {"per_s": r"(\d+) claims a second"}),
     "overload": Load("overload"),

@@ -38,11 +38,13 @@ and [rejoining](rejoining.md).
 | [refunds](refunds.md) | A challenger buys the purchase, and one finder takes the reward |
 | [prices](prices.md) | Fees and tariffs that follow from a model's cost |
 | [dispute-memory](dispute-memory.md) | Paging games, so that no challenge is refused for want of room |
+| [paging-boundary](paging-boundary.md) | A row that is not in memory is a refusal, so the rules hold no store |
 
 | The judge | |
 |---|---|
 | [raft-and-stores](raft-and-stores.md) | The Raft library and the two stores |
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | One mechanism for restarts, snapshots and hashes |
+| [open-disputes](open-disputes.md) | Games stay in the log until they are old, and what a move costs now |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
@@ -54,9 +56,10 @@ and [rejoining](rejoining.md).
 | [too-many-parties](too-many-parties.md) | Who waits when there are more parties than fit, or more busy ones than a thread can serve |
 | [feed](feed.md) | Telling parties what happened |
 | [backlog](backlog.md) | Fourteen million answers in level memory |
+| [fifty-million](fifty-million.md) | The same store at three and a half times that |
 | [slow-checks](slow-checks.md) | What lands inside the 1 ms, and two earlier ways to measure it |
 | [work-meter](work-meter.md) | The 1 ms by a meter, without the disk, and by the clock beside a control |
-| [cost-of-closing-the-holes](cost-of-closing-the-holes.md) | What the meter, credit and overflow checks cost a storm, and the half that is unexplained |
+| [cost-of-closing-the-holes](cost-of-closing-the-holes.md) | What the meter, credit and overflow checks cost a storm, and where the judge's extra time goes |
 
 | The parties | |
 |---|---|

@@ -77,6 +77,23 @@ their assertions, the fair queues, sequence numbers, the parties' scheduler, and
 more than p50, or why the judge's time grew more in the full storm than in the short one.
 Much of the processor time [turned out to be the read](reads-and-the-pipeline.md).
 
+## Where the judge's extra time goes
+
+**Over half of it is the control loop.** All five replicas were profiled through a backlog of 300,000 and a short storm, once with `81b9cd0` and once with `65b0883`, on a Xeon at load averages
+over 120. The busiest replica took 15.6 and 21.4 s. Samples are given in hundredths of the old build's total.
+
+| | `81b9cd0` | `65b0883` | Share of the rise |
+|---|--:|--:|--:|
+| The control loop, on the threads for rules and for signatures | 0 | 21 | 54% |
+| Raft's thread | 26 | 32 | 14% |
+| The parties' thread | 12 | 15 | 9% |
+| The rules' thread, but for the control | 33 | 36 | 8% |
+| The rest. Verifying signatures, which is the same work in both, is 12 in both | 29 | 36 | 15% |
+
+The control takes as long as the checks do whenever its thread has time to spare, and a backlog is minutes of checks with time to spare. That would be why the rise was larger
+with a backlog, and why taking the control out of a short storm showed so little (*reasoned*). Most of it is therefore idle time, and only an eighth of the checks' time is taken from a thread that has work.
+Loading, metering and assertions, which had been suspected, are at most the 8%. The backlog of two million was not profiled, for lack of disk.
+
 ## What was fixed
 
 Overflow checks hardly touched the verdicts, but cost the parties a fifth more processor time. The checks were in the innermost loop of every

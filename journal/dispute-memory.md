@@ -1,5 +1,7 @@
 # The memory of disputes
 
+The pages stand. When they are saved, and in how much room, has [since changed](open-disputes.md).
+
 ## The problem
 
 Every unsettled dispute was in memory, whole, and only bonds limited their number. `overload.json` took 851 MiB for 150,000 games that

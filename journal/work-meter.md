@@ -34,6 +34,8 @@ three times, and the test said so. One step ran six times its price. That was th
 
 ## No disk inside a check
 
+The second option has [since replaced the third](paging-boundary.md).
+
 | Option | Why not |
 |---|---|
 | Stop the clock around each read | That excuses the read, and does not move it |

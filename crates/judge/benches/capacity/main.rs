@@ -8,6 +8,7 @@
 //! cargo bench -p tollgate-judge -- storm [ANSWERS]  50 games on each, all played to the last step
 //! cargo bench -p tollgate-judge -- moves [ANSWERS]  picks, then whole games, then the same for etcd
 //! cargo bench -p tollgate-judge -- games [GAMES]    whole games alone, 40,000 open at a time
+//! cargo bench -p tollgate-judge -- followed [ANSWERS] the same with 49 followers to each, all open at once
 //! cargo bench -p tollgate-judge -- failover [TIMES] the leader is killed, or paused, under claims
 //! cargo bench -p tollgate-judge -- crowd [SERVERS]  a client for each: idle, selling, and in faults
 //! cargo bench -p tollgate-judge -- excess [PARTIES] more clients than there are seats, and then fewer
@@ -83,7 +84,8 @@ fn main() {
             "excess" => excess::too_many(&replicas, &market, size(20_000) as u32).await,
             "hogs" => excess::hogs(&replicas, &market, size(200) as u32).await,
             "moves" => moves::run(replicas, &market, size(8000)).await,
-            "games" => moves::whole_games(&replicas, &market, size(40_000)).await,
+            "games" => moves::whole_games(&mut replicas, &market, size(40_000)).await,
+            "followed" => moves::followed_games(&mut replicas, &market, size(80_000)).await,
             "failover" => failover(&mut replicas, &market, size(5)).await,
             other => panic!("there is no scenario `{other}`"),
         }

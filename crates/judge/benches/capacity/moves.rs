@@ -10,7 +10,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tollgate_client::{Client, Listener, Party};
-use tollgate_protocol::{Act, AnswerNo, AnswerRef, By, Refusal, Status, encode};
+use tollgate_protocol::{Act, AnswerNo, AnswerRef, Answers, By, Refusal, Status, encode};
+use tollgate_wire::REPLICAS;
 
 use crate::booth::{Booth, OUTPUT, PROMPT};
 use crate::replicas::Replicas;
@@ -37,6 +38,7 @@ pub async fn run(replicas: Replicas, market: &Arc<Market>, answers: u64) {
     let picks = picks(&replicas, market, &tables).await;
     let tables = seat(market, &watchers, answers..(1 + GAMES_PER_ANSWER) * answers).await;
     let games = games(&replicas, market, &tables).await;
+    read_back(&tables, Status::Overturned(By::Step), 1, market.booth.path.len() as u8 - 1).await;
     drop(replicas);
 
     let game: Vec<_> = game(&market.booth, AnswerNo(0)).map(|act| encode(&act).len()).collect();
@@ -55,10 +57,58 @@ pub async fn run(replicas: Replicas, market: &Arc<Market>, answers: u64) {
 }
 
 /// Only the whole games. With many, the judge has to make checkpoints while it plays.
-pub async fn whole_games(replicas: &Replicas, market: &Market, count: u64) {
+pub async fn whole_games(replicas: &mut Replicas, market: &Market, count: u64) {
     let tables = seat(market, &watchers(replicas, market).await, 0..count).await;
     println!("playing {count} games");
     println!("whole games: {:.0} moves a second", games(replicas, market, &tables).await);
+    restart_follower(replicas, &tables[0]).await;
+    read_back(&tables, Status::Overturned(By::Step), 1, market.booth.path.len() as u8 - 1).await;
+}
+
+/// Kills a follower, and says how long it takes to answer again.
+async fn restart_follower(replicas: &mut Replicas, table: &Table) {
+    let view = table.watcher.client().answer_in_full(AnswerRef::No(table.answers[0])).await;
+    let path = format!("/v1/answers/{}", view.unwrap().receipt.id);
+    let follower = (replicas.leader().await + 1) % REPLICAS;
+    replicas.strike(follower, false).await;
+    let started = Instant::now();
+    replicas.answering(follower, &path).await;
+    println!("replica {follower} answers {:.2?} after a kill", started.elapsed());
+}
+
+/// Every watcher challenges every answer, and every server makes its first move. Then the leaders
+/// play, on a tenth of the answers at a time.
+pub async fn followed_games(replicas: &mut Replicas, market: &Market, count: u64) {
+    let tables = seat(market, &watchers(replicas, market).await, 0..count).await;
+    let (booth, before) = (&market.booth, replicas.cpu());
+    let openings = tables.iter().map(|table| script(booth, table, &table.answers, 2)).collect();
+    let follow = |own: &Table| {
+        let others = tables.iter().filter(|table| table.watcher.key() != own.watcher.key());
+        let mut answers = Vec::from_iter(others.flat_map(|table| table.answers.clone()));
+        answers.sort();
+        let challenge = |answers| Act::ChallengeMany { answers, refunds: false };
+        vec![(own.watcher.clone(), Answers::pack(answers).into_iter().map(challenge).collect())]
+    };
+    let finish = |table: &Table| {
+        let lots = table.answers.chunks(table.answers.len().div_ceil(10));
+        lots.flat_map(|lot| script(booth, table, lot, usize::MAX).split_off(2)).collect()
+    };
+    let stages = [
+        ("opened", openings),
+        ("followed", tables.iter().map(follow).collect()),
+        ("ended", tables.iter().map(finish).collect()),
+    ];
+    println!("playing {count} games");
+    for (stage, scripts) in stages {
+        let started = Instant::now();
+        perform(scripts).await;
+        println!("all {stage} in {:.2?}", started.elapsed());
+        if stage == "followed" {
+            restart_follower(replicas, &tables[0]).await;
+        }
+    }
+    replicas.print(&before).await;
+    read_back(&tables, Status::Overturned(By::Step), WATCHERS, 0).await;
 }
 
 async fn watchers(replicas: &Replicas, market: &Market) -> Vec<Party> {
@@ -128,7 +178,6 @@ async fn games(replicas: &Replicas, market: &Market, tables: &[Table]) -> f64 {
     let before = replicas.cpu();
     let rate = perform(scripts).await;
     replicas.print(&before).await;
-    read_back(tables, Status::Overturned(By::Step), 1, market.booth.path.len() as u8 - 1).await;
     rate
 }
 
@@ -173,12 +222,12 @@ async fn perform(scripts: Vec<Script>) -> f64 {
     acts as f64 / started.elapsed().as_secs_f64()
 }
 
-/// Asks the judge about every answer: each must have `games` games, all `rounds` picks along.
+/// Asks the judge about every answer: each must have `games` games, at least `rounds` picks along.
 async fn read_back(tables: &[Table], status: Status, games: usize, rounds: u8) {
     let read = async |table: &Table| {
         let check = async |&answer| {
             let view = table.watcher.client().answer_in_full(AnswerRef::No(answer)).await.unwrap();
-            let along = view.games.items.iter().filter(|game| game.rounds == rounds).count();
+            let along = view.games.items.iter().filter(|game| game.rounds >= rounds).count();
             assert_eq!((view.status, along), (status, games), "answer {answer}");
         };
         stream::iter(&table.answers).for_each_concurrent(8, check).await;

@@ -29,8 +29,9 @@ use crate::SERVERS;
 use crate::booth::{FORTUNE, VOCABULARY, counting_model};
 use crate::replicas::{found, on_cores_of};
 
-const USERS: u32 = 30_000;
-const CLAIMS_PER_ENTRY: u64 = 250;
+/// Few accounts and large batches, so that a claim's cost is mostly the store's, which is what can grow.
+const USERS: u32 = 100;
+const CLAIMS_PER_ENTRY: u64 = 1000;
 /// The store is looked at after every so many claims.
 const PART: u64 = 2_000_000;
 const RESTARTS: u64 = 3;
@@ -39,6 +40,7 @@ const CLAIMS_PER_RESTART: u64 = 103_000;
 const SAMPLE: u64 = 1000;
 
 pub fn run(answers: u64, tokens: u64) {
+    let answers = answers.next_multiple_of(CLAIMS_PER_ENTRY);
     let directory = tempfile::tempdir().unwrap();
     found().write(directory.path()).unwrap();
     let mut filed = 0;
@@ -108,6 +110,10 @@ fn party(number: u32) -> PartyKey {
     PartyKey(*blake3::hash(&number.to_le_bytes()).as_bytes())
 }
 
+fn server_of(no: u64) -> PartyKey {
+    party((no / CLAIMS_PER_ENTRY) as u32 % SERVERS)
+}
+
 impl Shop {
     async fn open(&self, solo: &mut Solo, operator: PartyKey) {
         let issue = |number| Act::Issue { to: party(number), total: FORTUNE };
@@ -139,7 +145,7 @@ impl Shop {
         let root = self.manifest.image.final_root(&task, output_len, output_root, cache_root);
         let body = Order {
             nonce: random.random(),
-            server: party(random.random_range(0..SERVERS)),
+            server: server_of(no),
             model: self.manifest.root(),
             task,
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
@@ -156,12 +162,12 @@ impl Shop {
         let (shop, mut next) = (self.clone(), answers.start);
         let make = move || {
             for first in answers.clone().step_by(CLAIMS_PER_ENTRY as usize) {
-                let batches = (first..answers.end.min(first + CLAIMS_PER_ENTRY)).map(|no| {
+                let acts = (first..answers.end.min(first + CLAIMS_PER_ENTRY)).flat_map(|no| {
                     let (claim, prompt, output) = shop.claim(no);
-                    let acts = claim.pieces(&prompt, &output);
-                    Entry::Acts { signer: claim.order.body.server, acts }
+                    claim.pieces(&prompt, &output)
                 });
-                entries.blocking_send(batches.collect()).unwrap();
+                let batch = Entry::Acts { signer: server_of(first), acts: acts.collect() };
+                entries.blocking_send(vec![batch]).unwrap();
             }
             used(ClockId::ThreadCPUTime)
         };

@@ -23,6 +23,7 @@ mod operator;
 mod properties;
 mod reference;
 mod refunds;
+mod rows;
 mod speeds;
 mod standbys;
 mod tariffs;

@@ -1,0 +1,78 @@
+//! What a game costs the store.
+
+use bytes::Bytes;
+use tollgate_protocol::{By, Status};
+use tollgate_rules::{MemoryStore, Store, Table};
+
+use crate::courtroom::*;
+use crate::toy::Run;
+
+/// Notes the table of each row that is written or deleted.
+#[derive(Clone, Default)]
+struct Recording {
+    rows: MemoryStore,
+    written: Vec<Table>,
+    is_readable: bool,
+}
+
+impl Store for Recording {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
+        assert!(self.is_readable, "a row of {table:?} was read");
+        self.rows.get(table, key)
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
+        self.written.push(table);
+        self.rows.put(table, key, value);
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        self.written.push(table);
+        self.rows.delete(table, key);
+    }
+
+    fn scan(&self, table: Table, visit: impl FnMut(&[u8])) {
+        self.rows.scan(table, visit);
+    }
+}
+
+fn room() -> Courtroom<Recording> {
+    Courtroom::over(Recording { is_readable: true, ..Recording::default() }, SETTINGS, 5)
+}
+
+fn take_written(room: &mut Courtroom<Recording>) -> Vec<Table> {
+    let mut written = std::mem::take(&mut room.rules.store_mut().written);
+    written.retain(|table| !matches!(table, Table::Singles | Table::Accounts));
+    written.sort();
+    written
+}
+
+#[test]
+fn a_game_that_is_over_before_the_next_save_writes_only_its_outcome_and_leaves_memory_at_once() {
+    let (mut room, honest, lie) = (room(), Run::honest(), Run::lying(9, 20));
+    let answer = room.sell(&lie);
+    take_written(&mut room);
+    room.challenge(WATCHER, answer);
+    room.play_out(answer, &[(SERVER, &lie), (WATCHER, &honest)]);
+    assert_eq!(room.status(answer), Status::Overturned(By::Step));
+    room.rules.shed(usize::MAX);
+    assert_eq!(room.rules.held_bytes(), 0);
+    room.rules.save();
+    assert_eq!(take_written(&mut room), [Table::Answers, Table::Stories, Table::Proofs]);
+}
+
+#[test]
+fn a_game_that_stalls_is_written_once_and_its_next_pick_reads_nothing() {
+    let (mut room, honest, lie) = (room(), Run::honest(), Run::lying(9, 20));
+    let answer = room.sell(&lie);
+    take_written(&mut room);
+    room.challenge(WATCHER, answer);
+    assert!(room.make_move(SERVER, answer, &lie));
+    room.rules.save();
+    assert_eq!(take_written(&mut room), [Table::Disputes, Table::Dissections]);
+    room.wait(1000);
+    room.rules.save();
+    assert_eq!(take_written(&mut room), []);
+    room.rules.store_mut().is_readable = false;
+    assert!(room.make_move(WATCHER, answer, &honest));
+}
