@@ -40,7 +40,7 @@ const SAVED_PER_ENTRY_BYTE: usize = 16;
 
 /// The memory for disputes and for rows that are not yet on the disk. Disputes that do not fit are
 /// read from the store.
-const ROOM_BYTES: RangeInclusive<usize> = 224 << 20..=448 << 20;
+const ROOM_BYTES: RangeInclusive<usize> = 224 << 20..=384 << 20;
 /// That gives way to parties' connections, which have no store to fall back on.
 const SHARED_BYTES: usize = 544 << 20;
 
@@ -116,19 +116,19 @@ impl Schedule {
 
     fn is_due(&self, memory: Memory) -> bool {
         // Only a checkpoint frees this memory. A dispute that is saved can be dropped at any time.
-        let pinned_bytes = memory.fresh_bytes + memory.unsaved_bytes;
+        let pinned_bytes = room_for(memory.fresh_bytes) + memory.unsaved_bytes;
         if memory.frozen_bytes > 0 {
             // The rules would have to wait for the one that is being written.
-            return pinned_bytes + memory.frozen_bytes >= self.room_bytes
+            return pinned_bytes + room_for(memory.frozen_bytes) >= self.room_bytes
                 || self.log_bytes >= self.most_log_bytes;
         }
         let log_bytes = self.usual_bytes + self.peak_bytes * LOG_PER_DISPUTE_BYTE;
         let row_bytes = self.usual_bytes + self.peak_bytes / DISPUTE_BYTES_PER_ROW_BYTE;
         self.log_bytes >= log_bytes.min(self.most_log_bytes)
-            || pinned_bytes - memory.dispute_bytes >= row_bytes
+            || memory.fresh_bytes + memory.unsaved_bytes - memory.dispute_bytes >= row_bytes
             || self.replay >= MOST_REPLAY
-            // The last quarter is for what comes while it is written.
-            || pinned_bytes >= self.room_bytes / 4 * 3
+            // The last eighth is for what comes while it is written.
+            || pinned_bytes >= self.room_bytes / 8 * 7
     }
 
     /// How much memory disputes may take after this entry, beside `row_bytes` of buffered rows. The
@@ -137,13 +137,19 @@ impl Schedule {
         let wanted = SHARED_BYTES.saturating_sub(connection_bytes);
         let wanted = wanted.clamp(*ROOM_BYTES.start(), *ROOM_BYTES.end());
         self.room_bytes = wanted.max(self.room_bytes - SAVED_AT_ONCE_BYTES);
-        self.room_bytes.saturating_sub(row_bytes)
+        self.room_bytes.saturating_sub(room_for(row_bytes))
     }
 
     pub fn handle_checkpoint(&mut self) {
         (self.log_bytes, self.replay) = (0, Duration::ZERO);
         (self.peak_bytes, self.left_bytes) = (0, None);
     }
+}
+
+/// The room that buffered rows take. The store has a record of its own for each while it writes them,
+/// and the memory that their disputes leave free is in pieces of other sizes.
+fn room_for(row_bytes: usize) -> usize {
+    row_bytes + row_bytes / 2
 }
 
 #[cfg(test)]
@@ -197,8 +203,8 @@ mod tests {
 
     #[test]
     fn disputes_and_two_checkpoints_share_one_room() {
-        for dispute_bytes in (0..=ROOM).step_by(MIB) {
-            let rest = ROOM - dispute_bytes;
+        for dispute_bytes in (0..=ROOM).step_by(3 * MIB) {
+            let rest = (ROOM - dispute_bytes) / 3 * 2;
             assert_eq!(schedule().poll_room(0, rest), dispute_bytes);
             for frozen_bytes in [0, rest / 2, rest] {
                 let fresh_bytes = rest - frozen_bytes;
@@ -231,8 +237,8 @@ mod tests {
     #[test]
     fn a_slow_disk_is_given_no_second_checkpoint_until_memory_asks_for_it() {
         let writing = |fresh_bytes| Memory { frozen_bytes: MIB, ..rows(fresh_bytes) };
-        assert_eq!(schedule().handle_entry(entry(0), writing(ROOM - MIB - 1)), None);
-        assert_eq!(schedule().handle_entry(entry(0), writing(ROOM - MIB)), Some(0));
+        assert_eq!(schedule().handle_entry(entry(0), writing(ROOM / 3 * 2 - 2 * MIB)), None);
+        assert_eq!(schedule().handle_entry(entry(0), writing(ROOM / 3 * 2)), Some(0));
     }
 
     #[test]
