@@ -5,7 +5,7 @@ a restart would have over 2 s of checks to do again, or memory is short. A game 
 
 **That nearly halves a follower's cost for a burst of games. The leader gains less, and so do games without end.** 300,000 moves a second has not been shown.
 
-Every figure is *measured* on a shared 32-core Xeon at load averages of 70 to 200, one run each unless a cell has more. Rates there say nothing, so the figures are of processor time,
+Every figure is *measured* on a shared 32-core Xeon at load averages of 60 to 200, one run each unless a cell has more. Rates there say nothing, so the figures are of processor time,
 which load inflates too.
 
 ## The problem
@@ -35,10 +35,11 @@ The best rate seen was 126,000, at a load average of 195. [An earlier try at pre
 ## Games without end
 
 With `games 120000`, each table starts new games as its last ones end. The rows of ended games then fill their share of the room about twice in a game's life, and each checkpoint writes
-the 40,000 that are open. A follower took 7.4 to 9.5 us a move and the leader 10.3. A follower that was killed answered again in 2.6 s.
+the 40,000 that are open. In two runs a replica took 7.4 to 10.9 us a move, at 71,000 and 72,000 moves a second. A follower that was killed answered again in 2.6 and 1.7 s.
+The lead changed hands once in each, and why was not traced. The old build was not run like this.
 A run of 160,000 that was starved of processors took 13 to 21 us, of which the store's threads had 3.
 
-Memory is the worry. With a room of 448 MiB that run peaked at 802 to 974 MiB. Counting rows for half as much again gave 694 to 944. The room was then cut to 384, and **that has not been measured**.
+Memory is the worry. With a room of 448 MiB that run peaked at 802 to 974 MiB. Counting rows for half as much again gave 694 to 944. With the room cut to 384 as well it was **690 to 875**.
 What the room does not count is the store's own record of each row in a checkpoint, and freed memory that the allocator keeps.
 
 ## Four million games
