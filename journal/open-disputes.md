@@ -48,7 +48,7 @@ What the room does not count is the store's own record of each row in a checkpoi
 Nothing of the paging grows with followers but their 8 bytes. **But 512 MiB is missed.** The tenfold storm peaked at 682 MiB with the room of 448. A replica with no dispute takes about 240, and a checkpoint
 of 80,000 disputes holds each of them twice.
 
-So a room of 256 MiB was built, which grew only once that much had been shed: the commit `judge: a room of 256 MiB for disputes, which grows only when they are shed again and again`.
+So a room of 256 MiB was built, which grew only once that much had been shed: the commit `judge: a room of 256 MiB for disputes, which grows only when they are shed again and again` (`8c363ab`).
 
 | Room, MiB | Four million games: peak | 40,000 lone games: a follower's us a move | Their peak |
 |---|--:|--:|--:|
