@@ -25,3 +25,27 @@ clock, and those that did took the whole core. Log time ran at an eighth of real
 
 With both changes, all six seeds that had failed on some build pass, and so do the 154 hardest scenarios among the first 8,000 seeds. In 110291 the longest freeze fell from 9.0 s to 4.4.
 The client changed between those builds too, and any change reshuffles a run. So each cause also has a unit test that fails without its fix.
+
+## The flood workloads, and a freeze that is not explained
+
+One run each with `--judge-cores 1`, side by side on eight cores each. All passed, and none had a needless election.
+
+| Workload | Longest freeze, s | Before, s |
+|---|--:|---|
+| `flood-transfer.json` | 2.3 | 2.2 to 2.9 |
+| `flood-transfers.json` | 2.5 | 2.3 to 3.3 |
+| `flood.json` | 2.9 | |
+| `flood.json --mob-connections 30` | **8.3** | 2.7 to 4.1 |
+
+**The last misses its goal of 5 s,** and its verdicts' p99 was 101 s, against 8 to 30. It was run again with switches, side by side on six cores each and on a busy host:
+
+| Switched off | Longest freeze, s | Run time, s |
+|---|--:|--:|
+| Nothing | 9.8 | 167 |
+| Both changes above, the [short pipeline, and reads and commits riding on entries](reads-and-the-pipeline.md) | 10.3 | 191 |
+| The turn for overdue batches | 9.4 | 165, and too many slow readings of checks |
+| The short pipeline and its spacing | 10.2 | Missed the limit of 240 |
+| Those two | 11.5 | 218 |
+
+So these changes are not the cause. It was not traced, and the earlier build was not run on that machine. One suspect, only *reasoned*: a challenge of many answers
+counts each as a quarter of an act, so thirty owners are now guaranteed four times as many challenges in a second of log time.
