@@ -19,6 +19,10 @@ use crate::plan::Share;
 const READINGS: usize = 16;
 /// No more are taken after one this good, since thousands of shares may be asking.
 const GOOD_ENOUGH: Duration = Duration::from_millis(1);
+/// A rougher reading says only that a machine is busy. A clock drifts far less in the meantime.
+const ROUGH: Duration = Duration::from_millis(5);
+/// The most that are taken at the start while all are rough. The driver may just be far away.
+const FIRST_READINGS: usize = 128;
 const INTERVAL: Duration = Duration::from_secs(5);
 
 /// It has a connection of its own, on which no reading waits behind the history.
@@ -26,6 +30,8 @@ pub struct Timekeeper {
     pub clock: Clock,
     /// The most by which the clock has differed from the driver's.
     error: Duration,
+    /// That of the best reading so far.
+    best_error: Duration,
     questions: Scribe,
     answers: Lines<BufReader<TcpStream>>,
 }
@@ -42,12 +48,14 @@ impl Timekeeper {
         let mut keeper = Self {
             clock: Clock::start(),
             error: Duration::ZERO,
+            best_error: Duration::ZERO,
             questions: Scribe::start(driver.try_clone()?, false),
             answers: BufReader::new(driver).lines(),
         };
-        let Reading { instant, moment, error } = keeper.read().context("that is no driver")?;
+        let first = keeper.read_best(FIRST_READINGS, ROUGH);
+        let Reading { instant, moment, error } = first.context("that is no driver")?;
         keeper.clock.set(instant, moment);
-        Ok(Self { error, ..keeper })
+        Ok(Self { error, best_error: error, ..keeper })
     }
 
     pub fn error_us(&self) -> u64 {
@@ -68,13 +76,16 @@ impl Timekeeper {
     }
 
     fn reset(&mut self) -> Option<()> {
-        let Reading { instant, moment, error } = self.read()?;
-        self.error = self.error.max(self.clock.set(instant, moment) + error);
+        let Reading { instant, moment, error } = self.read_best(READINGS, GOOD_ENOUGH)?;
+        if error <= ROUGH.max(2 * self.best_error) {
+            self.error = self.error.max(self.clock.set(instant, moment) + error);
+            self.best_error = self.best_error.min(error);
+        }
         Some(())
     }
 
     /// The driver read its clock at some point in the round trip, so the shortest trip says most.
-    fn read(&mut self) -> Option<Reading> {
+    fn read_best(&mut self, most: usize, good_enough: Duration) -> Option<Reading> {
         let mut read_once = || {
             let asked = Instant::now();
             self.questions.note(Note::WhatTime);
@@ -84,8 +95,8 @@ impl Timekeeper {
             Some(Reading { instant: asked + error, moment, error })
         };
         let mut best = read_once()?;
-        for _ in 1..READINGS {
-            if best.error <= GOOD_ENOUGH {
+        for _ in 1..most {
+            if best.error <= good_enough {
                 break;
             }
             best = std::cmp::min_by_key(best, read_once()?, |reading| reading.error);
@@ -98,22 +109,40 @@ impl Timekeeper {
 mod tests {
     use std::io::Write;
     use std::net::TcpListener;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
     use super::*;
 
-    #[test]
-    fn a_clock_that_has_drifted_is_set_again_and_its_error_is_known() {
-        let (driver, drift) = (Clock::start(), Duration::from_secs(3600));
+    /// A keeper whose driver waits for `delay_ms` before each answer.
+    fn keeper(driver: &Clock, delay_ms: Arc<AtomicU64>) -> Timekeeper {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, answering) = (listener.local_addr().unwrap(), driver.clone());
         thread::spawn(move || {
             let (stream, _) = listener.accept().unwrap();
             for _ in BufReader::new(&stream).lines().map_while(Result::ok) {
+                thread::sleep(Duration::from_millis(delay_ms.load(Relaxed)));
                 let line = serde_json::to_string(&Cue::Time(answering.now())).unwrap() + "\n";
                 (&stream).write_all(line.as_bytes()).unwrap();
             }
         });
-        let mut keeper = Timekeeper::open(TcpStream::connect(address).unwrap()).unwrap();
+        Timekeeper::open(TcpStream::connect(address).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_busy_spell_does_not_spoil_a_clock_that_was_well_set() {
+        let delay_ms = Arc::<AtomicU64>::default();
+        let mut keeper = keeper(&Clock::start(), delay_ms.clone());
+        let before = keeper.error;
+        delay_ms.store(20 + 8 * before.as_millis() as u64, Relaxed);
+        keeper.reset().unwrap();
+        assert_eq!(keeper.error, before);
+    }
+
+    #[test]
+    fn a_clock_that_has_drifted_is_set_again_and_its_error_is_known() {
+        let (driver, drift) = (Clock::start(), Duration::from_secs(3600));
+        let mut keeper = keeper(&driver, Arc::default());
         let (clock, first_error) = (keeper.clock.clone(), keeper.error);
 
         driver.set(Instant::now(), driver.now() + drift);
