@@ -85,6 +85,7 @@ and [rejoining](rejoining.md).
 | Speed | |
 |---|---|
 | [load](load.md) | The driver that runs a workload |
+| [fleet](fleet.md) | The shipped roles under a workload, and what 4,000 of them on separate machines showed |
 | [baseline](baseline.md) | The first system that worked |
 | [storm-bounds](storm-bounds.md) | What bounded the storm then, and the choice of arity |
 | [storm-second-pass](storm-second-pass.md) | From 1.65 s to about one |

@@ -88,7 +88,7 @@ In 200 runs of `sim --kind standby`, 133 servers were lost and none of their ans
 
 ## What is left
 
-- `siege-lost.json` does not yet end within its limit.
+- `siege-lost.json` has not been seen to end within its limit. `load` kept its server at the floor speed, which a shipped server never does, and [no longer does so](fleet.md#smaller-things).
 - An overloaded judge guarantees a standby the rate of one party, while each of its servers' deadlines counts a rate of its own. The guide says to run one for each server that may be besieged.
 - A standby is not paid. That is between it and its server.
 - A lost server's offer stays listed until it lapses, and gateways pass over it by their probes.
