@@ -13,7 +13,7 @@ and [rejoining](rejoining.md).
 | [import](import.md) | From a GGUF file to the same root everywhere |
 | [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
 | [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |
-| [cuda](cuda.md) | The same bits on a GPU, and testing them with none |
+| [cuda](cuda.md) | The same bits on a GPU, how fast, and testing them with none |
 | [tiles](tiles.md) | AMX and NEON on the same panels, and llama.cpp with AMX |
 | [cache-width](cache-width.md) | A cache of 16 bits, against one of 8 with rotated keys |
 | [instruction-set](instruction-set.md) | RV64IM and four block instructions |

@@ -3,8 +3,8 @@
 **Decision.** The GPU gets the present format, as planes of bytes on the tensor cores. Its kernels are one C++ source over a dozen primitives, of which there are three
 versions: for Hopper, for any GPU since Ampere, and for an emulator. The emulator is a `libcuda.so`, so the shipped binary runs on it unchanged. PTX is committed and embedded.
 
-**It has never run on a GPU.** None was to be had. So every speed here is reasoned, the choices between designs were made on paper, and the goals are neither met nor missed.
-`bench/gpu.sh` measures them all.
+On an H200 it met [every goal](../docs/benchmarks.md#on-a-gpu). That GPU was to be had only once, when the work was done. So the choices below were made on paper, nothing has been tuned, and only
+[a few variants](#on-an-h200) were timed.
 
 ## The problem
 
@@ -46,16 +46,29 @@ workloads for a GPU, cut down to a few short answers of `tiny`, kept every promi
 It does not run `kernels/hardware`: some 200 lines of inline PTX. Those assemble for both architectures, and Hopper's layouts were read against CUTLASS's. It cannot show a race between
 two kernels either, nor any speed. So a party tests the real device against the reference before it stakes, and holds each size of projection against the others.
 
-## What to expect of an H200
+## On an H200
 
-These are floors, from 1,500 T operations on bytes and 4.3 TB a second.
+The tests passed there at the first attempt, with both builds of the kernels and eight times the cases. NVIDIA's memory checker found nothing in five of them. A whole
+`7b-shape` answer had the processor's root, as had 29 boundaries within one of its positions. A driver's failure and a position beyond 16,000 have only been emulated.
 
-| Work at 7B | Bound by | Floor | bf16's floor |
-|---|---|---|---|
-| Projections of 1,148 positions | 30 T operations | 20 ms | 19 ms |
-| Their attention | 3 T operations, and 30 integer steps a score | 3 ms | 1 ms |
-| Their other nodes, and hashing | 13 GB | 4 ms | 2 ms |
-| A step of 1, 16 and 64 runs | 6.6 GB of weights, and 0.57 GB a run | 1.7, 3.7 and 10.0 ms | 3.2, 5.2 and 11.6 ms |
+Microseconds for each layer, from one run on 8 layers of 7B's widths. Each kernel was timed alone, so a column does not quite add up to a whole pass.
 
-If prefill falls short, two things are worth trying first. The first pass of attention could guess the shift, and the last check it, which saves a pass. And two blocks could share each
-copy of the input.
+| | 1,148 positions | The same, with Ampere's instructions | 1 run | 16 runs | 64 runs |
+|---|--:|--:|--:|--:|--:|
+| Four projections | 618 | 1,490 | 64 | 67 | 75 |
+| Attention | 135 | 171 | 18 | 75 | 273 |
+| Norms, RoPE and SwiGLU | 155 | 148 | 28 | 30 | 46 |
+
+The projections of a prefill do 1,500 T operations a second, and attention for 64 runs reads 4.2 TB a second. Both are about what the chip can do. Hashing a typical answer takes 1.5 ms.
+A walk through one position, with its roots, takes 60 ms, which is two replays.
+
+| Variant | Result |
+|---|---|
+| Other sizes of group, and numbers of parts | For prefill the priced choice was within 4% of the best. For one run it takes too few parts of the square matrices: 8.6 us against 7.1 |
+| Attention on 32 keys at a time, not 64 | 147 us against 135 |
+| Attention without its second pass, which gives wrong bits | 105 us. So guessing the shift, and checking it in the last pass, could save 3% of a replay at most. Not built |
+| Projections that store nothing | 574 us against 618: the most that hiding the stores could save |
+| Descriptors for another layout, to time it | Refused when the device was opened, since the sizes of group disagreed |
+
+**A wrong guess:** that starting each kernel early would matter. It saves up to 5 us on a small projection timed alone. But a whole pass was 3% faster for one run, and 1%, 7% and 5% slower
+for 16 runs, 64 runs and a prefill. The pass without it always ran first, on a cooler chip, so this is not settled. It stays because the published figures are of this build. Try removing it first.
