@@ -49,7 +49,7 @@ two kernels either, nor any speed. So a party tests the real device against the 
 ## On an H200
 
 The tests passed there at the first attempt, with both builds of the kernels and eight times the cases. NVIDIA's memory checker found nothing in five of them. A whole
-`7b-shape` answer had the processor's root, as had 29 boundaries within one of its positions. A driver's failure and a position beyond 16,000 have only been emulated.
+`7b-shape` answer had the processor's root, as had 30 boundaries within one of its positions. A driver's failure and a position beyond 16,000 have only been emulated.
 
 Microseconds for each layer, from one run on 8 layers of 7B's widths. Each kernel was timed alone, so a column does not quite add up to a whole pass.
 
