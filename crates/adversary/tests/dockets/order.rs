@@ -167,6 +167,25 @@ fn a_followers_pick_has_no_number_until_it_is_called_in_whatever_order_the_news_
 }
 
 #[test]
+fn a_follower_whose_feed_has_skipped_still_gives_its_pick_the_number_of_a_later_call() {
+    let mut world = World::new(0, 1, 0);
+    let (accomplice, answer) = (world.arena.enlist("accomplice"), AnswerNo(0));
+    world.arena.act(&accomplice, Act::challenge(answer)).unwrap();
+    let mut watcher = in_play(&mut world);
+    dissect(&mut world, 0);
+    watcher.hear(&world.tick());
+    watcher.docket.handle_gap(world.now().after(200));
+    assert_eq!(picks_asked_for(&world, &mut watcher), [(0, None)]);
+
+    while world.now().0 < WINDOW_MS * 11 / 10 {
+        watcher.hear(&world.tick());
+    }
+    let counted = duties(&world, &watcher.parties[0], &Scope::From(answer))[0].sequence;
+    let told = requests(&world, &mut watcher);
+    assert!(matches!(told[..], [Request::Promote(.., it)] if Some(it) == counted), "{told:?}");
+}
+
+#[test]
 fn work_on_answers_that_were_settled_in_a_gap_is_dropped_on_both_sides() {
     let mut world = World::new(0, 3, 0);
     let (mut watcher, mut server) = (in_play(&mut world), world.defence());

@@ -223,12 +223,14 @@ impl Planner {
         dispute.called = Some(sequence);
         for index in 0..dispute.games.len() {
             let game = &mut dispute.games[index];
-            if mem::take(&mut game.is_follower) {
-                if let GameState::Holding(_) | GameState::Queued = game.state {
-                    game.state = GameState::Holding(self.followers.heard_at);
-                }
-                let top = game.place;
-                self.counted(dispute, top, Some(sequence));
+            let Game { place, state, .. } = *game;
+            let was_follower = mem::take(&mut game.is_follower);
+            if was_follower && matches!(state, GameState::Holding(_) | GameState::Queued) {
+                game.state = GameState::Holding(self.followers.heard_at);
+            }
+            // One that has acted as if called since a gap in the feed has had no number either.
+            if was_follower || (state == GameState::Waiting && dispute[place].round == 0) {
+                self.counted(dispute, place, Some(sequence));
                 self.consider(dispute, index);
             }
         }
