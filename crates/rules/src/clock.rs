@@ -177,13 +177,16 @@ impl Clock {
         now: LogTime,
         deadline: LogTime,
         slack: &mut Slack,
+        has_standby: bool,
     ) {
         let had_ms = slack.allowance.left_ms(settings, now);
         slack.allowance.spend(settings, now, deadline);
         // No server is further behind than all that it owes.
         let owed_ms = self.backlog.total(self.speed).ms();
         let at_most_ms = owed_ms.saturating_add(slack.allowance.left_ms(settings, now));
-        self.schedule.fall_behind(now, had_ms.min(at_most_ms), &mut slack.lag);
+        // But a standby may be, since it has yet to start on the moves that it is leaving to its server.
+        let behind_ms = if has_standby { had_ms } else { had_ms.min(at_most_ms) };
+        self.schedule.fall_behind(now, behind_ms, &mut slack.lag);
     }
 
     /// The party makes the move.

@@ -180,8 +180,9 @@ impl Court {
         debt: Debt,
         roots: Arc<[Root]>,
     ) {
-        let clock = &self.ledger[dispute.answer.server].clock;
-        clock.spend_slack(&self.genesis.settings, self.head.now, debt.deadline, &mut dispute.slack);
+        let (server, settings) = (&self.ledger[dispute.answer.server], &self.genesis.settings);
+        let (slack, has_standby) = (&mut dispute.slack, server.standby.is_some());
+        server.clock.spend_slack(settings, self.head.now, debt.deadline, slack, has_standby);
         let sequence = self.next_sequence();
         dispute[spot].state = SpotState::Dissected;
         dispute[spot].sequence = sequence;
@@ -315,8 +316,8 @@ impl Court {
                 stretch,
                 dispute.slack,
             );
+            let standby_at = dispute.standby_at(settings, self.head.now, &server.clock);
             let (answer, server, deadline) = (answer.no, server.key, debt.deadline);
-            let standby_at = dispute.standby_at(settings, self.head.now);
             self.events.push(Event::Demanded {
                 answer,
                 server,

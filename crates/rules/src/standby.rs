@@ -7,14 +7,15 @@
 //! For the same reason the standby then *takes over* the answer: its later dissections there count at
 //! once. An answer of a lost server waits out one deadline, and not one for each round.
 //!
-//! A cheater gains nothing by this. The missed move spends the answer's allowance just as a move at
-//! the last moment does, and every later deadline is the server's own.
+//! A cheater gains nothing by a takeover. The missed move spends the answer's allowance just as a move
+//! at the last moment does, and every later deadline is the server's own.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Done, LogTime, PartyKey, Refusal, Root, Settings};
 
+use crate::clock::Clock;
 use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
@@ -31,15 +32,14 @@ pub(crate) enum Cover {
 }
 
 impl Dispute {
-    /// When a standby should start on a move that is demanded `now`.
+    /// When a standby should start on a move that is demanded `now` of the server that has this `clock`.
     ///
     /// It is then like a server that was cut off for half of its allowance, so it is in time if it is
-    /// as fast as the server. The other half is for its own cut-offs.
-    pub fn standby_at(&self, settings: &Settings, now: LogTime) -> LogTime {
+    /// as fast as the server. The other half is for its own cut-offs. That must be the least allowance
+    /// of any answer, since each one's deadlines take it that the schedule has been kept to within its own.
+    pub fn standby_at(&self, settings: &Settings, now: LogTime, clock: &Clock) -> LogTime {
         match self.cover {
-            Cover::Unused | Cover::Lodged => {
-                now.after(self.slack.allowance.left_ms(settings, now) / 2)
-            }
+            Cover::Unused | Cover::Lodged => now.after(clock.allowance.left_ms(settings, now) / 2),
             Cover::TakenOver => now,
         }
     }

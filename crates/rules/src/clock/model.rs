@@ -153,7 +153,7 @@ impl Scope {
             if (is_instant || on_the_wire == Some(place)) && world.now <= debt.deadline {
                 world.clock.discharge(&settings(), world.now, debt);
                 let slack = &mut world.answers[answer];
-                world.clock.spend_slack(&settings(), world.now, debt.deadline, slack);
+                world.clock.spend_slack(&settings(), world.now, debt.deadline, slack, false);
                 world.owed.remove(place);
             }
         }

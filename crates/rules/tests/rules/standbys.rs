@@ -1,16 +1,18 @@
 //! A standby's dissection counts only in place of a forfeit.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proptest::prelude::*;
 use tollgate_protocol::{
-    Act, AnswerNo, By, Done, Event, LogTime, Refusal, Root, Settings, Status, Turn,
+    Act, AnswerNo, By, Done, Event, LogTime, Manifest, Refusal, Root, Settings, Status, Turn,
 };
-use tollgate_rules::{Store, Table};
+use tollgate_rules::{MemoryStore, Store, Table};
 
 use crate::counting::{Counting, Inspector};
 use crate::courtroom::*;
-use crate::toy::Run;
+use crate::deadlines::{FLOOR, SERVER_MS, SLOW};
+use crate::toy::{Run, TOY};
 
 const STANDBY: Party = Party(5);
 const SUCCESSOR: Party = Party(6);
@@ -160,6 +162,82 @@ fn a_cheater_stalls_no_longer_through_a_standby_than_by_itself() {
     });
     // The one tick at which the first deadline is found to have passed.
     assert_eq!(through_standby, alone.after(1));
+}
+
+/// A lost server, and a standby with exactly its speed that starts each move when it is told to.
+struct Relief {
+    room: Courtroom,
+    /// By deadline, each with the time from which it is the standby's.
+    owed: BTreeMap<(LogTime, AnswerNo), LogTime>,
+}
+
+impl Relief {
+    const SETTINGS: Settings =
+        Settings { allowance_ms: 60_000, challenge_window_ms: 1_000_000, ..SLOW };
+
+    fn new() -> Self {
+        let manifest = Manifest { floor: FLOOR, context: 10, ..TOY.manifest.clone() };
+        let mut room = Courtroom::for_model(&manifest, MemoryStore::default(), Self::SETTINGS, 7);
+        room.must(SERVER, name(1, Some(STANDBY)));
+        Self { room, owed: BTreeMap::new() }
+    }
+
+    fn besiege(&mut self, count: usize) -> Vec<AnswerNo> {
+        let answers = Vec::from_iter((0..count).map(|_| self.room.sell(&Run::honest())));
+        answers.iter().for_each(|&answer| self.room.challenge(RIVAL, answer));
+        answers
+    }
+
+    /// Has a new challenger demand a second dissection.
+    fn press(&mut self, answer: AnswerNo) {
+        self.room.challenge(WATCHER, answer);
+        self.room.must(WATCHER, Act::Pick { answer, round: 0, segment: 0 });
+    }
+
+    fn work_for(&mut self, ms: u64) {
+        let end = self.room.rules.now().after(ms);
+        while self.room.rules.now() < end {
+            for event in self.room.rules.events() {
+                if let Event::Demanded { answer, deadline, standby_at, .. } = event {
+                    self.owed.insert((deadline, answer), standby_at);
+                }
+            }
+            let now = self.room.rules.now();
+            let next = self.owed.extract_if(.., |_, from| *from <= now).next();
+            self.room.wait(next.map_or(100, |_| SERVER_MS));
+            if let Some(((_, answer), _)) = next {
+                assert_eq!(self.room.status(answer), Status::Pending, "the standby is late");
+                let act = truth(&self.room, answer);
+                self.room.must(STANDBY, act);
+            }
+        }
+    }
+}
+
+#[test]
+fn demands_on_answers_that_it_has_taken_over_do_not_make_a_standby_late_on_others() {
+    let mut relief = Relief::new();
+    let taken_over = relief.besiege(80);
+    relief.work_for(130_000);
+    relief.besiege(47);
+    relief.work_for(Relief::SETTINGS.allowance_ms / 2);
+    taken_over.into_iter().for_each(|answer| relief.press(answer));
+    relief.work_for(90_000);
+    assert!(relief.owed.is_empty());
+}
+
+#[test]
+fn a_deadline_after_a_takeover_counts_the_moves_that_the_standby_was_still_leaving_to_its_server() {
+    let mut relief = Relief::new();
+    let first = relief.besiege(1)[0];
+    let deadline = relief.room.deadline(SERVER, first);
+    relief.work_for(deadline.0 - 1000);
+    relief.besiege(10);
+    relief.work_for(Relief::SETTINGS.allowance_ms / 2);
+    assert_eq!(relief.owed.len(), 10);
+    relief.press(first);
+    let given_ms = relief.room.deadline(SERVER, first).since(relief.room.rules.now());
+    assert!(given_ms >= SLOW.response_window_ms + 11 * SERVER_MS, "{given_ms}");
 }
 
 #[test]
