@@ -1,11 +1,13 @@
 //! How many connections bonded parties may keep, and who must wait when there are more.
 //!
 //! Each takes a **seat**. While all are taken a newcomer is told to wait, before any cryptography has
-//! been done for it, and those who are seated go undisturbed. There are three exceptions:
+//! been done for it, and those who are seated go undisturbed. There are four exceptions:
 //!
 //! - A party that is in a dispute always gets in, in place of one that is not.
 //! - Whoever has more than a few seats gives one up.
-//! - Seats change hands at a slow, steady rate, so that stakes cannot keep a watcher out for good.
+//! - Seats change hands at a slow, steady rate.
+//! - A party that has been kept out for minutes gets in whoever is seated, and stays for a while. Anyone
+//!   can be in a dispute or ask more often, so stakes could otherwise keep every watcher out for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +22,10 @@ use tollgate_protocol::PartyKey;
 const SEATS_PER_PARTY: usize = 4;
 /// How often a seat goes to a party that is in no dispute, while all are taken.
 const TURNOVER: Duration = Duration::from_millis(100);
+/// How long a party can be kept out.
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
+/// A wait ends once the party has been neither refused nor unseated for this long.
+const STAY: Duration = Duration::from_secs(60);
 /// How many seated parties are looked up for one newcomer.
 const CANDIDATES: usize = 8;
 
@@ -34,6 +40,8 @@ struct Hall {
     by_party: BTreeMap<PartyKey, BTreeSet<u64>>,
     /// The parties that have more than [`SEATS_PER_PARTY`].
     greedy: BTreeSet<PartyKey>,
+    /// When each party's latest wait began, and when it was last turned away. Only bonded ones can be.
+    waits: BTreeMap<PartyKey, (Instant, Instant)>,
     issued: u64,
     /// The last seat that was considered for giving up. They are taken in turn.
     considered: u64,
@@ -49,10 +57,18 @@ pub(super) struct Seat {
 
 impl Seats {
     pub fn new(count: usize) -> Self {
-        let (taken, by_party, greedy) = Default::default();
+        let (taken, by_party, greedy, waits) = Default::default();
         let turnover_at = Instant::now();
-        let hall =
-            Hall { taken, by_party, greedy, issued: 0, considered: 0, round_end: 0, turnover_at };
+        let hall = Hall {
+            taken,
+            by_party,
+            greedy,
+            waits,
+            issued: 0,
+            considered: 0,
+            round_end: 0,
+            turnover_at,
+        };
         Self { count, hall: Arc::new(hall.into()) }
     }
 
@@ -76,8 +92,8 @@ impl Seats {
 
     /// Frees a seat for `party` if need be, or says that it must wait.
     ///
-    /// If the seated all seem to be in disputes too, one that is gets in all the same. The room then
-    /// overflows, and log time stands still.
+    /// One that must get in does so even if no seat can be freed. If that goes on, the room overflows
+    /// and log time stands still.
     pub async fn make_room<F: Future<Output = bool>>(
         &self,
         party: PartyKey,
@@ -86,15 +102,22 @@ impl Seats {
         if self.taken() < self.count || self.hall.lock().unseat_greedy(party) {
             return true;
         }
-        let must_get_in = is_in_dispute(party).await;
-        if !must_get_in && !self.hall.lock().take_turnover() {
-            return false;
-        }
-        for _ in 0..CANDIDATES {
-            let Some((number, seated)) = self.hall.lock().next_candidate() else { break };
-            if !is_in_dispute(seated).await && self.hall.lock().unseat(number) {
-                return true;
+        let needs_seat = async |party| {
+            let is_overdue = self.hall.lock().is_overdue(party);
+            is_overdue || is_in_dispute(party).await
+        };
+        let must_get_in = needs_seat(party).await;
+        if must_get_in || self.hall.lock().take_turnover() {
+            for _ in 0..CANDIDATES {
+                let Some((number, seated)) = self.hall.lock().next_candidate() else { break };
+                if !needs_seat(seated).await && self.hall.lock().unseat(number) {
+                    self.hall.lock().turn_away(seated);
+                    return true;
+                }
             }
+        }
+        if !must_get_in {
+            self.hall.lock().turn_away(party);
         }
         must_get_in
     }
@@ -107,6 +130,19 @@ impl Hall {
         let party = has_enough.then_some(newcomer).or(self.greedy.first().copied());
         let oldest = party.and_then(|party| self.by_party[&party].first().copied());
         oldest.is_some_and(|number| self.unseat(number))
+    }
+
+    fn turn_away(&mut self, party: PartyKey) {
+        let now = Instant::now();
+        self.waits.insert(party, (self.waiting_since(party).unwrap_or(now), now));
+    }
+
+    fn waiting_since(&self, party: PartyKey) -> Option<Instant> {
+        self.waits.get(&party).filter(|(_, last)| last.elapsed() < STAY).map(|&(since, _)| since)
+    }
+
+    fn is_overdue(&self, party: PartyKey) -> bool {
+        self.waiting_since(party).is_some_and(|since| since.elapsed() >= LONGEST_WAIT)
     }
 
     fn take_turnover(&mut self) -> bool {
@@ -214,5 +250,25 @@ mod tests {
         let seats = Seats::new(SEATS.into());
         let all = Vec::from_iter((0..2 * SEATS).map(|it| enter(&seats, 2 * it + 1).unwrap()));
         assert!(enter(&seats, 0).is_none() && lost(&all).is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn parties_in_disputes_cannot_keep_a_watcher_out_for_long_nor_push_it_straight_out_again()
+    {
+        let seats = Seats::new(SEATS.into());
+        let _crowd = Vec::from_iter((0..SEATS).map(|it| enter(&seats, 2 * it + 1).unwrap()));
+        let press = || (0..SEATS).for_each(|_| drop(enter(&seats, 101)));
+        for _ in 0..LONGEST_WAIT.as_secs() {
+            assert!(enter(&seats, 0).is_none());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let watcher = enter(&seats, 0).unwrap();
+        tokio::time::sleep(STAY / 2).await;
+        press();
+        assert!(!watcher.has_lost_its_seat());
+
+        tokio::time::sleep(STAY).await;
+        press();
+        assert!(watcher.has_lost_its_seat() && enter(&seats, 0).is_none());
     }
 }
