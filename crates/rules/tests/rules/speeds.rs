@@ -51,6 +51,18 @@ fn a_speed_divides_what_is_owed_but_neither_the_largest_move_nor_delivery() {
 }
 
 #[test]
+fn a_challengers_speed_divides_its_backlog_but_neither_the_largest_move_nor_delivery() {
+    let given = |floors| {
+        let (mut room, answers) = besieged(1);
+        room.must(WATCHER, declaration(1, floors));
+        answers.iter().for_each(|&answer| assert!(room.make_move(SERVER, answer, &Run::honest())));
+        let delivery_ms = room.account(WATCHER).owed_work.ms() - 5 * CHALLENGER_MS;
+        given_ms(&room, WATCHER, answers[4]) - SLOW.allowance_ms - delivery_ms
+    };
+    assert_eq!([1, 2, 4].map(given), [6, 4, 3].map(|moves| moves * CHALLENGER_MS));
+}
+
+#[test]
 fn moves_that_a_server_has_sat_on_buy_it_no_time_for_the_next() {
     let (mut room, answers) = besieged(1);
     let given_at_first_ms = given_ms(&room, SERVER, answers[0]);
