@@ -102,6 +102,7 @@ and [rejoining](rejoining.md).
 | [pinning-the-rules](pinning-the-rules.md) | Sixty mutants, and assertions that no party can trip |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Whether changed tests and the new measure of the 1 ms are as strict, read independently |
 | [attacks-repeated](attacks-repeated.md) | The outside attacks run again, with memory, pace and latency under them |
+| [attacks-on-the-new-rules](attacks-on-the-new-rules.md) | Followers, the schedule, standbys and seats, attacked independently; and the tests that changed with them |
 | [replica-faults](replica-faults.md) | Five real replicas under faults |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md) and [seventh](seventh-check.md) checks | Recorded histories held against each promise, independently |

@@ -42,6 +42,8 @@ It runs on whether or not the server moves. So a server that sits on its moves i
 5. Otherwise take the first time that it spent some. What it had left before covers the cut-offs since *t*. So does the time for all that was then owed, with what it had left afterwards.
    The lesser of the two is its `lag`, which shrinks only as the schedule idles, and by step 3 `done` has gained as much.
 
+A standby [is further behind than all that is owed](attacks-on-the-new-rules.md#a-standby-behind-the-schedule), so where one is named the `lag` is always the first of the two.
+
 The schedule runs a hundredth slow, so that a server that is never idle makes up for a cut-off as fast as its allowance grows back.
 
 **What it costs.** A deadline no longer starts afresh in each round. A server must keep up its declared speed for as long as a siege lasts, and has the margin for one crash

@@ -41,6 +41,8 @@ The price is that the standby has no allowance on an answer that it has taken ov
 The standby is then a server that hears each demand late by less than its allowance, which the deadline rule already covers. The other half is for its own cut-offs.
 The judge gives that time with each demand, so the standby knows no formula. After a restart or a gap in its feed it starts at once on all that is owed.
 
+Since the [reference schedule](reference-schedule.md) it is half of the *least* allowance of any of the server's answers: see [the attack](attacks-on-the-new-rules.md#a-standby-behind-the-schedule).
+
 Two things had to be added. If the server makes a move that the standby has queued, later deadlines no longer count that move. So the standby hears its servers' dissections,
 and drops that work, even in mid-replay. And the first version, after a restart, worked out again all that it had lodged. Those moves have the earliest deadlines, so
 at the server's own speed that used up its whole lead. The judge's list of duties now says which are lodged.

@@ -25,6 +25,8 @@ A party that is outside hears of no demand. It need not: it asks a replica about
 
 If the seated are all in disputes too, a disputing newcomer still gets in. The room then overflows and log time stands still, as it did before.
 
+That was not enough: [parties in disputes could keep every watcher out](attacks-on-the-new-rules.md#seats). One that has waited five minutes now gets in as they do.
+
 A dial used to start a new attempt every 200 ms, ten in all, to get past a flooded kernel. Against a replica that was only busy, that multiplied
 its work by ten. There are now four, at doubling intervals. The floods of [bonded-parties-first](bonded-parties-first.md) were not run again with that.
 
