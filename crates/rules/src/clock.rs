@@ -232,4 +232,19 @@ mod tests {
         debts.into_iter().for_each(|debt| clock.discharge(&settings, now, debt));
         assert_eq!(clock.owed_work(), Work(0));
     }
+
+    #[test]
+    fn a_move_with_exactly_the_allowance_to_spare_does_not_set_its_regrowth_back() {
+        let (mut allowance, settings) = (Allowance::default(), Settings::default());
+        allowance.spend(&settings, LogTime(0), LogTime(7));
+        allowance.spend(&settings, LogTime(REFILL_RATIO - 1), LogTime(REFILL_RATIO - 1 + 7));
+        assert_eq!(allowance.left_ms(&settings, LogTime(REFILL_RATIO)), 8);
+    }
+
+    #[test]
+    #[should_panic = "only what is owed is waived"]
+    fn to_waive_a_move_that_is_not_owed_stops_the_replica() {
+        let effort = Effort { computing: Work(0), delivery: Work(0) };
+        Clock::default().waive(Debt { deadline: LogTime(0), effort });
+    }
 }

@@ -200,7 +200,7 @@ impl Dispute {
         self.wagers.last().copied().filter(|last| last.terms_version == terms_version || is_full)
     }
 
-    /// Starts a game at the top, with its first fee paid.
+    /// Starts a game at the top, with its first fee paid. It stands as a follower until it arrives there.
     pub fn enter(&mut self, challenger: AccountNo, wager: Wager, is_over_cap: bool) -> Game {
         if self.current_wager(wager.terms_version).is_none() {
             self.wagers.push(wager);
@@ -209,7 +209,6 @@ impl Dispute {
         self.fees_advanced += wager.fee;
         let earlier_games = self.games.len() + self.followers.len();
         Game {
-            standing: Standing::Playing,
             wager: (self.wagers.len() - 1) as u16,
             ..Game::following(challenger, earlier_games, is_over_cap)
         }

@@ -84,6 +84,8 @@ mod tests {
                 let no = AnswerNo(no);
                 prop_assert_eq!(map.first_from(no), tree.range(no..).next().map(|(&no, _)| no));
                 prop_assert_eq!(map.get(no), tree.get(&no));
+                prop_assert_eq!(map.get_mut(no), tree.get_mut(&no));
+                prop_assert!(map.bytes() >= tree.len() * size_of::<Box<usize>>());
                 if is_insert {
                     map.insert(no, step);
                     tree.insert(no, step);

@@ -136,3 +136,39 @@ impl Dissections {
         dissection
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    const NO: AnswerNo = AnswerNo(0);
+    const ROOTS: usize = 31;
+
+    fn posted(count: usize, rows: &mut Resident) -> Dissections {
+        let mut dissections = Dissections::default();
+        for spot in (0..count as u32).map(SpotNo) {
+            dissections.post(rows, NO, spot, [Root::from([1; 32]); ROOTS].into());
+        }
+        dissections
+    }
+
+    fn bytes(dissections: &Dissections) -> (usize, usize) {
+        (dissections.weight().held_bytes, dissections.weight().unsaved_bytes)
+    }
+
+    #[test]
+    fn only_the_latest_few_take_memory_and_after_a_save_only_the_newest() {
+        let mut rows = Resident::default();
+        let (one, _) = bytes(&posted(1, &mut rows));
+        // An allocation of 1,008 bytes, an eighth for rounding, and a place in the list.
+        assert!((1158..1200).contains(&one), "{one}");
+
+        let mut dissections = posted(MOST_HELD + 2, &mut rows);
+        assert_eq!((bytes(&dissections), rows.changes()), ((MOST_HELD * one, MOST_HELD * one), 2));
+        dissections.save(&mut MemoryStore::default(), NO);
+        assert_eq!(bytes(&dissections), (one, 0));
+        dissections.remove(&mut rows, NO, SpotNo(MOST_HELD as u32 + 1));
+        assert_eq!((bytes(&dissections), rows.changes()), ((0, 0), 3));
+    }
+}

@@ -159,3 +159,45 @@ impl<S: Store> Rules<S> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use borsh::BorshDeserialize;
+    use tollgate_protocol::{Credits, Event, PartyKey, SequenceNo};
+
+    use super::*;
+    use crate::dispute::Game;
+    use crate::ledger::AccountNo;
+
+    /// A value whose every field is zero.
+    fn blank<T: BorshDeserialize>() -> T {
+        T::deserialize(&mut &[0; 1024][..]).unwrap()
+    }
+
+    #[test]
+    fn a_rule_that_changes_anything_before_it_misses_a_row_stops_the_replica() {
+        let changes: [fn(&mut Court, &mut Dispute); 5] = [
+            |court, _| court.ledger.issue(PartyKey([1; 32]), Credits(1)),
+            |court, _| court.rows.delete(Table::Proofs, b"key"),
+            |court, _| {
+                court.events.push(Event::Called { answer: AnswerNo(0), sequence: SequenceNo(0) })
+            },
+            |court, _| _ = court.next_sequence(),
+            |_, dispute| dispute.games.put(Game::following(AccountNo(0), 0, false)),
+        ];
+        for change in changes {
+            let Rules { mut store, mut court, .. } =
+                Rules::open(MemoryStore::default(), &blank()).unwrap();
+            let mut pager = Pager { store: &mut store, observer: &mut () };
+            let rule = |court: &mut Court, dispute: &mut Dispute| {
+                change(court, dispute);
+                court.answer(AnswerNo(0)).map(drop)
+            };
+            let run = || pager.run(&mut court, &mut Dispute::new(blank()), rule);
+            let panic = catch_unwind(AssertUnwindSafe(run)).unwrap_err();
+            assert_eq!(panic.downcast_ref(), Some(&"a check that misses a row changes nothing"));
+        }
+    }
+}

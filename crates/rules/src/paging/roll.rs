@@ -412,3 +412,6 @@ impl Sub for Weight {
         Self { held_bytes, unsaved_bytes: self.unsaved_bytes - other.unsaved_bytes }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -87,6 +87,26 @@ fn a_flood_of_the_smallest_unfinished_claims_is_held_to_some_thousands() {
     room.sell(&Run::honest());
 }
 
+#[test]
+fn a_draft_that_is_finished_makes_room_for_exactly_one_more() {
+    let mut room = Courtroom::new();
+    let mut claim = claim(room.order(task()), &OUTPUT, &Run::honest());
+    let mut send = |number: u32, stream, tokens: &[Token]| {
+        claim.cache_root = tokens_root(&[number]);
+        claim.root = TOY.manifest.image.final_root(&task(), 3, claim.output_root, claim.cache_root);
+        let piece = Piece { claim: claim.clone(), chunks: Chunk::cut(stream, tokens) };
+        Act::Claim(Box::new(piece))
+    };
+    let mut act = |act: &Act| room.rules.act(SERVER.key(), act);
+    let held = (0..).take_while(|&number| act(&send(number, Stream::Prompt, &PROMPT)).is_ok());
+    assert!(held.count() > 1000);
+    assert!(matches!(act(&send(0, Stream::Output, &OUTPUT)), Ok(Done::Claimed(_))));
+
+    let [admitted, refused] = [(); 2].map(|()| long_claim(&mut room).1.remove(0));
+    assert_eq!(room.act(SERVER, &admitted), Ok(Done::Partial));
+    assert!(matches!(room.act(SERVER, &refused), Err(Refusal::Busy { .. })));
+}
+
 /// Attacks 15 and 16.
 #[test]
 fn other_tokens_cannot_ride_on_a_right_root() {
@@ -227,6 +247,7 @@ fn tokens_are_pruned_after_the_retention_but_never_under_a_game() {
     assert_eq!(kept(&room), [1]);
     room.wait_until(room.deadline(RIVAL, disputed).after(1));
     assert_eq!((kept(&room), room.status(disputed)), (vec![], Status::Final));
+    assert_eq!(ask!(room, Transcripts(Scope::Only(vec![disputed]))).items, []);
 }
 
 #[test]

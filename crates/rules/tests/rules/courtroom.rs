@@ -144,8 +144,12 @@ impl<S: Store> Courtroom<S> {
     }
 
     pub fn wait_until(&mut self, time: LogTime) {
+        let mut ticks_at_once = 0;
         while self.rules.now() < time || self.rules.has_chores() {
-            self.rules.tick(time.since(self.rules.now()));
+            let before = self.rules.now();
+            self.rules.tick(time.since(before));
+            ticks_at_once = if self.rules.now() == before { ticks_at_once + 1 } else { 0 };
+            assert!(ticks_at_once < 100_000, "time stands still, or the chores never end");
         }
     }
 

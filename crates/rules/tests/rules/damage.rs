@@ -87,3 +87,9 @@ fn a_ledger_that_does_not_add_up_stops_the_replica_at_the_next_payment() {
     room.rules = Rules::open(rows, &room.genesis).unwrap();
     room.sell(&Run::honest());
 }
+
+#[test]
+#[should_panic = "a row of Pages has gone missing"]
+fn a_store_is_taken_to_be_sound_unless_it_says_otherwise() {
+    MemoryStore::default().get_kept(Table::Pages, b"key");
+}

@@ -7,6 +7,7 @@ use tollgate_protocol::{
 
 use crate::counting::Inspector;
 use crate::courtroom::*;
+use crate::deadlines::{FLOOR, room_at};
 use crate::toy::Run;
 
 const WINDOW_MS: u64 = SETTINGS.response_window_ms;
@@ -235,4 +236,23 @@ fn a_challenge_is_taken_however_many_before_it_in_the_same_act_were_refused() {
     let mut expected = vec![Err(Refusal::Settled(Status::Final)); 40];
     expected.push(Ok(Done::Arrived { ahead: 0, sequence: None }));
     assert_eq!(outcome, Done::Each(expected));
+}
+
+#[test]
+fn a_challenger_is_told_that_it_follows_until_its_leader_is_a_millisecond_late() {
+    let mut room = room_at(FLOOR);
+    let answer = room.sell(&Run::honest());
+    let follows =
+        |room: &Courtroom| [RIVAL, WATCHER].map(|party| room.duties(party, answer)[0].is_following);
+    room.challenge(RIVAL, answer);
+    room.challenge(WATCHER, answer);
+    assert_eq!(follows(&room), [false, true]);
+
+    room.make_move(SERVER, answer, &Run::honest());
+    room.wait(WINDOW_MS + room.account(RIVAL).owed_work.ms());
+    // Any act on the answer does the chores that are due.
+    room.challenge(Party(5), answer);
+    assert_eq!(follows(&room), [false, true]);
+    room.wait(1);
+    assert_eq!(follows(&room), [false, false]);
 }

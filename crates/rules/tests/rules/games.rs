@@ -207,3 +207,18 @@ fn overturning_thousands_of_games_is_spread_over_ticks() {
     room.wait(0);
     room.assert_at_rest();
 }
+
+#[test]
+fn the_story_of_a_game_has_the_proof_that_decided_it_also_after_a_restart() {
+    let (mut room, honest, lie) = (Courtroom::new(), Run::honest(), Run::lying(9, 20));
+    let answer = room.sell(&lie);
+    let shown =
+        |room: &Courtroom| ask!(room, Story { answer, challenger: WATCHER.key() }).unwrap().proof;
+    room.challenge(WATCHER, answer);
+    let act = room.play_to_proof(answer, &lie, (WATCHER, &honest));
+    assert_eq!(shown(&room), None);
+    room.must(WATCHER, act.clone());
+    room.restart();
+    let Act::Prove { proof, .. } = act else { panic!("the last move is a proof") };
+    assert_eq!(shown(&room), Some(proof));
+}

@@ -1,5 +1,7 @@
 //! Nothing that an opponent does stops a party with the least stake from being bonded.
 
+use std::collections::BTreeSet;
+
 use tollgate_protocol::{
     Act, AnswerNo, By, Contradiction, Credits, Excerpt, Refusal, Status, Terms,
 };
@@ -153,4 +155,15 @@ fn a_server_is_bonded_during_and_after_a_false_challenge() {
     room.sell(&honest);
     room.wait(SETTINGS.challenge_window_ms);
     assert_eq!(room.account(SERVER).funds.stake, Terms::default().min_stake);
+}
+
+#[test]
+fn the_bonded_parties_are_those_with_the_least_stake_or_with_something_locked() {
+    let mut room = Courtroom::new();
+    room.sell(&Run::honest());
+    room.must(RIVAL, Act::Unstake { total: STAKE });
+    let bonded = |room: &Courtroom| BTreeSet::from_iter(room.rules.bonded_parties());
+    assert_eq!(bonded(&room), [SERVER.key(), WATCHER.key()].into());
+    room.amend(|terms| terms.min_stake = STAKE + Credits(1));
+    assert_eq!(bonded(&room), [SERVER.key()].into());
 }

@@ -166,6 +166,12 @@ fn an_answer_that_is_challenged_under_more_terms_than_a_game_can_count_strands_n
         room.must(OPERATOR, Act::Amend { version: party.0.into(), terms });
         room.challenge(party, answer);
     }
+    // Each locks the bond of its own terms, until a game can count no more of them.
+    let locked = |version: u16, later: u32| {
+        room.account(Party(WATCHER.0 + u32::from(version) + later)).funds.locked.0
+    };
+    let last = locked(0, 0) + u64::from(u16::MAX);
+    assert_eq!([locked(u16::MAX, 0), locked(u16::MAX, 1)], [last; 2]);
     room.wait(SETTINGS.challenge_window_ms);
     room.assert_at_rest();
 }

@@ -113,3 +113,43 @@ fn a_purchase_is_found_by_the_id_of_any_of_its_orders() {
     let view = ask!(room, Purchase { user, id: other });
     assert_eq!((view.spent_on, view.balance.is_some()), (Some(id), true));
 }
+
+#[test]
+fn it_takes_no_stake_to_withdraw_an_offer() {
+    let mut room = Courtroom::new();
+    room.must(SERVER, offer(1));
+    room.must(SERVER, Act::Unstake { total: STAKE });
+    room.must(SERVER, Act::Offer { version: 2, offer: None });
+    assert_eq!(room.account(SERVER).offer, None);
+}
+
+#[test]
+fn many_offers_come_a_page_at_a_time_and_each_comes_once() {
+    let mut room = Courtroom::with(SETTINGS, 1000);
+    let sellers = (SERVER.0..1000).map(Party);
+    sellers.clone().for_each(|party| _ = room.must(party, offer(1)));
+    room.sell(&Run::honest());
+    let first = ask!(room, Offers { from: 0 });
+    let second = ask!(room, Offers { from: first.next.unwrap() });
+    assert_eq!((first.items.len(), second.next), (512, None));
+    let seen = first.items.iter().chain(&second.items).map(|account| account.key);
+    assert!(seen.eq(sellers.map(Party::key)));
+}
+
+#[test]
+fn every_claim_game_and_outcome_is_counted_once_for_its_party_and_once_in_all() {
+    let mut room = Courtroom::new();
+    let [defended, abandoned, _] = [(); 3].map(|()| room.sell(&Run::honest()));
+    room.challenge(RIVAL, defended);
+    room.refusal(RIVAL, &Act::challenge(defended));
+    room.make_move(SERVER, defended, &Run::honest());
+    room.challenge(WATCHER, abandoned);
+    room.wait(SETTINGS.challenge_window_ms);
+
+    let [server, rival, watcher] = [SERVER, RIVAL, WATCHER].map(|it| room.account(it).record);
+    assert_eq!((server.claimed, server.paid, server.overturned), (3, 2, 1));
+    assert_eq!((rival.challenges_won, rival.challenges_lost), (0, 1));
+    assert_eq!((watcher.challenges_won, watcher.challenges_lost), (1, 0));
+    let counts = room.overview().counts;
+    assert_eq!((counts.claimed, counts.paid, counts.overturned, counts.games), (3, 2, 1, 2));
+}

@@ -1,6 +1,7 @@
 //! Every use of the operator's key.
 
-use tollgate_protocol::{Act, Credits, Manifest, Refusal, Root, Terms};
+use tollgate_protocol::{Act, Credits, Genesis, Manifest, Refusal, Root, Terms};
+use tollgate_rules::{MemoryStore, Rules};
 
 use crate::courtroom::*;
 use crate::toy::{Run, TOY};
@@ -81,4 +82,14 @@ fn the_last_credit_of_the_supply_can_be_issued_and_no_more() {
     room.must(OPERATOR, Act::Issue { to: STRANGER.key(), total: left });
     let more = Act::Issue { to: RIVAL.key(), total: STAKE + Credits(1) };
     assert!(matches!(room.refusal(OPERATOR, &more), Refusal::Malformed(_)));
+}
+
+#[test]
+fn the_first_terms_are_those_of_the_genesis_and_no_other_genesis_opens_its_store() {
+    let mut room = Courtroom::new();
+    let terms = Terms { bond: Credits(7), ..Terms::default() };
+    let genesis = Genesis { terms, ..room.genesis.clone() };
+    assert!(Rules::open(room.rows(), &genesis).is_err());
+    room.rules = Rules::open(MemoryStore::default(), &genesis).unwrap();
+    assert_eq!(room.overview().terms, terms);
 }

@@ -1,11 +1,11 @@
 //! Declared speeds, and the cap that the horizon puts on a server's load.
 
 use tollgate_protocol::{Act, AnswerNo, Manifest, Refusal, Settings, Speed, Work};
-use tollgate_rules::MemoryStore;
+use tollgate_rules::{MemoryStore, Outlook};
 
 use crate::courtroom::*;
 use crate::deadlines::*;
-use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+use crate::toy::{LENGTHS, OUTPUT, PROMPT, Run, TOY, task};
 
 fn declaration(version: u64, floors: u64) -> Act {
     Act::Declare { version, speed: Speed::new(floors) }
@@ -17,9 +17,15 @@ fn worst_ms(replay_ms: u64) -> u64 {
 
 /// One whose horizon holds exactly two answers at floor speed.
 fn capped_room() -> Courtroom {
-    let manifest = Manifest { floor: FLOOR, context: 10, ..TOY.manifest.clone() };
-    let settings = Settings { horizon_ms: 2 * worst_ms(SERVER_MS), ..SLOW };
-    Courtroom::for_model(&manifest, MemoryStore::default(), settings, 5)
+    room_with_horizon(2 * worst_ms(SERVER_MS))
+}
+
+fn room_with_horizon(horizon_ms: u64) -> Courtroom {
+    Courtroom::for_model(&manifest(), MemoryStore::default(), Settings { horizon_ms, ..SLOW }, 5)
+}
+
+fn manifest() -> Manifest {
+    Manifest { floor: FLOOR, context: 10, ..TOY.manifest.clone() }
 }
 
 fn next_claim(room: &mut Courtroom) -> Act {
@@ -71,6 +77,70 @@ fn moves_that_a_server_has_sat_on_buy_it_no_time_for_the_next() {
     room.challenge(WATCHER, late);
     assert_eq!(room.account(SERVER).owed_moves, 6);
     assert!(given_ms(&room, SERVER, late) <= given_at_first_ms + SERVER_MS.div_ceil(99));
+}
+
+#[test]
+fn moves_that_a_server_has_made_early_buy_it_no_time_for_the_next() {
+    let (mut room, answers) = besieged(1);
+    let given_at_first_ms = given_ms(&room, SERVER, answers[0]);
+    answers.iter().for_each(|&answer| _ = room.make_move(SERVER, answer, &Run::honest()));
+    let [sat_on, late] = [(); 2].map(|()| room.sell(&Run::honest()));
+    room.challenge(WATCHER, sat_on);
+    room.wait(2 * SERVER_MS);
+    room.challenge(WATCHER, late);
+    assert!(given_ms(&room, SERVER, late) <= given_at_first_ms + SERVER_MS.div_ceil(99));
+}
+
+#[test]
+fn a_server_that_was_cut_off_trails_its_schedule_by_all_that_it_owes_less_the_time_since() {
+    for since_ms in [100, 300] {
+        let (mut room, [late, ..]) = besieged(2);
+        room.wait_until(room.deadline(SERVER, late));
+        room.make_move(SERVER, late, &Run::honest());
+        let delivery_us = room.account(SERVER).owed_work.0 / 4 - SERVER_MS * 1000;
+        let computing_us = SERVER_MS * 1000 / 2;
+        let behind_ms = Work(4 * (computing_us + delivery_us)).ms() - since_ms;
+        room.wait(since_ms);
+        room.make_move(WATCHER, late, &Run::honest());
+
+        let own_ms = Work((computing_us * 100).div_ceil(99) + delivery_us).ms();
+        let margin_ms = Work(3 * computing_us).ms();
+        assert_eq!(given_ms(&room, SERVER, late), behind_ms + own_ms + margin_ms);
+    }
+}
+
+#[test]
+fn the_outlook_for_a_silent_server_counts_a_full_dissection_of_every_answer() {
+    let (settings, manifest) = (Settings { arity: 32, ..SLOW }, manifest());
+    let outlook = Outlook::new(&settings, &manifest, LENGTHS, 1000, Some(Speed::FLOOR)).unwrap();
+    let delivery_ms = settings.delivery(FRAMING_BYTES + 31 * 32).0;
+    let work_ms = manifest.longest_stretch().ms() + 1001 * worst_ms(SERVER_MS) + delivery_ms;
+    let waiting_ms = SLOW.response_window_ms + SLOW.allowance_ms + SLOW.max_tick_ms;
+    assert_eq!(outlook.silent_ms, work_ms + waiting_ms);
+}
+
+#[test]
+fn a_game_that_just_fills_its_challengers_cap_loses_no_more_than_any_other() {
+    let [one, two, three] = [1, 2, 3].map(|games| {
+        let mut room = room_with_horizon(2 * worst_ms(CHALLENGER_MS));
+        room.must(SERVER, declaration(1, 2));
+        for _ in 0..games {
+            let answer = room.sell(&Run::honest());
+            room.challenge(WATCHER, answer);
+            room.make_move(SERVER, answer, &Run::honest());
+        }
+        room.wait(SLOW.challenge_window_ms);
+        room.assert_at_rest();
+        -room.gain(WATCHER)
+    });
+    assert!(one > 0 && two == 2 * one && three > 3 * one, "{one}, {two}, {three}");
+}
+
+#[test]
+fn a_party_that_starts_again_may_declare_the_speed_that_it_has_in_use() {
+    let (mut room, _) = besieged(9);
+    room.must(SERVER, declaration(2, 9));
+    assert_eq!(room.account(SERVER).speed_version, 2);
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! An offer's price must be in proportion to what it costs to dispute its answers.
 
-use tollgate_protocol::{Act, Credits, Offer, Query, Refusal, Reply, Speed, Tariff};
+use tollgate_protocol::{
+    Act, Credits, Manifest, Offer, Query, Refusal, Reply, Speed, Tariff, Terms,
+};
 use tollgate_rules::default_tariff;
 
 use crate::courtroom::*;
+use crate::deadlines::FLOOR;
 use crate::toy::TOY;
 
 fn tariff(prompt_token: u64, output_token: u64) -> Tariff {
@@ -48,4 +51,11 @@ fn a_seller_cannot_become_too_dear_to_challenge_by_declaring_less_once_it_is_lis
     assert!(is_listed(&room));
     room.must(SERVER, Act::Declare { version: 2, speed: Speed::new(49) });
     assert!(!is_listed(&room));
+}
+
+#[test]
+fn a_token_is_priced_as_if_it_attended_to_a_quarter_of_the_context() {
+    let terms = Terms { replay_per_work_s: Credits(1000), ..Terms::default() };
+    let manifest = Manifest { floor: FLOOR, context: 400, ..TOY.manifest.clone() };
+    assert_eq!(default_tariff(terms, &manifest), tariff(2 * (10 + 700), 2 * (300 + 700)));
 }

@@ -1,0 +1,108 @@
+//! How much one page of a query holds, and how much one tick does.
+
+use tollgate_protocol::{AnswerNo, Query, Reply, Scope, Status, Task};
+use tollgate_vm::tokens_root;
+
+use crate::counting::Inspector;
+use crate::courtroom::*;
+use crate::toy::{OUTPUT, Run, task};
+
+const PAGE_UNITS: u64 = 2048;
+const CROWD: u32 = 700;
+
+/// More than any page holds.
+fn again_and_again(answer: AnswerNo) -> Scope {
+    Scope::Only(vec![answer; 3000])
+}
+
+/// An answer on which each of a crowd has a game of its own.
+fn crowded() -> (Courtroom, AnswerNo) {
+    let mut room = Courtroom::with(SETTINGS, RIVAL.0 + CROWD);
+    let answer = room.sell(&Run::honest());
+    room.challenge(WATCHER, answer);
+    room.stop_following();
+    (RIVAL.0..RIVAL.0 + CROWD).for_each(|party| room.challenge(Party(party), answer));
+    (room, answer)
+}
+
+#[test]
+fn a_transcript_takes_four_units_of_a_page_and_one_for_every_32_tokens() {
+    let mut room = Courtroom::new();
+    let prompt = [1; 62];
+    let order = room.order(Task { prompt_len: 62, prompt_root: tokens_root(&prompt), ..task() });
+    room.must(SERVER, claim(order, &OUTPUT, &Run::honest()).pieces(&prompt, &OUTPUT).remove(0));
+    let page = ask!(room, Transcripts(again_and_again(AnswerNo(0))));
+    assert_eq!(page.next, Some(PAGE_UNITS.div_ceil(4 + 2)));
+}
+
+#[test]
+fn an_answer_takes_a_unit_of_a_page_of_duties_a_duty_another_and_a_picks_roots_eight() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::honest());
+    let read = |room: &Courtroom, party: Party| {
+        ask!(room, Duties { party: party.key(), scope: again_and_again(answer) }).next.unwrap()
+    };
+    room.challenge(WATCHER, answer);
+    assert_eq!([read(&room, RIVAL), read(&room, SERVER)], [PAGE_UNITS, PAGE_UNITS / 2]);
+    room.make_move(SERVER, answer, &Run::honest());
+    assert_eq!(read(&room, WATCHER), PAGE_UNITS.div_ceil(10));
+}
+
+#[test]
+fn a_tick_pays_for_32_answers_and_prunes_32() {
+    let mut room = Courtroom::new();
+    (0..100).for_each(|_| _ = room.sell(&Run::honest()));
+    room.wait(SETTINGS.challenge_window_ms - 1);
+    room.rules.tick(1);
+    assert_eq!(room.overview().counts.paid, 32);
+    room.wait(SETTINGS.retention_ms - 1);
+    room.rules.tick(1);
+    assert_eq!(ask!(room, Transcripts(Scope::From(AnswerNo(0)))).items.len(), 100 - 32);
+}
+
+#[test]
+fn a_tick_ends_128_of_the_games_that_are_overdue() {
+    let (mut room, answer) = crowded();
+    room.make_move(SERVER, answer, &Run::honest());
+    room.wait(0);
+    room.wait_until(room.deadline(WATCHER, answer));
+    let open_games = room.overview().counts.open_games;
+    room.rules.tick(1);
+    assert_eq!(open_games - room.overview().counts.open_games, 128);
+}
+
+#[test]
+fn nobody_has_a_duty_on_an_answer_that_has_fallen_while_its_games_are_still_being_undone() {
+    let (mut room, answer) = crowded();
+    room.wait_until(room.deadline(SERVER, answer));
+    room.rules.tick(1);
+    assert!(room.rules.has_chores() && room.status(answer) != Status::Pending);
+    for party in [SERVER, Party(CROWD)] {
+        assert_eq!(room.duties(party, answer), []);
+    }
+}
+
+#[test]
+fn a_game_that_moves_before_it_is_told_to_gets_its_deadline_wherever_it_has_got_to() {
+    let (mut room, answer) = crowded();
+    for party in [SERVER, WATCHER, SERVER] {
+        assert!(room.make_move(party, answer, &Run::honest()));
+    }
+    assert_eq!(room.duties(WATCHER, answer)[0].deadline, None);
+    room.wait(0);
+    assert_eq!(room.duties(WATCHER, answer)[0].round, 1);
+    assert_eq!(room.account(WATCHER).owed_moves, 1);
+}
+
+#[test]
+fn each_chore_that_an_act_does_is_a_check_of_its_own() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::honest());
+    room.challenge(WATCHER, answer);
+    room.stop_following();
+    room.challenge(RIVAL, answer);
+    let dissection = room.next_move(SERVER, answer, &Run::honest()).unwrap();
+    let mut inspector = Inspector::start();
+    room.rules.act_observed(SERVER.key(), &dissection, &mut inspector).unwrap();
+    assert_eq!(inspector.costs_ns.len(), 1 + 2);
+}
