@@ -55,6 +55,7 @@ and [rejoining](rejoining.md).
 | [bonded-parties-first](bonded-parties-first.md) | Floods at the parties' port: tickets, turns, and a clock that waits |
 | [too-many-parties](too-many-parties.md) | Who waits when there are more parties than fit, or more busy ones than a thread can serve |
 | [feed](feed.md) | Telling parties what happened |
+| [audiences](audiences.md) | Sending a game's rounds only to those who play it, unless it is slow |
 | [backlog](backlog.md) | Fourteen million answers in level memory |
 | [fifty-million](fifty-million.md) | The same store at three and a half times that |
 | [slow-checks](slow-checks.md) | What lands inside the 1 ms, and two earlier ways to measure it |

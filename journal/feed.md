@@ -36,7 +36,7 @@ takes every dissection: 50 times 64 MB, spread over four followers. **Measured**
 five replicas did for parties, acknowledgements included, was 9,560 samples against the rules' 18,709, with
 copying, encryption and page faults ahead of protobuf. Encoding each event once for everyone was planned, and
 dropped on that evidence. Sending a watcher only the answers that it has challenged would save nothing here,
-where it has challenged them all, but would in a market with many separate storms.
+where it has challenged them all, but would in a market with many separate storms. A follower now [hears only slow games](audiences.md).
 
 64 MiB is about one storm, or 30 s of claims at 2,300 a second. A watcher that is cut off for longer reads the
 transcripts that it missed by query.

@@ -81,6 +81,6 @@ An order for each identity is `player: each challenger of a process shuffles for
 
 ## Not tried
 
-- A follower needs no roots to be safe, only to be prompt. A feed that gave it none would remove most of the bytes of a storm with many separate watchers. An accomplice who leads could then delay a verdict by a whole game.
+- A follower needs no roots to be safe, only to be prompt. A feed that gave it none would remove most of the bytes of a storm with many separate watchers. An accomplice who leads could then delay a verdict by a whole game. [The feed now holds them back](audiences.md) for a response window at most.
 - Two replicas could pass entries on to the other two.
 - A worker could hand over several moves at a time, when they are short.

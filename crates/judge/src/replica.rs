@@ -261,6 +261,6 @@ impl Judge for Replica {
         if !self.rejoin.is_serving() {
             return stream::empty().boxed();
         }
-        self.until_stopped(self.machine.feed.follow(after, topics, &self.machine.genesis.settings))
+        self.until_stopped(self.machine.feed.follow(after, topics))
     }
 }

@@ -158,6 +158,9 @@ pub struct Topics {
     pub claims: bool,
     /// What a challenger needs: every demand, dissection, call, dismissal, clearing and overturning.
     pub games: bool,
+    /// Narrows `games`, unless it is empty. These challengers are sent only their own dismissals. They
+    /// hear of a dispute's rounds late or never, unless they are among its [insiders](crate::Insider).
+    pub challengers: BTreeSet<PartyKey>,
     /// Every answer that is settled, either way.
     pub settlements: bool,
     /// Every refund that a challenger pays.
@@ -173,8 +176,7 @@ pub struct Topics {
 impl Topics {
     /// The server that all of them are about, if there is only one.
     pub fn only_server(&self) -> Option<PartyKey> {
-        let Self { claims, games, settlements, refunds, ref servers, dissections: _, resting: _ } =
-            *self;
+        let Self { claims, games, settlements, refunds, ref servers, .. } = *self;
         let is_wider = claims || games || settlements || refunds || servers.len() > 1;
         servers.first().copied().filter(|_| !is_wider)
     }
@@ -183,18 +185,26 @@ impl Topics {
     pub fn include(&self, event: &Event) -> bool {
         match event {
             Event::Claimed(_) => self.claims,
-            Event::Demanded { server, .. } => self.games || self.servers.contains(server),
-            Event::Dissected { server, .. } => {
-                self.games || (self.dissections && self.servers.contains(server))
+            Event::Demanded { .. } | Event::Dissected { .. } | Event::Cleared { .. } => {
+                self.games || self.include_for_servers(event)
             }
-            Event::Called { .. } | Event::Dismissed { .. } => self.games,
+            Event::Called { .. } => self.games,
+            Event::Dismissed { challenger, .. } => {
+                self.games && (self.challengers.is_empty() || self.challengers.contains(challenger))
+            }
             Event::Refunded { .. } => self.refunds,
-            Event::Cleared { server, .. } => self.games || self.servers.contains(server),
-            Event::Settled { server, status, .. } => {
+            Event::Settled { status, .. } => {
                 self.settlements
                     || (self.games && *status != Status::Final)
-                    || self.servers.contains(server)
+                    || self.include_for_servers(event)
             }
         }
+    }
+
+    /// Whether `event` is wanted for the sake of one of the `servers`.
+    pub(crate) fn include_for_servers(&self, event: &Event) -> bool {
+        !self.servers.is_empty()
+            && (self.dissections || !matches!(event, Event::Dissected { .. }))
+            && event.server().is_some_and(|server| self.servers.contains(&server))
     }
 }

@@ -10,6 +10,7 @@
 
 mod act;
 mod answers;
+mod audience;
 mod batch;
 mod claim;
 mod course;
@@ -28,6 +29,7 @@ mod units;
 
 pub use act::{Act, Lane, MAX_ACT_BYTES, Offer};
 pub use answers::Answers;
+pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
 pub use batch::Batch;
 pub use claim::{Claim, Contradiction, Excerpt, Piece, Receipt};
 pub use course::{Course, Interval};

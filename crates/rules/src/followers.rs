@@ -15,7 +15,7 @@
 //! allowance for that. They are all called at once, and whoever challenges after that has a game.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Event, LogTime, Refusal, SequenceNo};
+use tollgate_protocol::{Event, Insider, LogTime, Refusal, SequenceNo};
 
 use crate::court::Court;
 use crate::dispute::{Dispute, Game};
@@ -142,6 +142,17 @@ impl Court {
         if game.is_leader() && !matches!(lead, Lead::Called(_)) {
             let due_at = self.head.now.after(self.genesis.settings.response_window_ms);
             *lead = effort.map_or(Lead::Waiting, |it| Lead::Moving(due_at.after(it.total().ms())));
+        }
+    }
+
+    /// Has the feed tell `game` of each round at once. After a call it tells everybody.
+    pub fn keep_informed(&mut self, dispute: &Dispute, game: Game) {
+        if !matches!(dispute.followers.lead, Lead::Called(_)) {
+            self.events.push_insider(Insider {
+                answer: dispute.answer.no,
+                challenger: self.ledger[game.challenger].key,
+                is_leader: game.is_leader(),
+            });
         }
     }
 

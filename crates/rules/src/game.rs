@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, Answers, By, Done, Event, Fund, Interval, NodeIndex, Refusal, Root, SequenceNo, Side,
-    Status, StepIndex,
+    AnswerNo, Answers, By, Done, Event, FIRST_CHALLENGERS, Fund, Interval, NodeIndex, Refusal,
+    Root, SequenceNo, Side, Status, StepIndex,
 };
 use tollgate_vm::{entry_root, halted_root};
 
@@ -117,7 +117,11 @@ impl Court {
         self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
         self.head.counts.games += 1;
         self.head.counts.open_games += 1;
-        if dispute.followers.enrol(game) {
+        let follows = dispute.followers.enrol(game);
+        if !follows || game.earlier_games < FIRST_CHALLENGERS {
+            self.keep_informed(dispute, game);
+        }
+        if follows {
             return Ok(Done::Following { ahead: game.earlier_games });
         }
         dispute[SpotNo::TOP].arrivals = game.earlier_games;
@@ -227,6 +231,7 @@ impl Court {
         }
         if game.standing == Standing::Following {
             dispute.followers.remove(challenger);
+            self.keep_informed(dispute, game);
         }
         game.spot = to;
         Ok(self.arrive(dispute, game))

@@ -48,7 +48,7 @@ mod unwinding;
 mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Act, Done, Event, LogTime, PartyKey, Refusal};
+use tollgate_protocol::{Act, Done, Event, Insider, LogTime, PartyKey, Refusal};
 
 use crate::court::Court;
 pub use crate::outlook::Outlook;
@@ -153,7 +153,12 @@ impl<S: Store> Rules<S> {
 
     /// Takes what has happened since this was last called, in order.
     pub fn events(&mut self) -> Vec<Event> {
-        std::mem::take(&mut self.court.events).into_events(|answer, tokens| {
+        self.news().0
+    }
+
+    /// Takes the same, with the challengers who have come to need a dispute's events at once.
+    pub fn news(&mut self) -> (Vec<Event>, Vec<Insider>) {
+        std::mem::take(&mut self.court.events).unpack(|answer, tokens| {
             Event::Claimed(self.court.transcript(answer, packed::read(tokens)).into())
         })
     }

@@ -1,7 +1,7 @@
 //! What has happened since the events were last taken.
 
 use bytes::Bytes;
-use tollgate_protocol::Event;
+use tollgate_protocol::{Event, Insider};
 
 use crate::answer::Answer;
 use crate::blocks::Blocks;
@@ -11,6 +11,7 @@ pub(crate) struct News(Blocks<Item>);
 
 enum Item {
     Event(Event),
+    Insider(Insider),
     /// An answer with its row of tokens. Unpacked for the feed they can be half a megabyte, which
     /// is no part of checking a piece.
     Claim(Box<(Answer, Bytes)>),
@@ -25,16 +26,24 @@ impl News {
         self.0.push(Item::Event(event));
     }
 
+    pub fn push_insider(&mut self, insider: Insider) {
+        self.0.push(Item::Insider(insider));
+    }
+
     pub fn push_claim(&mut self, answer: Answer, tokens: Bytes) {
         self.0.push(Item::Claim(Box::new((answer, tokens))));
     }
 
-    pub fn into_events(self, claimed: impl Fn(&Answer, &[u8]) -> Event) -> Vec<Event> {
+    pub fn unpack(self, claimed: impl Fn(&Answer, &[u8]) -> Event) -> (Vec<Event>, Vec<Insider>) {
         let mut events = Vec::with_capacity(self.0.len() as usize);
-        events.extend(self.0.into_items().map(|item| match item {
-            Item::Event(event) => event,
-            Item::Claim(claim) => claimed(&claim.0, &claim.1),
-        }));
-        events
+        let mut insiders = Vec::new();
+        for item in self.0.into_items() {
+            match item {
+                Item::Event(event) => events.push(event),
+                Item::Insider(insider) => insiders.push(insider),
+                Item::Claim(claim) => events.push(claimed(&claim.0, &claim.1)),
+            }
+        }
+        (events, insiders)
     }
 }

@@ -19,7 +19,7 @@ const KEPT_BYTES: usize = 4 << 20;
 /// What an entry costs beyond its encoding.
 const ENTRY_BYTES: usize = 256;
 /// An answer in a long game has no more than its latest events kept, so finding one is quick.
-const EVENTS_PER_ANSWER: usize = 8;
+const EVENTS_PER_ANSWER: usize = 16;
 
 /// `Bulletin` in `judge.proto`.
 #[derive(Clone, PartialEq, Message)]

@@ -1,5 +1,6 @@
 //! The dockets keep track of their games whatever becomes of their messages.
 
+mod audiences;
 mod order;
 mod world;
 

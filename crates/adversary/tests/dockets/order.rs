@@ -121,6 +121,9 @@ fn a_pick_that_is_worked_out_ahead_of_its_game_has_no_number_until_the_game_gets
     world.stop_following();
     late.challenge(&world.transcripts);
     late.step(&mut world, &[]);
+    // The feed now brings the dissections that were made before its challenge.
+    let missed = world.tick();
+    late.step(&mut world, &missed);
     let is_owed = |request: &Request| match request {
         Request::Respond(_, duty) => Some(duty.sequence.is_some()),
         _ => None,

@@ -7,8 +7,8 @@ use tollgate_adversary::{Arena, Assignment, Cheat, Dice, Lie, Play, Plot};
 use tollgate_model::{Engine, Model};
 use tollgate_player::{Defence, Docket, PartyNo, Prosecution, Request, Strategy, Trace, manifest};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, AnswerView, Course, Event, Identity, LogTime, Query, Refusal, Reply,
-    Sampling, Settings, Task, Transcript,
+    Act, Addressed, AnswerNo, AnswerRef, AnswerView, Audiences, Course, Event, Identity, LogTime,
+    Query, Refusal, Reply, Sampling, Settings, Task, Transcript,
 };
 use tollgate_vm::tokens_root;
 
@@ -38,6 +38,8 @@ pub struct Side<D> {
     pub weather: Weather,
     /// Every act that it has sent.
     pub sent: Vec<Act>,
+    /// Every event that its feed has brought.
+    pub heard: Vec<Event>,
     pub rereads: usize,
     /// Every request that has been served.
     pub served: Vec<Request>,
@@ -54,6 +56,7 @@ pub struct World {
     pub server: Identity,
     pub transcripts: Vec<Transcript>,
     pub dice: Dice,
+    audiences: Audiences,
     errands: u64,
 }
 
@@ -89,7 +92,8 @@ impl World {
             arena.claim(&server, order, prompt, &answer).unwrap()
         };
         let transcripts = (0..wrong + right).map(sell).collect();
-        Self { arena, cheat, server, transcripts, dice: Dice::new(seed, &[]), errands: 0 }
+        let (dice, audiences) = (Dice::new(seed, &[]), Audiences::new(&settings));
+        Self { arena, cheat, server, transcripts, dice, audiences, errands: 0 }
     }
 
     pub fn defence(&self) -> Side<Defence> {
@@ -123,10 +127,16 @@ impl World {
     }
 
     /// Moves on by one tick, and returns what has happened since the last.
-    pub fn tick(&mut self) -> Vec<Event> {
+    pub fn tick(&mut self) -> Vec<Addressed> {
         assert!(self.now() < LogTime(60 * WINDOW_MS), "the games are stuck");
         self.arena.rules.tick(self.arena.genesis.settings.max_tick_ms);
-        self.arena.rules.events()
+        let (events, insiders) = self.arena.rules.news();
+        self.audiences.address(self.now(), events, &insiders)
+    }
+
+    /// As if every feed had moved to a replica that has just started from a snapshot.
+    pub fn restart_feed(&mut self) {
+        self.audiences = Audiences::new(&self.arena.genesis.settings);
     }
 
     pub fn view(&self, answer: u64) -> AnswerView {
@@ -157,12 +167,13 @@ impl<D: Docket + 'static> Side<D> {
         now: LogTime,
     ) -> Self {
         docket.handle_gap(now);
-        let (weather, sent, rereads, served, traces, errands) = Default::default();
+        let (weather, sent, heard, rereads, served, traces, errands) = Default::default();
         Self {
             docket,
             parties,
             weather,
             sent,
+            heard,
             rereads,
             served,
             strategy,
@@ -173,19 +184,22 @@ impl<D: Docket + 'static> Side<D> {
     }
 
     /// Hears of `events`, and does nothing about them yet.
-    pub fn hear(&mut self, events: &[Event]) {
-        events.iter().for_each(|event| self.docket.handle_event(event));
+    pub fn hear(&mut self, events: &[Addressed]) {
+        let fresh = events.iter().filter(|it| !it.is_repeat());
+        fresh.for_each(|it| self.docket.handle_event(&it.event));
     }
 
     /// Hears of `events`, and does all that is due by now.
-    pub fn step(&mut self, world: &mut World, events: &[Event]) {
+    pub fn step(&mut self, world: &mut World, events: &[Addressed]) {
         let (now, topics, lost) =
             (world.now(), self.docket.topics(), self.weather.silent_loss_percent);
         let mut events = events.to_vec();
-        events.retain(|event| topics.include(event) && !world.chance(lost));
+        let is_wanted = topics.filter();
+        events.retain(|it| is_wanted(it) && !world.chance(lost));
+        self.heard.extend(events.iter().map(|it| it.event.clone()));
         self.feed_until = self.feed_until.max(self.arrival(world));
         self.at(self.feed_until, world, move |side, _| {
-            events.iter().for_each(|event| side.docket.handle_event(event));
+            events.iter().for_each(|it| side.docket.handle_event(&it.event));
             if lost == 0 {
                 side.docket.handle_feed_time(now);
             }

@@ -15,10 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{Stream, stream};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use tollgate_protocol::{Event, LogTime, Settings, Topics};
+use tollgate_protocol::{Audiences, Event, Insider, LogTime, Settings, Topics};
 use tollgate_wire::{Bulletin, Cursor, Pace};
 
 use self::ring::{Ring, size};
@@ -41,6 +41,9 @@ const UNTIMED_SPACINGS: u32 = 4;
 #[derive(Clone)]
 pub(crate) struct Feed {
     ring: Arc<RwLock<Ring>>,
+    /// Only the thread that applies entries uses it.
+    audiences: Arc<Mutex<Audiences>>,
+    settings: Settings,
     /// Changes with each frame. Entries with no events wake nobody.
     news: watch::Sender<()>,
     /// Changes with those that are about games. A busy market has few.
@@ -49,26 +52,30 @@ pub(crate) struct Feed {
 
 impl Feed {
     /// A feed that knows nothing up to `index`.
-    pub fn new(index: u64, now: LogTime) -> Self {
-        let feed = Self { ring: Arc::default(), news: <_>::default(), game_news: <_>::default() };
+    pub fn new(index: u64, now: LogTime, settings: Settings) -> Self {
+        let (ring, news, game_news) = Default::default();
+        let audiences = Arc::new(Mutex::new(Audiences::new(&settings)));
+        let feed = Self { ring, audiences, settings, news, game_news };
         feed.restart(index, now);
         feed
     }
 
     /// The state has jumped to `index`.
     pub fn restart(&self, index: u64, now: LogTime) {
+        *self.audiences.lock() = Audiences::new(&self.settings);
         self.ring.write().restart(index, now);
         self.game_news.send_replace(());
         self.news.send_replace(());
     }
 
     /// The entry at `index` has been applied.
-    pub fn publish(&self, index: u64, now: LogTime, events: Vec<Event>) {
+    pub fn publish(&self, index: u64, now: LogTime, events: Vec<Event>, insiders: &[Insider]) {
+        let events = self.audiences.lock().address(now, events, insiders);
         let mut ring = self.ring.write();
         (ring.applied, ring.now) = (index, now);
         if !events.is_empty() {
             let games = games();
-            let has_games = events.iter().any(|event| games.include(event));
+            let has_games = events.iter().any(|it| games.include(&it.event));
             ring.push(events);
             drop(ring);
             self.news.send_replace(());
@@ -82,8 +89,8 @@ impl Feed {
         &self,
         after: Option<Cursor>,
         topics: Topics,
-        settings: &Settings,
     ) -> impl Stream<Item = Bulletin> + use<> {
+        let settings = &self.settings;
         let server = topics.only_server();
         let heartbeat = match (topics.resting, server) {
             (false, _) => Pace::Quick.period(settings),
@@ -92,9 +99,7 @@ impl Feed {
         };
         let news = match server {
             Some(server) => self.ring.write().listen(server),
-            None if topics == Topics { resting: topics.resting, ..games() } => {
-                self.game_news.subscribe()
-            }
+            None if is_games_alone(&topics) => self.game_news.subscribe(),
             None => self.news.subscribe(),
         };
         let subscriber = Subscriber {
@@ -125,9 +130,10 @@ impl Feed {
         let (count, frames) = (unread.len(), Vec::from_iter(unread.take(BULLETIN_FRAMES).cloned()));
         // The rules' thread must never wait for a subscriber's filtering.
         drop(ring);
+        let is_wanted = topics.filter();
         let mut bytes = 0;
         for (taken, frame) in (1..).zip(frames) {
-            let wanted = frame.events.iter().filter(|event| topics.include(event));
+            let wanted = frame.events.iter().filter(|it| is_wanted(it)).map(|it| &it.event);
             bulletin.events.extend(wanted.inspect(|event| bytes += size(event)).cloned());
             if taken < count && (bytes >= BULLETIN_BYTES || taken == BULLETIN_FRAMES) {
                 return (
@@ -142,6 +148,11 @@ impl Feed {
 
 fn games() -> Topics {
     Topics { games: true, ..Topics::default() }
+}
+
+fn is_games_alone(topics: &Topics) -> bool {
+    let Topics { claims, games, settlements, refunds, ref servers, .. } = *topics;
+    games && !(claims || settlements || refunds) && servers.is_empty()
 }
 
 struct Subscriber {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use tollgate_protocol::{Event, LogTime, PartyKey, Root, Token, Transcript};
+use tollgate_protocol::{Addressed, Event, LogTime, PartyKey, Root, Token, Transcript};
 
 pub(super) const RING_BYTES: usize = 64 << 20;
 /// A server that is further behind than this many of its own entries reads through all the others.
@@ -26,7 +26,7 @@ pub(super) struct Ring {
 pub(super) struct Frame {
     pub index: u64,
     pub now: LogTime,
-    pub events: Vec<Event>,
+    pub events: Vec<Addressed>,
     bytes: usize,
 }
 
@@ -64,14 +64,17 @@ impl Ring {
     }
 
     /// Keeps the events of the entry that has just been applied, and wakes the servers in them.
-    pub fn push(&mut self, events: Vec<Event>) {
+    pub fn push(&mut self, events: Vec<Addressed>) {
         let index = self.applied;
-        for server in events.iter().filter_map(Event::server) {
+        let fresh = events.iter().filter(|it| !it.is_repeat()).map(|it| &it.event);
+        for server in fresh.clone().filter_map(Event::server) {
             if let Some(marks) = self.servers.get_mut(&server) {
                 marks.add(index);
             }
         }
-        let bytes = size_of::<Frame>() + events.iter().map(size).sum::<usize>();
+        // A repeat shares its roots with the event that it repeats.
+        let own_bytes = size_of::<Frame>() + size_of_val(&events[..]);
+        let bytes = own_bytes + fresh.map(|event| size(event) - size_of::<Event>()).sum::<usize>();
         self.bytes += bytes;
         self.frames.push_back(Arc::new(Frame { index, now: self.now, events, bytes }));
         while self.bytes > RING_BYTES

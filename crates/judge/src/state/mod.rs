@@ -91,7 +91,7 @@ impl Machine {
             schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
             hints,
             hashes: watch::Sender::default(),
-            feed: Feed::new(position.index, progress.now),
+            feed: Feed::new(position.index, progress.now, config.genesis.settings),
             genesis: config.genesis.clone(),
             meters: Arc::default(),
             host,
@@ -186,11 +186,12 @@ impl Machine {
 
         let mut rules = self.rules();
         checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, hash));
-        let (progress, events) = (Progress::of(&rules, entry.position), rules.events());
+        let progress = Progress::of(&rules, entry.position);
+        let (events, insiders) = rules.news();
         drop(rules);
         self.halt.check()?;
         events.iter().for_each(|event| self.hints.note_event(event));
-        self.feed.publish(entry.position.index, progress.now, events);
+        self.feed.publish(entry.position.index, progress.now, events, &insiders);
         self.progress.send_replace(progress);
         Ok(effects)
     }

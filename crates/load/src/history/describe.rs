@@ -203,7 +203,7 @@ fn game(game: &GameView) -> Value {
 }
 
 pub fn topics(topics: &Topics) -> Vec<&'static str> {
-    let Topics { claims, games, settlements, refunds, servers, dissections, resting: _ } = topics;
+    let Topics { claims, games, settlements, refunds, servers, dissections, .. } = topics;
     let named = ["claims", "games", "settlements", "refunds", "servers", "dissections"];
     let wanted = [*claims, *games, *settlements, *refunds, !servers.is_empty(), *dissections];
     named

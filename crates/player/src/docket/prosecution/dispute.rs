@@ -32,6 +32,8 @@ pub(super) struct Dispute {
     pub alarm: Option<LogTime>,
     /// When to ask the judge, if nothing has happened by then.
     pub review_at: LogTime,
+    /// Until then the feed may be keeping its dissections from our followers.
+    pub public_by: LogTime,
     /// The last dissection had to be asked for, so the feed will not bring the next one either if
     /// another game has been there.
     pub is_catching_up: bool,
@@ -194,12 +196,14 @@ impl Dispute {
     /// Whose duties would show whatever the dispute has missed: each game that is astray, and one of
     /// those at each interval whose dissection has not come, or whose move may be needless. If the feed
     /// `is_stale`, a follower's move may be owed by now.
-    pub fn parties_to_ask(&self, is_stale: bool) -> impl Iterator<Item = PartyNo> {
+    pub fn parties_to_ask(&self, now: LogTime, is_stale: bool) -> impl Iterator<Item = PartyNo> {
         let mut is_covered = vec![false; self.places.len()];
         let is_unsure =
             |place: &Place| self.is_in_doubt || matches!(place.next_move, NextMove::Undissected);
+        let may_be_private = now < self.public_by && !is_stale && !self.is_in_doubt;
         let doubts = move |game: &&Game| match game.state {
             GameState::Astray => true,
+            GameState::Waiting if game.is_follower && may_be_private => false,
             GameState::Waiting
                 if is_unsure(&self[game.place]) || (is_stale && game.is_follower) =>
             {

@@ -110,7 +110,8 @@ impl Prosecution {
 
 impl Docket for Prosecution {
     fn topics(&self) -> Topics {
-        Topics { games: true, ..Topics::default() }
+        let named = self.keys.iter().copied().filter(|_| self.planner.is_told_late);
+        Topics { games: true, challengers: named.collect(), ..Topics::default() }
     }
 
     fn handle_gap(&mut self, now: LogTime) {

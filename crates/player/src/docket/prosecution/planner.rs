@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tollgate_protocol::{
-    Act, AnswerNo, Course, Duty, Interval, LogTime, PartyKey, Refusal, SequenceNo, Settings, Turn,
+    Act, AnswerNo, Course, Duty, FIRST_CHALLENGERS, Interval, LogTime, PartyKey, Refusal,
+    SequenceNo, Settings, Turn,
 };
 use tollgate_vm::Graph;
 
@@ -19,6 +20,9 @@ use super::followers::{Advice, Followers};
 use super::overheard::{Dissection, Overheard};
 use crate::docket::outbox::Outbox;
 use crate::{Line, PartyNo, Request, Strategy};
+
+/// A larger crowd is likely to be among the first on any answer, and its keys make a long request.
+const MOST_NAMED_CHALLENGERS: usize = 64;
 
 /// A game's place in the outbox. Moves that are owed go first: by when they fell due, and then as the
 /// judge counted them.
@@ -35,6 +39,8 @@ pub(super) struct Planner {
     graph: Graph,
     settings: Settings,
     pub strategy: Arc<dyn Strategy>,
+    /// Whether the feed is asked to leave out the rounds of brisk games that we only follow.
+    pub is_told_late: bool,
     pub overheard: Overheard,
     pub followers: Followers,
     pub moves: Outbox<Queued>,
@@ -49,9 +55,11 @@ impl Planner {
         settings: Settings,
         strategy: Arc<dyn Strategy>,
     ) -> Self {
+        let would_wait = strategy.stagger_ms(FIRST_CHALLENGERS, settings.response_window_ms) > 0;
         Self {
             graph,
             settings,
+            is_told_late: would_wait && parties <= MOST_NAMED_CHALLENGERS,
             followers: Followers::new(strategy.clone(), settings.response_window_ms),
             strategy,
             overheard: Overheard::default(),
@@ -212,6 +220,10 @@ impl Planner {
             self.counted(dispute, top, dispute.called);
         } else {
             dispute.has_begun = true;
+            if self.is_told_late {
+                let wait_ms = self.settings.response_window_ms + self.patience_ms();
+                dispute.public_by = self.now.after(wait_ms);
+            }
             self.recall_dissection(dispute, top);
         }
         dispute.games[index].is_follower = dispute.called.is_none();

@@ -31,7 +31,7 @@ impl Prosecution {
         let is_stale = now.since(self.planner.followers.heard_at) > self.planner.patience_ms();
         for dispute in self.disputes.values_mut().filter(|dispute| dispute.review_at <= now) {
             dispute.review_at = now.after(self.planner.patience_ms());
-            for party in dispute.parties_to_ask(is_stale) {
+            for party in dispute.parties_to_ask(now, is_stale) {
                 doubts.entry(party).or_default().push(dispute.answer);
             }
             dispute.is_in_doubt = false;
