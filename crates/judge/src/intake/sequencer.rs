@@ -134,6 +134,7 @@ impl Sequencer {
             ticker,
             flights: VecDeque::new(),
             proposed_at: Instant::now(),
+            refused_at: None,
             ticked_at: None,
             pipeline: Pipeline::default(),
         };
@@ -174,6 +175,8 @@ struct Proposer {
     ticker: Ticker,
     flights: VecDeque<Flight>,
     proposed_at: Instant,
+    /// When Raft last refused an entry.
+    refused_at: Option<Instant>,
     /// When the last tick was proposed.
     ticked_at: Option<Instant>,
     pipeline: Pipeline,
@@ -202,6 +205,10 @@ async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landed> {
 impl Proposer {
     /// Proposes all that may be proposed now, and says when to try again.
     async fn propose(&mut self, term: u64) -> Instant {
+        // A leader that is handing over refuses each entry at once, and chores always make another.
+        if let Some(at) = self.refused_at.filter(|at| at.elapsed() < POLL) {
+            return at + POLL;
+        }
         while self.weight_in_flight() < self.pipeline.room() {
             let spaced_at = self.proposed_at + SPACING * self.flights.len().min(2) as u32;
             if Instant::now() < spaced_at && self.shared.queue.cost() < self.pipeline.entry_weight()
@@ -303,6 +310,8 @@ impl Proposer {
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
                 let _ = fate.send(Applied { effects, trip_us });
             }
+        } else {
+            self.refused_at = Some(Instant::now());
         }
     }
 
