@@ -66,3 +66,4 @@ The parties gain most here, since a follower that hears no dissection works out 
 - The first limit on standing still was an eighth of a window. With a follower's own stagger on top, silent accomplices held a verdict up for 3.08 s, where the test allows 3.
 - A storm so overloaded that its games stand still for a second, or last a window, becomes public and costs the bytes that it did before.
 - Every watcher is still sent every claim's tokens, and each overturning twice: once for its checks and once for its games.
+- The change shifted the timing of `sim --kind deadlines --seed 5073`, which then hung, for an older reason. A leader that was handing over with chores left proposed entries and had them refused in a loop. It now waits 4 ms after a refusal.
