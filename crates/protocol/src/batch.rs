@@ -30,10 +30,10 @@ impl Batch {
     pub const SIGNATURE_COST: u64 = 8 << 10;
 
     /// What each answer of a challenge of many [costs](Self::cost): a quarter of a pick.
-    pub const CHALLENGE_COST: u64 = 256;
+    const CHALLENGE_COST: u64 = 256;
 
-    /// The [cost](Self::cost) that a bonded party is served in the log time of the longest tick, in
-    /// each of the timed lanes, however overloaded the judge is. It is a full batch of dissections.
+    /// The [cost](Self::full_cost) that a bonded party is served in the log time of the longest tick,
+    /// in each of the timed lanes, however overloaded the judge is. It is a full batch of dissections.
     pub const GUARANTEED_COST: u64 = Self::ROOM as u64 + Self::SIGNATURE_COST;
 
     /// The room that an act of `bytes` takes. A pick is tiny on the wire, but not in the judge's
@@ -53,11 +53,21 @@ impl Batch {
         Self::room_for(encoded_len(act)).max(act.checks() * Self::room_for(0) / 4)
     }
 
-    /// The judge's work on this batch, in units of roughly 5 ns. Credit, fair shares and the
-    /// guaranteed rate are all counted in it.
+    /// The judge's work on this batch, in units of roughly 5 ns. Credit and fair shares are
+    /// counted in it.
     pub fn cost(&self) -> u64 {
+        self.cost_at(Self::CHALLENGE_COST)
+    }
+
+    /// Its cost with each answer of a challenge of many counted as a single challenge. The guaranteed
+    /// rate is counted in this, so packing challenges makes log time wait for no more of them.
+    pub fn full_cost(&self) -> u64 {
+        self.cost_at(Self::cost_for(0))
+    }
+
+    fn cost_at(&self, each_check: u64) -> u64 {
         let cost = |act: &Act| {
-            let for_checks = act.checks() as u64 * Self::CHALLENGE_COST;
+            let for_checks = act.checks() as u64 * each_check;
             let for_signatures = act.signatures() * Self::SIGNATURE_COST;
             Self::cost_for(encoded_len(act)).max(for_checks) + for_signatures
         };

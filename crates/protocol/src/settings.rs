@@ -109,8 +109,9 @@ impl Settings {
         Ok(())
     }
 
-    /// The log time in which a bonded party is sure to be served a batch of this [cost](Batch::cost).
-    /// No batch counts for less than a tick, so a sender that keeps two in flight gets its full rate.
+    /// The log time in which a bonded party is sure to be served a batch of this
+    /// [cost](Batch::full_cost). No batch counts for less than a tick, so a sender that keeps two in
+    /// flight gets its full rate.
     pub fn service_time(&self, cost: u64) -> Work {
         let tick_us = self.max_tick_ms.saturating_mul(1000);
         Work(tick_us.max(tick_us.saturating_mul(cost).div_ceil(Batch::GUARANTEED_COST)))

@@ -10,8 +10,8 @@ use crate::state::Effects;
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Checked {
     pub flow: Flow,
-    /// That of the batch as it was sent.
-    pub cost: u64,
+    /// The [full cost](tollgate_protocol::Batch::full_cost) of the batch as it was sent.
+    pub full_cost: u64,
     /// Four answers of a challenge of many count as one.
     pub acts: usize,
     pub command: Vec<u8>,

@@ -44,21 +44,17 @@ pub fn moot(machine: &Machine, batch: &Batch) -> Option<Screened> {
 }
 
 /// Parts the acts that the log is to hear of from those that are refused.
-pub fn check(
-    machine: &Machine,
-    batch: Signed<Batch>,
-    flow: Flow,
-    cost: u64,
-) -> Result<Screened, Refusal> {
+pub fn check(machine: &Machine, batch: Signed<Batch>, flow: Flow) -> Result<Screened, Refusal> {
     let refusals = sift(machine, &batch)?;
     let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
     machine.meters.moot_acts.add(moot.count() as u64);
+    let full_cost = batch.body.full_cost();
     let Signed { body: Batch { mut acts }, signer, .. } = batch;
     let (mut places, mut refused) = (0.., refusals.iter().map(|(place, _)| *place).peekable());
     acts.retain(|_| places.next().is_none_or(|place| refused.next_if_eq(&place).is_none()));
     let rest = (!acts.is_empty()).then(|| Checked {
         flow,
-        cost,
+        full_cost,
         acts: acts.iter().map(|act| act.checks().div_ceil(4)).sum(),
         command: encode_exactly(&Command::Rules(Entry::Acts { signer, acts })),
     });

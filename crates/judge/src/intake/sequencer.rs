@@ -98,9 +98,9 @@ impl Sequencer {
 
     /// Queues `batch` at once. Dropping the future withdraws it, if it has yet to be proposed.
     pub fn admit(&self, batch: Checked, hold: Option<Hold>) -> impl Future<Output = Fate> + use<> {
-        let (weight, Checked { flow, cost, command, .. }) = (batch.weight(), batch);
+        let (weight, Checked { flow, full_cost, command, .. }) = (batch.weight(), batch);
         let (fate, told) = oneshot::channel();
-        let _hold = hold.or_else(|| self.hold(flow, cost));
+        let _hold = hold.or_else(|| self.hold(flow, full_cost));
         let place = self.0.queue.push(flow, weight, Waiting { command, weight, fate, _hold });
         let queued = self.0.queue.cost();
         let alarm = *self.0.alarm.lock();

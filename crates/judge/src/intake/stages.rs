@@ -135,7 +135,7 @@ impl Intake {
         };
         // Held from now, so that the wait for a signature check is not log time.
         let flow = origin.flow(lane, &self.machine);
-        let hold = hold(flow, cost);
+        let hold = hold(flow, batch.body.full_cost());
         drop(introduction);
 
         let Screened { refusals, rest } = match self.screen(batch, flow, cost, term).await? {
@@ -180,9 +180,8 @@ impl Intake {
             return Some(Ok(screened));
         }
         let intake = self.clone();
-        let check = move || {
-            (!intake.is_stale(term)).then(|| screen::check(&intake.machine, batch, flow, cost))
-        };
+        let check =
+            move || (!intake.is_stale(term)).then(|| screen::check(&intake.machine, batch, flow));
         self.sign_or_verify(flow, cost, check).await?
     }
 

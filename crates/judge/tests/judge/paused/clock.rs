@@ -1,6 +1,6 @@
 //! Whom log time waits for.
 
-use tollgate_protocol::{Refusal, Signed};
+use tollgate_protocol::{AnswerNo, Answers, Refusal, Signed};
 
 use super::*;
 
@@ -66,6 +66,19 @@ async fn ticks_wait_for_the_moves_of_a_watcher_that_keeps_challenging_more_than_
     let paid_ms = settings.service_time(challenges.body.cost()).ms();
     let passed_ms = passing_ms(&bench, (&challenges, 1), &challenges).await;
     assert!(paid_ms > 3 * settings.max_tick_ms, "{paid_ms} ms is too little to tell");
+    assert!(passed_ms.abs_diff(paid_ms) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn ticks_wait_for_no_more_challenges_when_one_act_names_many_answers() {
+    let (bench, settings) = (Bench::new().await, Settings::default());
+    let answers = || (0..2 * Answers::MOST as u64).map(AnswerNo);
+    let singly = Batch { acts: answers().map(Act::challenge).collect() };
+    let many = |answers| Act::ChallengeMany { answers, refunds: true };
+    let packed = Batch { acts: Answers::pack(answers()).into_iter().map(many).collect() };
+    let packed = bench.server.identity().sign(genesis().cluster, packed);
+    let paid_ms = settings.service_time(singly.cost()).ms();
+    let passed_ms = passing_ms(&bench, (&packed, 1), &packed).await;
     assert!(passed_ms.abs_diff(paid_ms) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
 }
 

@@ -34,7 +34,7 @@ pub(super) struct Shuffle {
 impl Shuffle {
     pub fn new(challenger: Option<&PartyKey>, settings: &Settings) -> Self {
         let draw = challenger.map_or(0, |key| u64::from(key.0[0]));
-        let span_ms = settings.service_time(SPAN * Batch::CHALLENGE_COST).ms();
+        let span_ms = settings.service_time(SPAN * Batch::cost_for(0)).ms();
         Self { mask: draw * RUN % SPAN, spare_ms: 2 * span_ms }
     }
 
