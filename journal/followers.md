@@ -47,7 +47,7 @@ The followers are a list in the dispute's row, and need no pages. That is why th
 
 It is exactly its single challenges in turn, each a check with its own outcome. So the meter, the history and `tollgate check` needed no new rule. The single challenge stays, for whoever has one answer.
 
-Each answer costs a quarter of a single challenge in the judge's queues. So a flood of refused challenges can read four times as many rows for its cost, and that is still open.
+Each answer costs a quarter of a single challenge in the judge's queues. So a flood of refused challenges can read four times as many rows for its fair share, and that is still open. Its guarantee [counts them in full](guarantees-that-fill-a-core.md#the-flood-with-thirty-connections).
 Commit 3257bd5 ended an act once a quarter of its answers had been refused, and told the rest to come again. That broke a promise, as `tollgate check` found on separate machines: a watcher that had been kept
 out challenged many settled answers and a few open ones, and its only batch was refused as busy. So it went. The cure would be to charge refusals to their sender's credit afterwards.
 
