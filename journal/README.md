@@ -49,7 +49,7 @@ and [rejoining](rejoining.md).
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
 | [overload](overload.md) | The queue at the sender, and a clock that keeps going under a flood |
-| [guarantees-that-fill-a-core](guarantees-that-fill-a-core.md) | Why one overload run in a thousand failed |
+| [guarantees-that-fill-a-core](guarantees-that-fill-a-core.md) | Why one overload run in a thousand failed, and why the guarantee counts packed challenges in full |
 | [admission](admission.md) | The design for overload that it replaced |
 | [connections](connections.md) | Whom to hang up on |
 | [bonded-parties-first](bonded-parties-first.md) | Floods at the parties' port: tickets, turns, and a clock that waits |
