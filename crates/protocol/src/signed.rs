@@ -77,18 +77,33 @@ struct Digester {
 impl Digester {
     /// BLAKE3 hashes chunks side by side only in runs that begin at a multiple of their length.
     const RUN_BYTES: usize = 8 << 10;
+
+    #[cold]
+    fn absorb(&mut self, mut bytes: &[u8]) {
+        while let Some((fit, rest)) = bytes.split_at_checked(Self::RUN_BYTES - self.waiting.len()) {
+            self.waiting.extend_from_slice(fit);
+            self.hasher.update(&self.waiting);
+            self.waiting.clear();
+            bytes = rest;
+        }
+        self.waiting.extend_from_slice(bytes);
+    }
 }
 
 impl io::Write for Digester {
-    #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.waiting.len() == Self::RUN_BYTES {
-            self.hasher.update(&self.waiting);
-            self.waiting.clear();
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    /// Most fields are a few bytes, and fit.
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() > Self::RUN_BYTES - self.waiting.len() {
+            self.absorb(bytes);
+        } else {
+            self.waiting.extend_from_slice(bytes);
         }
-        let taken = bytes.len().min(Self::RUN_BYTES - self.waiting.len());
-        self.waiting.extend_from_slice(&bytes[..taken]);
-        Ok(taken)
+        Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {
