@@ -14,7 +14,7 @@ const ROOT: u8 = 1 << 3;
 const KEYED_HASH: u8 = 1 << 4;
 
 /// Inputs handed over in one call: a multiple of every SIMD width.
-const BATCH: usize = 16;
+pub(crate) const BATCH: usize = 16;
 
 /// A kind of thing that is hashed. Each has its own key, so that none can pass for another.
 #[derive(Clone, Copy, Debug)]
@@ -39,14 +39,21 @@ impl Domain {
     /// BLAKE3's documented interface spreads only one long input over the lanes, which is no use
     /// to a tree with short leaves. A step proof is checked without it.
     pub fn hash_each<const N: usize>(&self, inputs: &[[u8; N]]) -> Vec<Root> {
+        let mut roots = Vec::with_capacity(inputs.len());
+        self.append_hashes(inputs, &mut roots);
+        roots
+    }
+
+    /// [`Domain::hash_each`], onto the end of `roots`.
+    pub(crate) fn append_hashes<const N: usize>(&self, inputs: &[[u8; N]], roots: &mut Vec<Root>) {
         const { assert!(N.is_multiple_of(blake3::BLOCK_LEN) && N <= blake3::CHUNK_LEN) };
         charge_hashes(inputs.len(), N);
         let (platform, key) = (Platform::detect(), words_from_le_bytes_32(&self.0));
-        let mut roots = Vec::with_capacity(inputs.len());
+        let mut hashes = [Root::zeroed(); BATCH];
         for inputs in inputs.chunks(BATCH) {
             // Seven inputs would go as four and three ones, each of which takes as long as eight.
             let width = platform.simd_degree().min(inputs.len().next_power_of_two());
-            let (mut lanes, mut hashes) = ([&inputs[0]; BATCH], [Root::zeroed(); BATCH]);
+            let mut lanes = [&inputs[0]; BATCH];
             lanes.iter_mut().zip(inputs).for_each(|(lane, input)| *lane = input);
             platform.hash_many(
                 &lanes[..inputs.len().next_multiple_of(width)],
@@ -60,6 +67,5 @@ impl Domain {
             );
             roots.extend_from_slice(&hashes[..inputs.len()]);
         }
-        roots
     }
 }

@@ -4,7 +4,11 @@
 //! Each alone is a chain of hashes that wait for each other. Taken a level at a time, all thirty
 //! chains advance in one SIMD call.
 
-use crate::{LEAF, LEAF_BYTES, Leaf, Root, Tree, empty, leaf_at, parent_of_each};
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use crate::domain::BATCH;
+use crate::{LEAF, LEAF_BYTES, Leaf, Root, Tree, append_parents, empty, leaf_at};
 
 /// Most of a version is as it was, so leaves are first compared this many at a time.
 const COMPARED_LEAVES: usize = 8;
@@ -21,32 +25,42 @@ pub struct History<'a> {
     versions: usize,
     /// In order of version, then of index.
     changes: Vec<Change>,
-    /// What each change wrote.
-    written: Vec<Leaf>,
+    /// The hash of what each change wrote, but for the latest few.
+    hashes: Vec<Root>,
+    /// What those wrote. It waits until there is enough to fill the lanes.
+    unhashed: Vec<Leaf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Change {
-    version: usize,
-    index: usize,
+    version: u32,
+    index: u32,
 }
 
 /// One history on its way up, from the leaves to the roots.
 struct Ascent<'h> {
     history: &'h History<'h>,
-    /// The nodes of this level that change, and what each changes to.
+    /// The nodes of this level that change.
     changes: Vec<Change>,
-    hashes: Vec<Root>,
+    /// Where, among the level's hashes, it says what they change to.
+    hashes: Range<usize>,
     /// The level below, as the last version leaves it: the nodes over the tail, from index `first`.
     nodes: Vec<Root>,
     first: usize,
 }
 
+/// One level of several histories, which are hashed together.
+struct Level {
+    hashes: Vec<Root>,
+    /// The children of the changes one level up.
+    pairs: Vec<[Root; 2]>,
+}
+
 impl<'a> History<'a> {
     /// A history of no versions, in which the tail starts at the first leaf.
     pub fn new(depth: u8) -> Self {
-        let (tail, changes, written) = Default::default();
-        Self { prefix: None, start: 0, depth, tail, versions: 0, changes, written }
+        let (tail, changes, hashes, unhashed) = Default::default();
+        Self { prefix: None, start: 0, depth, tail, versions: 0, changes, hashes, unhashed }
     }
 
     /// A history of no versions, in which the tail follows the first `count` nodes of `tree`'s floor.
@@ -60,7 +74,11 @@ impl<'a> History<'a> {
     /// If the tail does not fit the tree, or the prefix leaves no room for one.
     pub fn record(&mut self, tail: &[u8]) {
         let len = self.make_room(tail.len().div_ceil(LEAF_BYTES));
-        self.written.reserve(len.saturating_sub(self.written.len()));
+        if self.versions == 0 {
+            self.changes.reserve(2 * len);
+            self.hashes.reserve(2 * len);
+            self.unhashed.reserve(len.min(BATCH));
+        }
         let (whole, _) = tail.as_chunks::<LEAF_BYTES>();
         for (first, leaves) in (0..).step_by(COMPARED_LEAVES).zip(whole.chunks(COMPARED_LEAVES)) {
             if self.changes.is_empty() || self.tail[first..][..leaves.len()] != *leaves {
@@ -87,25 +105,30 @@ impl<'a> History<'a> {
     /// The root of each version of each history. Most change little, and would leave lanes idle by
     /// themselves.
     pub fn roots_of_each<const N: usize>(histories: [&Self; N]) -> [Vec<Root>; N] {
-        let (mut ascents, mut pairs) = (histories.map(Ascent::new), Vec::new());
-        for height in 0..histories.iter().map(|history| history.depth).max().unwrap_or(0) {
-            let is_below_root = |ascent: &&mut Ascent| height < ascent.history.depth;
-            pairs.clear();
-            ascents.iter_mut().filter(is_below_root).for_each(|it| it.replay(height, &mut pairs));
-            let mut hashes = parent_of_each(&pairs).into_iter();
-            ascents.iter_mut().filter(is_below_root).for_each(|it| it.rise(&mut hashes));
+        let mut level = Level::with_capacity(histories.iter().map(|it| it.changes.len()).sum());
+        let mut ascents = histories.map(|history| Ascent::new(history, &mut level));
+        let mut roots = [const { Vec::new() }; N];
+        for height in 0..=histories.iter().map(|history| history.depth).max().unwrap_or(0) {
+            for (ascent, roots) in ascents.iter_mut().zip(&mut roots) {
+                match height.cmp(&ascent.history.depth) {
+                    Ordering::Less => ascent.replay(height, &mut level),
+                    Ordering::Equal => *roots = ascent.roots(&level),
+                    Ordering::Greater => {}
+                }
+            }
+            level.rise();
         }
-        ascents.map(Ascent::roots)
+        roots
     }
 
     /// The siblings of leaf `index` in the last version, as [`crate::climb`] takes them. A leaf
     /// within the prefix needs its `subtree`: the bytes under the node of the floor that is above it.
     pub fn path(&self, subtree: &[u8], index: usize) -> Vec<Root> {
-        let (mut ascent, mut pairs) = (Ascent::new(self), Vec::new());
+        let mut level = Level::with_capacity(self.changes.len());
+        let mut ascent = Ascent::new(self, &mut level);
         let sibling = |height| {
-            pairs.clear();
-            ascent.replay(height, &mut pairs);
-            ascent.rise(&mut parent_of_each(&pairs).into_iter());
+            ascent.replay(height, &mut level);
+            level.rise();
             let sibling = (index >> height) ^ 1;
             match sibling.checked_sub(ascent.first) {
                 Some(at) => ascent.nodes.get(at).copied().unwrap_or_else(|| empty(height)),
@@ -128,8 +151,14 @@ impl<'a> History<'a> {
     fn write(&mut self, at: usize, leaf: &Leaf) {
         if self.tail[at] != *leaf || self.changes.is_empty() && at == 0 {
             self.tail[at] = *leaf;
-            self.changes.push(Change { version: self.versions, index: self.start + at });
-            self.written.push(*leaf);
+            // No tree is deeper than 32 levels.
+            let index = (self.start + at) as u32;
+            self.changes.push(Change { version: self.versions as u32, index });
+            self.unhashed.push(*leaf);
+            if self.unhashed.len() == BATCH {
+                LEAF.append_hashes(&self.unhashed, &mut self.hashes);
+                self.unhashed.clear();
+            }
         }
     }
 
@@ -138,36 +167,47 @@ impl<'a> History<'a> {
     }
 }
 
+impl Level {
+    fn with_capacity(changes: usize) -> Self {
+        Self { hashes: Vec::with_capacity(changes), pairs: Vec::with_capacity(changes) }
+    }
+
+    /// Becomes the level above.
+    fn rise(&mut self) {
+        self.hashes.clear();
+        append_parents(&self.pairs, &mut self.hashes);
+        self.pairs.clear();
+    }
+}
+
 impl<'h> Ascent<'h> {
-    fn new(history: &'h History<'h>) -> Self {
-        let (changes, hashes) = (history.changes.clone(), LEAF.hash_each(&history.written));
+    /// Adds the history's leaves to the lowest `level`.
+    fn new(history: &'h History<'h>, level: &mut Level) -> Self {
+        let start = level.hashes.len();
+        level.hashes.extend_from_slice(&history.hashes);
+        LEAF.append_hashes(&history.unhashed, &mut level.hashes);
+        let (changes, hashes) = (history.changes.clone(), start..level.hashes.len());
         Self { history, changes, hashes, nodes: Vec::new(), first: 0 }
     }
 
     /// Applies the changes at `height` in order, and replaces them with those that they cause one
-    /// level up. `pairs` receives the children of each of those, as they were in its version.
-    fn replay(&mut self, height: u8, pairs: &mut Vec<[Root; 2]>) {
+    /// level up. `level` receives the children of each of those, as they were in its version.
+    fn replay(&mut self, height: u8, level: &mut Level) {
         self.reset(height);
-        let mut caused = 0;
-        for (change, hash) in self.hashes.iter().enumerate() {
-            let Change { version, index } = self.changes[change];
-            let (at, above) = (index - self.first, Change { version, index: index / 2 });
+        let above = |change: &Change| Change { index: change.index / 2, ..*change };
+        let start = level.pairs.len();
+        for (change, hash) in level.hashes[self.hashes.clone()].iter().enumerate() {
+            let at = self.changes[change].index as usize - self.first;
+            let caused = above(&self.changes[change]);
             self.nodes[at] = *hash;
-            if caused > 0 && self.changes[caused - 1] == above {
-                pairs.pop();
-            } else {
-                self.changes[caused] = above;
-                caused += 1;
+            // Its sibling may change in the same version, and then comes next.
+            if self.changes.get(change + 1).map(above) != Some(caused) {
+                self.changes[level.pairs.len() - start] = caused;
+                level.pairs.push(self.nodes.as_chunks().0[at / 2]);
             }
-            pairs.push([self.nodes[at & !1], self.nodes[at | 1]]);
         }
-        self.changes.truncate(caused);
-    }
-
-    /// Takes the hashes of the pairs that it gave.
-    fn rise(&mut self, hashes: &mut impl Iterator<Item = Root>) {
-        self.hashes.clear();
-        self.hashes.extend(hashes.take(self.changes.len()));
+        self.hashes = start..level.pairs.len();
+        self.changes.truncate(self.hashes.len());
     }
 
     /// Makes the nodes those at `height` before the first version, from an even index on.
@@ -183,11 +223,12 @@ impl<'h> Ascent<'h> {
     }
 
     /// At the top. A version that changed nothing has the root of the one before it.
-    fn roots(self) -> Vec<Root> {
+    fn roots(&self, level: &Level) -> Vec<Root> {
         let mut roots = Vec::with_capacity(self.history.versions);
-        let later = self.changes.iter().skip(1).map(|change| change.version);
+        let later = self.changes.iter().skip(1).map(|change| change.version as usize);
         let ends = later.chain([self.history.versions]);
-        self.hashes.into_iter().zip(ends).for_each(|(root, end)| roots.resize(end, root));
+        let hashes = &level.hashes[self.hashes.clone()];
+        hashes.iter().zip(ends).for_each(|(root, end)| roots.resize(end, *root));
         roots
     }
 }

@@ -41,7 +41,13 @@ pub fn parent(left: &Root, right: &Root) -> Root {
 
 /// [`parent`] of each pair, side by side.
 fn parent_of_each(pairs: &[[Root; 2]]) -> Vec<Root> {
-    PARENT.hash_each::<{ size_of::<[Root; 2]>() }>(bytemuck::cast_slice(pairs))
+    let mut parents = Vec::with_capacity(pairs.len());
+    append_parents(pairs, &mut parents);
+    parents
+}
+
+fn append_parents(pairs: &[[Root; 2]], parents: &mut Vec<Root>) {
+    PARENT.append_hashes::<{ size_of::<[Root; 2]>() }>(bytemuck::cast_slice(pairs), parents);
 }
 
 /// The root of a tree of zeros.

@@ -1,10 +1,9 @@
 //! From a duty to a move.
 
-use std::iter;
 use std::sync::Arc;
 
 use tollgate_model::{Engine, Model, Replay};
-use tollgate_protocol::{Act, AnswerNo, Course, Duty, Interval, PartyKey, Root, Transcript, Turn};
+use tollgate_protocol::{Act, AnswerNo, Course, Duty, Interval, PartyKey, Transcript, Turn};
 
 use crate::Trace;
 
@@ -25,7 +24,7 @@ pub fn respond(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option
             while is_short_of(trace, interval) && prepare(course, trace, duty) {}
             // If every cut is right, the fault is in the last segment, whose end is disputed already.
             let segment = early_fault(course, trace, duty)
-                .unwrap_or_else(|| agreed(trace, interval, &cuts(), stated));
+                .unwrap_or_else(|| trace.agreed(interval, &cuts(), stated));
             Act::Pick { answer, round, segment: segment as u8 }
         }
         Turn::Prove => {
@@ -48,16 +47,11 @@ fn early_fault(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option
     let Turn::Pick(stated) = &duty.turn else { return None };
     let reached = is_short_of(trace, duty.interval).then(|| trace.reached())?;
     let cuts: Vec<_> = course.cuts(duty.interval).take_while(|&cut| cut <= reached.0).collect();
-    Some(agreed(trace, duty.interval, &cuts, stated)).filter(|&agreed| agreed < cuts.len())
+    Some(trace.agreed(duty.interval, &cuts, stated)).filter(|&agreed| agreed < cuts.len())
 }
 
 fn is_short_of(trace: &dyn Trace, interval: Interval) -> bool {
     matches!(interval, Interval::Nodes { end, .. } if trace.reached() < end)
-}
-
-/// How many of the `stated` roots are the trace's own at `cuts`, before the first that is not.
-fn agreed(trace: &mut dyn Trace, interval: Interval, cuts: &[u32], stated: &[Root]) -> usize {
-    iter::zip(trace.roots(interval, cuts), stated).take_while(|(own, its)| own == *its).count()
 }
 
 /// A way through the games on one answer. Challengers that take the same line make the same picks,

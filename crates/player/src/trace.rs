@@ -31,6 +31,11 @@ pub trait Trace: Send {
     /// The roots at `cuts`, which are ascending node indexes or step indexes inside `interval`.
     fn roots(&mut self, interval: Interval, cuts: &[u32]) -> Vec<Root>;
 
+    /// How many of the `stated` roots are its own at `cuts`, before the first that is not.
+    fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Root]) -> usize {
+        self.roots(interval, cuts).iter().zip(stated).take_while(|(own, its)| own == its).count()
+    }
+
     /// The root at the end of the run. A claim is right exactly if it states this one.
     fn root(&mut self) -> Root {
         self.roots(ANY_RUN, &[u32::MAX])[0]
@@ -75,6 +80,18 @@ impl Trace for Replay {
             Interval::Nodes { .. } => self.node_roots(&cuts.map(NodeIndex).collect::<Vec<_>>()),
             Interval::Steps { node, .. } => {
                 self.step_roots(node, &cuts.map(StepIndex).collect::<Vec<_>>())
+            }
+        }
+    }
+
+    fn agreed(&mut self, interval: Interval, cuts: &[u32], stated: &[Root]) -> usize {
+        let cuts = cuts.iter().copied();
+        match interval {
+            Interval::Nodes { .. } => {
+                self.agreed_nodes(&cuts.map(NodeIndex).collect::<Vec<_>>(), stated)
+            }
+            Interval::Steps { node, start, .. } => {
+                self.agreed_steps(node, start, &cuts.map(StepIndex).collect::<Vec<_>>(), stated)
             }
         }
     }

@@ -181,7 +181,7 @@ impl Leaves for Arrays<'_> {
         let (start, ram) = (self.starts[segment.index()], &mut self.ram.segments[segment.index()]);
         let at = leaf.checked_sub(start).expect("no routine changes an earlier position");
         if at >= ram.len() {
-            ram.resize(at + 1, [0; LEAF_BYTES]);
+            grow(ram, at + 1);
         }
         self.ram.marks[segment.index()].insert(at);
         &mut ram[at]
@@ -198,6 +198,17 @@ impl Leaves for Arrays<'_> {
 #[inline(never)]
 fn gather(past: &dyn Past, row_depth: u8, leaf: usize) -> Leaf {
     past.leaf(leaf >> row_depth, leaf % (1 << row_depth))
+}
+
+/// Grows by an eighth at a time. Doubling would double what every open game keeps, for the sake of the
+/// few leaves that most routines work in.
+#[cold]
+#[inline(never)]
+fn grow(leaves: &mut Vec<Leaf>, len: usize) {
+    if len > leaves.capacity() {
+        leaves.reserve_exact((len - leaves.len()).max(leaves.len() / 8));
+    }
+    leaves.resize(len, [0; LEAF_BYTES]);
 }
 
 /// Memory that notes each leaf that a step touches, as it was beforehand.

@@ -34,11 +34,20 @@ impl Ram {
     /// # Panics
     /// If the segment is the model's.
     pub fn set(&mut self, segment: Segment, bytes: &[u8]) {
+        self.reset(segment, bytes.len()).copy_from_slice(bytes);
+    }
+
+    /// Makes `segment` hold so many zero `bytes`, and gives them to be filled in.
+    ///
+    /// # Panics
+    /// If the segment is the model's.
+    pub fn reset(&mut self, segment: Segment, bytes: usize) -> &mut [u8] {
         assert!(OWN.contains(&segment), "{segment:?} belongs to the model");
-        self.marks[segment.index()] = Marks::ALL;
-        let (leaves, (whole, rest)) = (&mut self.segments[segment.index()], bytes.as_chunks());
-        whole.clone_into(leaves);
-        leaves.extend((!rest.is_empty()).then(|| merkle::leaf_at(rest, 0)));
+        let (leaves, len) = (&mut self.segments[segment.index()], bytes.div_ceil(LEAF_BYTES));
+        leaves.clear();
+        leaves.reserve_exact(len);
+        leaves.resize(len, [0; LEAF_BYTES]);
+        &mut self.get_mut(segment)[..bytes]
     }
 
     /// The leaves to write into `other` to make it like this one, as far as it reaches.
@@ -76,7 +85,9 @@ impl Marks {
         let rest = |bits: &u64| Some(bits & (bits - 1)).filter(|&rest| rest != 0);
         let bits = move || std::iter::successors(Some(self.0).filter(|&bits| bits != 0), rest);
         let word = move |first| bits().map(move |bits| first + bits.trailing_zeros() as usize);
-        (0..len).step_by(64).flat_map(word).take_while(move |&leaf| leaf < len)
+        // Most segments have none.
+        let end = if self.0 == 0 { 0 } else { len };
+        (0..end).step_by(64).flat_map(word).take_while(move |&leaf| leaf < len)
     }
 }
 

@@ -51,9 +51,12 @@ impl Boundary {
         (header.output_len, header.finished) = (self.output.len() as u32, self.finished.into());
         ram.set(Segment::Prompt, cast_slice(run.prompt()));
         ram.set(Segment::Header, &header.to_leaf());
-        ram.set(Segment::Output, cast_slice(&[&self.output[..], &[0]].concat()));
+        let output: &[u8] = cast_slice(&self.output);
+        let room = ram.reset(Segment::Output, output.len() + size_of::<Token>());
+        room[..output.len()].copy_from_slice(output);
         ram.set(Segment::Cache, cast_slice(&self.row));
-        ram.set(Segment::Scratch, &self.scratch.to_bytes(model.scratch_layout()));
+        let layout = model.scratch_layout();
+        self.scratch.write(layout, ram.reset(Segment::Scratch, layout.work.start));
     }
 
     /// The inverse of [`Self::write`].

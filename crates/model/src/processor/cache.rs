@@ -220,6 +220,7 @@ impl backend::Cache for Cache {
 
     fn bytes(&self) -> usize {
         let pairs = |head: &Head| head.values.iter().chain([&head.keys]).map(Vec::capacity).sum();
-        self.heads.iter().map::<usize, _>(pairs).sum::<usize>() * size_of::<Pairs>()
+        // All heads grow alike.
+        self.heads.first().map_or(0, pairs) * self.heads.len() * size_of::<Pairs>()
     }
 }

@@ -143,3 +143,8 @@ impl Replay {
         self.focus.as_ref().is_some_and(|focus| focus.position == position)
     }
 }
+
+/// How many of the `stated` roots are one's `own`, before the first that is not.
+fn agreeing(own: &[Root], stated: &[Root]) -> usize {
+    own.iter().zip(stated).take_while(|(own, stated)| own == stated).count()
+}

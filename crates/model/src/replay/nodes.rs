@@ -1,10 +1,13 @@
 //! Phase one of a game: the memory between nodes.
 
+use std::sync::Arc;
+
 use tollgate_merkle::{Root, Tree};
 use tollgate_vm::{NodeIndex, Ram, Timeline};
 
 use super::Replay;
-use super::steps::Earlier;
+use super::agreeing;
+use super::steps::{Checkpoint, Earlier};
 use crate::Boundary;
 
 impl Replay {
@@ -13,6 +16,35 @@ impl Replay {
     /// # Panics
     /// If the nodes are not in ascending order.
     pub fn node_roots(&mut self, nodes: &[NodeIndex]) -> Vec<Root> {
+        self.roots_showing(nodes, |_, _| {})
+    }
+
+    /// How many of the `stated` roots are its own at `nodes`, before the first that is not.
+    ///
+    /// A game goes on from the last true one. If only one node follows that, the machine that enters it is
+    /// kept, which saves going through the position again.
+    pub fn agreed_nodes(&mut self, nodes: &[NodeIndex], stated: &[Root]) -> usize {
+        let mut entries = Vec::new();
+        let roots = self.roots_showing(nodes, |node, ram| {
+            let next = nodes.iter().find(|&&later| later > node);
+            if next.is_none_or(|next| next.0 == node.0 + 1) {
+                entries.push((node, ram.clone()));
+            }
+        });
+        let agreed = agreeing(&roots, stated);
+        let is_last_true = |(node, _): &(_, _)| nodes[..agreed].last() == Some(node);
+        if let Some((node, ram)) = entries.into_iter().find(is_last_true) {
+            self.checkpoint = Some(Checkpoint::entering(node, ram));
+        }
+        agreed
+    }
+
+    /// [`Self::node_roots`], which shows `visit` the memory before each node that is inside a position.
+    fn roots_showing(
+        &mut self,
+        nodes: &[NodeIndex],
+        mut visit: impl FnMut(NodeIndex, &Ram),
+    ) -> Vec<Root> {
         assert!(nodes.is_sorted(), "nodes run in order");
         let Some(&last) = nodes.last() else { return Vec::new() };
         let (shape, last) = (*self.model().shape(), self.record.reach_node(last));
@@ -25,7 +57,7 @@ impl Replay {
         let mut roots = Vec::with_capacity(nodes.len());
         for group in nodes.chunk_by(|a, b| inside(a) == inside(b)) {
             roots.extend(match inside(&group[0]) {
-                Some(position) => self.roots_inside(position, group),
+                Some(position) => self.roots_inside(position, group, &mut visit),
                 None => self.record.roots(&group.iter().map(position).collect::<Vec<_>>()),
             });
         }
@@ -37,13 +69,18 @@ impl Replay {
         self.model().shape().first_node(self.record.hashed_rows())
     }
 
-    fn roots_inside(&mut self, position: usize, nodes: &[NodeIndex]) -> Vec<Root> {
-        // The walk borrows the whole replay, and a tree over rows is small beside one position's work.
+    fn roots_inside(
+        &mut self,
+        position: usize,
+        nodes: &[NodeIndex],
+        mut visit: impl FnMut(NodeIndex, &Ram),
+    ) -> Vec<Root> {
         let (image, tree) = (*self.model().image(), self.record.tree().clone());
         let (mut timeline, mut ram) = (Timeline::new(&image, &tree, position), Ram::default());
         self.walk(position, nodes, |record, at| {
             at.write(record.engine.model(), &record.run, &mut ram);
             timeline.record(&ram);
+            visit(at.next, &ram);
         });
         timeline.roots()
     }
@@ -64,7 +101,7 @@ impl Replay {
     }
 
     /// A tree that starts with the rows before a `position` that has been [entered](Self::enter).
-    pub fn cache_tree(&mut self, position: usize) -> &Tree {
+    pub fn cache_tree(&mut self, position: usize) -> &Arc<Tree> {
         self.record.reach(position);
         self.record.tree()
     }

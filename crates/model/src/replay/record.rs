@@ -1,5 +1,7 @@
 //! What a run leaves behind, and the memory that this implies between its positions.
 
+use std::sync::Arc;
+
 use bytemuck::cast_slice;
 use tollgate_merkle::{self as merkle, History, Root, Tree};
 use tollgate_vm::{Header, MemoryRoots, NodeIndex, TOKEN_DEPTH};
@@ -24,7 +26,7 @@ enum Hashed {
     },
     /// With a row under each node of its floor. It takes twice the memory.
     Tree {
-        tree: Tree,
+        tree: Arc<Tree>,
         rows: usize,
     },
 }
@@ -67,7 +69,7 @@ impl Record {
             let (model, roots) = (self.engine.model(), std::mem::take(roots));
             let (depth, rows) = (model.image().depths.cache, roots.len());
             let tree = Tree::from_floor(roots, depth, model.cache_layout().row_depth());
-            self.hashed = Hashed::Tree { tree, rows };
+            self.hashed = Hashed::Tree { tree: Arc::new(tree), rows };
         }
     }
 
@@ -94,7 +96,7 @@ impl Record {
     }
 
     /// A tree over the rows that were last [reached](Self::reach).
-    pub fn tree(&self) -> &Tree {
+    pub fn tree(&self) -> &Arc<Tree> {
         let Hashed::Tree { tree, .. } = &self.hashed else { panic!("no rows have been reached") };
         tree
     }
@@ -163,7 +165,9 @@ impl Record {
     fn row_roots(&mut self) -> &mut Vec<Root> {
         let empty = Hashed::Rows { roots: Vec::new() };
         self.hashed = match std::mem::replace(&mut self.hashed, empty) {
-            Hashed::Tree { tree, .. } => Hashed::Rows { roots: tree.into_floor() },
+            Hashed::Tree { tree, .. } => {
+                Hashed::Rows { roots: Arc::unwrap_or_clone(tree).into_floor() }
+            }
             rows => rows,
         };
         let Hashed::Rows { roots } = &mut self.hashed else { unreachable!("just made") };

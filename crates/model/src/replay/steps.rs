@@ -7,15 +7,25 @@ use bytemuck::cast_slice;
 use tollgate_merkle::{LEAF_BYTES, Leaf, Root, leaf_at};
 use tollgate_vm::{Machine, NodeIndex, Past, Prover, Ram, Rom, StepIndex};
 
-use super::Replay;
 use super::record::Record;
+use super::{Replay, agreeing};
 use crate::Op;
+
+/// So many roots fill the lanes of a hash.
+const COMPARED_TOGETHER: usize = 16;
 
 /// The machine before a step.
 pub struct Checkpoint {
     node: NodeIndex,
     step: u32,
     pub prover: Prover,
+}
+
+impl Checkpoint {
+    /// Before the first step of `node`.
+    pub fn entering(node: NodeIndex, ram: Ram) -> Self {
+        Self { node, step: 0, prover: Prover { machine: Machine::entering(node), ram } }
+    }
 }
 
 /// One layer's part of the rows before a position: all that a node reads of them. It is on the host,
@@ -84,20 +94,58 @@ impl Replay {
     pub fn step_roots(&mut self, node: NodeIndex, steps: &[StepIndex]) -> Vec<Root> {
         assert!(steps.is_sorted(), "steps are taken in order");
         // Cuts are evenly spaced, so this is about where the interval that they cut begins.
-        let mut at = match *steps {
+        let start = match *steps {
             [] => return Vec::new(),
             [only] => only.0,
             [first, second, ..] => first.0.saturating_sub(second.0 - first.0).saturating_sub(1),
         };
-        let checkpoint = self.machine_before(node, at);
+        self.roots_from(node, start, steps).0
+    }
+
+    /// How many of the `stated` roots are its own at `steps` of `node`, before the first that is not.
+    /// It runs from `start` to a little beyond that one, and keeps its machine from not long before.
+    ///
+    /// # Panics
+    /// If the steps do not ascend from `start`.
+    pub fn agreed_steps(
+        &mut self,
+        node: NodeIndex,
+        StepIndex(mut start): StepIndex,
+        steps: &[StepIndex],
+        stated: &[Root],
+    ) -> usize {
+        let mut agreed = 0;
+        for (steps, stated) in steps.chunks(COMPARED_TOGETHER).zip(stated.chunks(COMPARED_TOGETHER))
+        {
+            let (roots, prover) = self.roots_from(node, start, steps);
+            let agreed_here = agreeing(&roots, stated);
+            agreed += agreed_here;
+            if agreed_here < steps.len() {
+                break;
+            }
+            start = steps[steps.len() - 1].0;
+            self.checkpoint = Some(Checkpoint { node, step: start, prover });
+        }
+        agreed
+    }
+
+    /// The roots at `steps`, and the machine at the last. The one at `start` becomes the checkpoint.
+    fn roots_from(
+        &mut self,
+        node: NodeIndex,
+        start: u32,
+        steps: &[StepIndex],
+    ) -> (Vec<Root>, Prover) {
+        let checkpoint = self.machine_before(node, start);
         let mut prover = self.checkpoint.insert(checkpoint).prover.clone();
-        let engine = self.record.engine.clone();
-        let (rom, _core) = (self.rom(node), engine.occupy_core());
+        let rows = self.gather(node);
+        let (rom, _core) = (self.gathered(rows), self.record.engine.occupy_core());
+        let mut at = start;
         let legs = steps.iter().map(|step| {
             let leg = step.0 - std::mem::replace(&mut at, step.0);
             move |prover: &mut Prover| _ = prover.run(rom, leg)
         });
-        prover.roots_after(rom, legs)
+        (prover.roots_after(rom, legs), prover)
     }
 
     /// The proof of `step` of `node`, from the root before it.
@@ -126,6 +174,12 @@ impl Replay {
 
     /// All that the steps of `node` can read but not change.
     pub fn rom(&mut self, node: NodeIndex) -> Rom<'_> {
+        let rows = self.gather(node);
+        self.gathered(rows)
+    }
+
+    /// Gathers what `node` reads of the earlier rows, and says how many those are.
+    fn gather(&mut self, node: NodeIndex) -> usize {
         let boundary = self.record.reach_node(node);
         let rows = self.model().shape().node(boundary).position;
         if self.earlier.node != Some(node) {
@@ -136,6 +190,10 @@ impl Replay {
                 Earlier { node: Some(node), first_leaf: layer * leaves, leaves, parts }
             });
         }
+        rows
+    }
+
+    fn gathered(&self, rows: usize) -> Rom<'_> {
         let model = self.model();
         Rom {
             image: model.image(),
@@ -165,12 +223,12 @@ impl Replay {
             self.walk(self.model().shape().node(boundary).position, &[boundary], |record, at| {
                 at.write(record.engine.model(), &record.run, &mut ram);
             });
-            Checkpoint { node, step: 0, prover: Prover { machine: Machine::entering(node), ram } }
+            Checkpoint::entering(node, ram)
         });
         let mut prover = from.prover;
-        let engine = self.record.engine.clone();
-        let (rom, _core) = (self.rom(node), engine.occupy_core());
-        prover.run(rom, step - from.step);
+        let rows = self.gather(node);
+        let _core = self.record.engine.occupy_core();
+        prover.run(self.gathered(rows), step - from.step);
         Checkpoint { node, step, prover }
     }
 }

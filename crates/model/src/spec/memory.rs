@@ -42,19 +42,17 @@ impl Scratch {
         }
     }
 
-    /// The segment's bytes up to `layout.work`; the rest is zero between nodes.
-    pub fn to_bytes(&self, layout: &ScratchLayout) -> Vec<u8> {
-        let mut bytes = vec![0; layout.work.start];
+    /// Fills in the segment's `bytes` up to `layout.work`; the rest is zero between nodes.
+    pub fn write(&self, layout: &ScratchLayout, bytes: &mut [u8]) {
         bytes[layout.residual.clone()].copy_from_slice(cast_slice(&self.residual));
         bytes[layout.input.clone()].copy_from_slice(cast_slice(&self.input));
         bytes[layout.input_shift.clone()].copy_from_slice(&self.input_shift.to_le_bytes());
         bytes[layout.query.clone()].copy_from_slice(cast_slice(&self.query));
         bytes[layout.product.clone()].copy_from_slice(cast_slice(&self.product));
         bytes[layout.logits.clone()].copy_from_slice(cast_slice(&self.logits));
-        bytes
     }
 
-    /// The inverse of [`Self::to_bytes`].
+    /// The inverse of [`Self::write`].
     pub fn from_bytes(layout: &ScratchLayout, bytes: &[u8]) -> Self {
         let mut scratch = Self::zero(layout);
         cast_slice_mut(&mut scratch.residual).copy_from_slice(&bytes[layout.residual.clone()]);

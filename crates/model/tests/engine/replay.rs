@@ -49,6 +49,35 @@ proptest! {
     }
 
     #[test]
+    fn a_comparison_finds_the_first_false_root_and_changes_no_later_answer(
+        (prompt_len, max_tokens, sampling) in (1_usize..40, 1_u32..9, samplings()),
+        (position, lies) in any::<(Index, [Index; 3])>(),
+    ) {
+        let run = answer(prompt_len, sampling, max_tokens);
+        let [mut stating, mut comparing] = [(); 2].map(|()| replay(&run, run.output()));
+        // A lie may be left out, and the roots after one are true again.
+        let falsify = |mut roots: Vec<Root>, lie: Index| {
+            let first = lie.index(roots.len() + 1);
+            roots.get_mut(first).into_iter().for_each(|root| *root = Root::from([7; 32]));
+            (roots, first)
+        };
+        let position = position.index(run.position());
+        let [first, end] = [position, position + 1].map(|at| TINY.shape().first_node(at).0);
+        let nodes = Vec::from_iter((first + 1..end).map(NodeIndex));
+        let (stated, agreed) = falsify(stating.node_roots(&nodes), lies[0]);
+        prop_assert_eq!(comparing.agreed_nodes(&nodes, &stated), agreed);
+
+        let (node, mut start) = (NodeIndex(first + agreed as u32), StepIndex(0));
+        for (lie, apart) in [(lies[1], 40), (lies[2], 1)] {
+            let steps = Vec::from_iter((1..40).map(|cut| StepIndex(start.0 + cut * apart)));
+            let (stated, agreed) = falsify(stating.step_roots(node, &steps), lie);
+            prop_assert_eq!(comparing.agreed_steps(node, start, &steps, &stated), agreed);
+            start.0 += agreed as u32 * apart;
+        }
+        prop_assert_eq!(comparing.prove(node, start), stating.prove(node, start));
+    }
+
+    #[test]
     fn an_honest_party_gives_the_same_answers_after_shedding_whatever_was_claimed(
         (prompt_len, max_tokens, sampling) in (1_usize..150, 1_u32..90, samplings()),
         (right, wrong) in (any::<Index>(), proptest::collection::vec(0_u32..256, 1..9)),
