@@ -2,7 +2,8 @@
 //! hand it one.
 //!
 //! Waking a thread can take longer than a move. So only one is called in at a time, and it calls the
-//! next if it finds more than its own job waiting.
+//! next if it finds more waiting than it will soon come to. For the same reason it hands a run of
+//! short moves over together.
 
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,7 +16,13 @@ use crate::scheduler::{Hands, Job, Scheduler};
 use crate::spare::{SpareQueue, SpareWork, Stretch};
 use crate::{Setup, Stats, Workers};
 
+/// The most short moves that a worker makes before it hands them over.
+const HANDED_OVER_TOGETHER: usize = 8;
+
 type Deliver = Box<dyn Fn(AnswerNo, Line, Interval, Act) + Send + Sync>;
+
+/// Moves that a worker has made, and has yet to hand over.
+type Made = Vec<(AnswerNo, Line, Interval, Act)>;
 
 pub(crate) struct Solver {
     manifest: Arc<Manifest>,
@@ -122,27 +129,40 @@ impl Solver {
     fn work(self: Arc<Self>) {
         let mut state = self.lock();
         state.is_one_coming = false;
+        let mut made = Made::new();
         loop {
             if let Some(stretch) = state.take_spare(self.workers.count().get()) {
                 self.release(state);
+                self.hand_over(&mut made);
                 let is_unfinished = stretch.run();
                 state = self.lock();
                 state.spare.give_back(stretch, is_unfinished);
             } else if let Some(job) = state.scheduler.take() {
                 self.release(state);
-                state = self.respond(job);
+                if !job.is_short || made.len() >= HANDED_OVER_TOGETHER {
+                    self.hand_over(&mut made);
+                }
+                state = self.respond(job, &mut made);
             } else {
                 break;
             }
         }
         state.at_work -= 1;
         self.release(state);
+        self.hand_over(&mut made);
+    }
+
+    fn hand_over(&self, made: &mut Made) {
+        for (answer, line, interval, act) in made.drain(..) {
+            (self.deliver)(answer, line, interval, act);
+        }
     }
 
     /// Unlocks, and calls in a worker if one is free and there is a job for it.
     fn release(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let is_one_free = !state.is_one_coming && state.at_work < self.workers.count().get();
-        let is_one_called = is_one_free && (state.scheduler.has_job() || !state.spare.is_empty());
+        let is_one_called =
+            is_one_free && (state.scheduler.needs_worker() || !state.spare.is_empty());
         state.is_one_coming |= is_one_called;
         state.at_work += usize::from(is_one_called);
         let is_busy = state.at_work > 0;
@@ -158,7 +178,7 @@ impl Solver {
 
     /// Works the move out, or puts it off. The lock is kept, so that whatever the job has yielded to
     /// is still there for this worker.
-    fn respond(&self, mut job: Job) -> MutexGuard<'_, State> {
+    fn respond(&self, mut job: Job, made: &mut Made) -> MutexGuard<'_, State> {
         let mut trace = job.trace.take().unwrap_or_else(|| self.strategy.trace(&job.transcript));
         let course = Course::new(&self.manifest.graph, self.arity);
         while prepare(course, trace.as_mut(), &job.duty) {
@@ -171,7 +191,10 @@ impl Solver {
         }
         let Job { line, ref transcript, ref duty, .. } = job;
         if let Some(act) = self.strategy.respond(line, transcript, course, trace.as_mut(), duty) {
-            (self.deliver)(duty.answer, line, duty.interval, act);
+            made.push((duty.answer, line, duty.interval, act));
+        }
+        if !job.is_short {
+            self.hand_over(made);
         }
         job.trace = Some(trace);
         let mut state = self.lock();

@@ -14,6 +14,8 @@ pub(crate) struct Hands {
     /// How many are on a move that was the most urgent, and how many on another.
     in_order: usize,
     out_of_order: usize,
+    /// How many are on a short move.
+    short: usize,
     /// Those of all their runs, and how many there is memory for.
     positions: u64,
     most_positions: u64,
@@ -27,11 +29,13 @@ pub(super) struct Hand {
     pub urgency: Urgency,
     pub lengths: Lengths,
     pub is_out_of_order: bool,
+    pub is_short: bool,
 }
 
 impl Hands {
     pub fn new(workers: usize, most_positions: u64) -> Self {
-        Self { workers, hands: vec![], in_order: 0, out_of_order: 0, positions: 0, most_positions }
+        let (hands, in_order, out_of_order, short, positions) = Default::default();
+        Self { workers, hands, in_order, out_of_order, short, positions, most_positions }
     }
 
     /// A trace counts as whole from the start, since its replay will make it so.
@@ -42,6 +46,7 @@ impl Hands {
         });
         self.hands[free] = Some(hand);
         *self.jobs(hand.is_out_of_order) += 1;
+        self.short += usize::from(hand.is_short);
         self.positions += u64::from(hand.lengths.positions());
         HandNo(free)
     }
@@ -49,6 +54,7 @@ impl Hands {
     pub(super) fn release(&mut self, no: HandNo) {
         let hand = self.hands[no.0].take().expect("a job is given back once");
         *self.jobs(hand.is_out_of_order) -= 1;
+        self.short -= usize::from(hand.is_short);
         self.positions -= u64::from(hand.lengths.positions());
     }
 
@@ -65,8 +71,16 @@ impl Hands {
         self.hands.iter().flatten().any(|hand| waiting.can_wait_for(hand.urgency))
     }
 
+    pub fn taken(&self) -> usize {
+        self.in_order + self.out_of_order
+    }
+
+    pub fn short(&self) -> usize {
+        self.short
+    }
+
     pub fn are_all_taken(&self) -> bool {
-        self.in_order + self.out_of_order >= self.workers
+        self.taken() >= self.workers
     }
 
     pub fn are_full(&self) -> bool {

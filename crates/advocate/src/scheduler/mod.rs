@@ -36,6 +36,10 @@ use self::urgency::Urgency;
 use crate::Stats;
 use crate::cache::{Cache, Form, Need};
 
+/// So many moves may wait for each worker that is on a short one. More workers would spend their time
+/// being woken, and waiting for the scheduler's lock.
+const WAITING_FOR_SHORT: usize = 8;
+
 /// An answer that a worker could take up, after its most urgent move.
 type Candidate = (Urgency, AnswerNo);
 
@@ -77,6 +81,8 @@ pub(crate) struct Job {
     pub duty: Duty,
     pub transcript: Arc<Transcript>,
     pub trace: Option<Box<dyn Trace>>,
+    /// Its trace is whole, and even a replay would take only a sliver of the response window.
+    pub is_short: bool,
     hand: HandNo,
     is_out_of_order: bool,
     is_abandoned: Arc<AtomicBool>,
@@ -127,6 +133,13 @@ impl Scheduler {
 
     pub fn has_job(&self) -> bool {
         self.next().is_some()
+    }
+
+    /// Whether there is a job that the workers which have one will not soon come to.
+    pub fn needs_worker(&self) -> bool {
+        let waiting = self.stats.backlog.saturating_sub(self.hands.taken());
+        let can_wait = (1..=self.hands.short() * WAITING_FOR_SHORT).contains(&waiting);
+        (!can_wait || self.pace.needs_all_workers()) && self.has_job()
     }
 
     /// Adds a duty. Says whether the answer's transcript must be fetched, once for each answer.
@@ -220,8 +233,11 @@ impl Scheduler {
         let (line, duty) = entry.duties.pop_front()?;
         let transcript = entry.transcript.clone()?;
         let is_abandoned = Arc::<AtomicBool>::default();
-        let hand =
-            self.hands.take(Hand { urgency, lengths: transcript.lengths(), is_out_of_order });
+        let (trace, form) = self.cache.take(answer).unzip();
+        self.stats.replays += u64::from(form != Some(Form::Whole));
+        let lengths = transcript.lengths();
+        let is_short = form == Some(Form::Whole) && self.pace.is_short(lengths);
+        let hand = self.hands.take(Hand { urgency, lengths, is_out_of_order, is_short });
         entry.in_hand.push(InHand {
             hand,
             line,
@@ -231,13 +247,10 @@ impl Scheduler {
         entry.begun_at.get_or_insert_with(|| self.pace.begin(answer));
         let is_first = self.occupied.first().is_none_or(|first| next < *first);
         if self.pace.is_due() && urgency.is_owed() && is_first {
-            self.pace.count(transcript.lengths());
+            self.pace.count(lengths);
         }
         self.relist(answer);
-
-        let (trace, form) = self.cache.take(answer).unzip();
-        self.stats.replays += u64::from(form != Some(Form::Whole));
-        Some(Job { line, duty, transcript, trace, hand, is_out_of_order, is_abandoned })
+        Some(Job { line, duty, transcript, trace, is_short, hand, is_out_of_order, is_abandoned })
     }
 
     /// Whether the most urgent move waits, with no worker on anything that its deadline allows for.

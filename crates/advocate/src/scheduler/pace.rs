@@ -72,6 +72,11 @@ impl Pace {
         self.due_at_us += self.speed.time_for(work.min(most)).0;
     }
 
+    /// Whether the response window can spare a run of such moves, even at floor speed from nothing.
+    pub fn is_short(&self, lengths: Lengths) -> bool {
+        self.floor.work(Side::Challenger, lengths, 0).0 <= self.window_ms.saturating_mul(1000) / 256
+    }
+
     /// A move has been put off, and its worker is to take the most urgent one.
     pub fn make_due(&mut self) {
         self.due_at_us = self.due_at_us.min(self.now_us());

@@ -379,3 +379,30 @@ fn behind_a_declared_speed_every_worker_leaves_what_no_deadline_counts() {
         assert!(!scheduler.must_yield(&counted));
     }
 }
+
+#[test]
+fn a_few_moves_wait_for_a_worker_that_is_on_a_short_one() {
+    let mut scheduler = scheduler(4, usize::MAX);
+    scheduler.keep(transcript(0), ballast());
+    owe(&mut scheduler, 0, 1);
+    assert!(scheduler.needs_worker());
+    assert!(scheduler.take().unwrap().is_short);
+    (1..=WAITING_FOR_SHORT).for_each(|answer| owe(&mut scheduler, answer as u64, 2));
+    assert!(scheduler.has_job() && !scheduler.needs_worker());
+    owe(&mut scheduler, 99, 2);
+    assert!(scheduler.needs_worker());
+}
+
+#[test]
+fn no_move_waits_for_a_worker_that_has_no_trace_or_a_long_run() {
+    let move_ns = WINDOW_MS * 1_000_000 / 100;
+    let floor = FloorSpeed { prefill_ns: 0, decode_ns: 0, attention_ns: 0, step_ns: 0, move_ns };
+    let mut long = Scheduler::new(Hands::new(4, u64::MAX), usize::MAX, floor, WINDOW_MS);
+    long.keep(transcript(0), ballast());
+    for mut scheduler in [long, scheduler(4, usize::MAX)] {
+        owe(&mut scheduler, 0, 1);
+        owe(&mut scheduler, 1, 2);
+        assert!(!scheduler.take().unwrap().is_short);
+        assert!(scheduler.needs_worker());
+    }
+}
