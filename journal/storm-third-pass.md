@@ -2,6 +2,7 @@
 
 **Verdict p99 is still about 1.3 times that of `81b9cd0`, against a goal of 0.4.** It was 1.4 times. The tenfold storm misses its 3.5 s and its 512 MiB. Refunds now meet their second.
 Kept: [followers and the challenge of many answers](followers.md), an order of challenges for each watcher, and larger writes to peers. Taken out: an order for each identity, and a control loop that waits.
+A [later profile](short-moves.md) found the parties' cores partly idle throughout.
 
 All is *measured* on 32-core virtual AMD EPYC machines with no other work, unless it says otherwise. Their hosts were at times busy, and differ by a fifth, so compare only within a table.
 The workloads are the short ones of `bench/run.py --short`: the whole storm, with no backlog. Other work on the judge and the engine landed between the tables.
