@@ -101,7 +101,7 @@ and [rejoining](rejoining.md).
 | [bugs](bugs.md) | Each bug, its cause and its test |
 | [simulator](simulator.md) | Whole clusters from a seed, and the planted bugs |
 | [simulated-time](simulated-time.md) | Runs in which work takes time: tight deadlines, small stakes and overload |
-| [pinning-the-rules](pinning-the-rules.md) | Sixty mutants, and assertions that no party can trip |
+| [pinning-the-rules](pinning-the-rules.md) | Mutants, by hand and by `cargo mutants`, and assertions that no party can trip |
 | [review-of-replaced-tests](review-of-replaced-tests.md) | Whether changed tests and the new measure of the 1 ms are as strict, read independently |
 | [attacks-repeated](attacks-repeated.md) | The outside attacks run again, with memory, pace and latency under them |
 | [attacks-on-the-new-rules](attacks-on-the-new-rules.md) | Followers, the schedule, standbys and seats, attacked independently; and the tests that changed with them |

@@ -52,3 +52,24 @@ fn even_a_refused_move_pays_for_its_disputes_row_with_every_game_and_follower_in
     // A spot, a game and a wager are a few hundred bytes.
     assert!((200 * BYTE_NS..500 * BYTE_NS).contains(&(one_game - empty)), "{empty}, {one_game}");
 }
+
+#[test]
+fn a_draft_that_lapses_pays_for_freeing_each_of_its_chunks() {
+    let [(few, few_ns), (more, more_ns)] = [1, 3].map(|sent| {
+        let mut room = Courtroom::new();
+        let prompt = vec![1; 4000];
+        let task = Task { prompt_len: 4000, prompt_root: tokens_root(&prompt), ..task() };
+        let pieces = claim(room.order(task), &OUTPUT, &Run::honest()).pieces(&prompt, &OUTPUT);
+        let mut chunks = 0;
+        for act in &pieces[..sent] {
+            let Act::Claim(piece) = act else { panic!("a piece is a claim") };
+            chunks += piece.chunks.len() as u64;
+            room.must(SERVER, act.clone());
+        }
+        room.wait(60_000 - 1);
+        let mut inspector = Inspector::start();
+        room.rules.tick_observed(1, &mut inspector);
+        (chunks, inspector.costs_ns.iter().sum::<u64>())
+    });
+    assert_eq!(more_ns - few_ns, (more - few) * 48 * BYTE_NS);
+}

@@ -16,12 +16,12 @@ fn again_and_again(answer: AnswerNo) -> Scope {
 }
 
 /// An answer on which each of a crowd has a game of its own.
-fn crowded() -> (Courtroom, AnswerNo) {
-    let mut room = Courtroom::with(SETTINGS, RIVAL.0 + CROWD);
+fn crowded(crowd: u32) -> (Courtroom, AnswerNo) {
+    let mut room = Courtroom::with(SETTINGS, RIVAL.0 + crowd);
     let answer = room.sell(&Run::honest());
     room.challenge(WATCHER, answer);
     room.stop_following();
-    (RIVAL.0..RIVAL.0 + CROWD).for_each(|party| room.challenge(Party(party), answer));
+    (RIVAL.0..RIVAL.0 + crowd).for_each(|party| room.challenge(Party(party), answer));
     (room, answer)
 }
 
@@ -61,19 +61,21 @@ fn a_tick_pays_for_32_answers_and_prunes_32() {
 }
 
 #[test]
-fn a_tick_ends_128_of_the_games_that_are_overdue() {
-    let (mut room, answer) = crowded();
-    room.make_move(SERVER, answer, &Run::honest());
-    room.wait(0);
-    room.wait_until(room.deadline(WATCHER, answer));
-    let open_games = room.overview().counts.open_games;
-    room.rules.tick(1);
-    assert_eq!(open_games - room.overview().counts.open_games, 128);
+fn a_tick_ends_128_overdue_games_and_fewer_once_their_dispute_has_256_pages() {
+    for (crowd, ended) in [(CROWD, 128), (256 * 128, 86)] {
+        let (mut room, answer) = crowded(crowd);
+        room.make_move(SERVER, answer, &Run::honest());
+        room.wait(0);
+        room.wait_until(room.deadline(WATCHER, answer));
+        let open_games = room.overview().counts.open_games;
+        room.rules.tick(1);
+        assert_eq!(open_games - room.overview().counts.open_games, ended);
+    }
 }
 
 #[test]
 fn nobody_has_a_duty_on_an_answer_that_has_fallen_while_its_games_are_still_being_undone() {
-    let (mut room, answer) = crowded();
+    let (mut room, answer) = crowded(CROWD);
     room.wait_until(room.deadline(SERVER, answer));
     room.rules.tick(1);
     assert!(room.rules.has_chores() && room.status(answer) != Status::Pending);
@@ -84,7 +86,7 @@ fn nobody_has_a_duty_on_an_answer_that_has_fallen_while_its_games_are_still_bein
 
 #[test]
 fn a_game_that_moves_before_it_is_told_to_gets_its_deadline_wherever_it_has_got_to() {
-    let (mut room, answer) = crowded();
+    let (mut room, answer) = crowded(CROWD);
     for party in [SERVER, WATCHER, SERVER] {
         assert!(room.make_move(party, answer, &Run::honest()));
     }

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tollgate_meter::Meter;
+use tollgate_meter::{INSTRUCTIONS_PER_NS, Meter};
 use tollgate_protocol::encode;
 
 use super::*;
@@ -141,4 +141,13 @@ fn a_check_pays_once_for_each_page_that_it_uses_unless_that_is_in_its_disputes_r
     assert!(one > 0);
     assert_eq!([cost_ns(&roll, &[0, 1]), cost_ns(&roll, &[0, 6])], [one, 2 * one]);
     assert_eq!(cost_ns(&filled(0..6), &[0]), 0);
+}
+
+#[test]
+fn a_split_pays_for_moving_the_whole_list_of_pages() {
+    let mut roll = filled(0..60);
+    let mut meter = Meter::start();
+    roll.put(Entry { key: 60, deadline: None });
+    let instructions = (meter.lap() - Meter::start().lap()) * INSTRUCTIONS_PER_NS;
+    assert_eq!(instructions as usize, 10 * size_of::<Page<Entry>>());
 }
