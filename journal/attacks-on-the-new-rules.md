@@ -43,11 +43,9 @@ make it late on others (reasoned). rules `demands_on_answers_that_it_has_taken_o
 A party that is in a dispute always gets a seat, in place of one that is not. But 511 followers and a leader on one answer of their own are all in a dispute, and may hold four seats each on every replica.
 No seat could then change hands, the room was not full, and log time ran. Every idle watcher was out for good, and so every lie became final. Before there were seats, log time stood still.
 
-A party that has been turned away for five minutes now gets in as a disputant does, and cannot be unseated until a minute after it was last turned away. This was shown on the seats alone, and not on a cluster:
-judge `parties_in_disputes_cannot_keep_a_watcher_out_for_long`.
-
-**What is left.** A watcher may be in for only a sixth of the time, and a standby that is out forfeits what it has taken over. An attacker that could steer a watcher from replica to replica, and unseat it at once on each,
-might keep every wait under five minutes (reasoned). Only holding the clock for any bonded party that is turned away is wholly safe, and that lets 512 stakes stop the market.
+The first cure let a party in after five minutes. A watcher could then be out for five sixths of the time, and a standby that was out forfeited what it had taken over.
+So the leader now [holds the clock](too-many-parties.md#who-waits) while it turns any bonded party away, although 512 stakes can then stop log time. This was shown by the door's tests, and not on a cluster:
+judge `a_watcher_that_parties_in_disputes_keep_out_is_waited_for`, `of_too_many_parties_the_excess_is_told_to_wait`.
 
 ## What held
 
@@ -73,5 +71,5 @@ so the server falls behind by no more than *s*, which the other answer still has
 | The leaves of a row | Yes, for what attention reads. A row's padding is left to the proofs |
 | A first pick has a whole response window | Yes. It differs only for a clock that starts during a wait, which is a follower's. The hostile crowd's reference holds that to a window from the call |
 | The disk is not read in a check | Not quite: a check may now load more than once, and each load excuses its reads. Rows and processor time are still limited for the whole check |
-| Log time stands still without room | **No.** It now holds only for parties in disputes, which is how [seats](#seats) came to be unsafe |
+| Log time stands still without room | **No.** It held only for parties in disputes, which is how [seats](#seats) came to be unsafe. It holds for all again |
 | Ticks in flight; mute replicas; where a client sends moves; tests that now stop following first | Yes |

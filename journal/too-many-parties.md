@@ -1,7 +1,7 @@
 # Too many parties
 
 **Decision.** A replica has 2,047 seats for bonded parties' connections. When all are taken, a newcomer is told to wait before any cryptography
-is done for it, unless it is in a dispute. The seated go undisturbed, and log time runs. Separately, parties that use much of the port's thread
+is done for it, unless it is in a dispute. The seated go undisturbed, and log time stands still until nobody waits. Separately, parties that use much of the port's thread
 wait in one line, so that the others and the clock do not wait for each of them.
 
 ## The problem
@@ -15,7 +15,7 @@ All but the last were only reasoned about.
 
 | Option | Why not |
 |---|---|
-| Stop the clock until all fit, as before | Safe, but 10,000 stakes then stop the market for good |
+| Evict the oldest and stop the clock, as before | Safe, but nobody is served |
 | First come, first seated | A server that is outside when it is challenged forfeits |
 | The same, but whoever is in a dispute gets in | Stakes that came first keep every watcher out for good, and lies become final |
 | **That, and ten seats a second change hands** | With twice too many parties, each then waits about 200 s for a seat (reasoned) |
@@ -25,7 +25,10 @@ A party that is outside hears of no demand. It need not: it asks a replica about
 
 If the seated are all in disputes too, a disputing newcomer still gets in. The room then overflows and log time stands still, as it did before.
 
-That was not enough: [parties in disputes could keep every watcher out](attacks-on-the-new-rules.md#seats). One that has waited five minutes now gets in as they do.
+That was not enough: [parties in disputes could keep every watcher out](attacks-on-the-new-rules.md#seats). Letting one in after five minutes (`git log -S LONGEST_WAIT`)
+left short windows and standbys exposed. So **the leader holds the clock for 12 s after it turns any bonded party away**, as it did before there were seats. The seated can still buy and move, but nothing times out
+or becomes final. About 512 stakes can cause that for as long as they like, which costs time and no verdict. A party that has a seat on a follower and is refused a second line at the leader holds the clock too.
+The large runs are from before this change.
 
 A dial used to start a new attempt every 200 ms, ten in all, to get past a flooded kernel. Against a replica that was only busy, that multiplied
 its work by ten. There are now four, at doubling intervals. The floods of [bonded-parties-first](bonded-parties-first.md) were not run again with that.
@@ -49,5 +52,4 @@ One run each, on a shared machine at a load average of about 150, so the times s
 
 ## What is left
 
-- A standby is in no dispute of its own, so it waits like any other party.
 - Whoever loses a seat in the middle of a sale may file its claim too late.

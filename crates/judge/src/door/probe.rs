@@ -54,12 +54,12 @@ impl Door {
         }
     }
 
-    /// A probe gets in even when the room is full of parties, at the cost of one of them.
+    /// A probe gets in even when the room or the seats are full, and so does not notice that.
     pub(super) async fn hold_clock_while_crowded(self: Arc<Self>) {
         let mut seen = 0;
         let mut is_crowded = || {
             let count = self.room.parties_crowded_out();
-            std::mem::replace(&mut seen, count) < count
+            std::mem::replace(&mut seen, count) < count || self.seats.are_awaited()
         };
         loop {
             sleep(POLL).await;

@@ -1,13 +1,14 @@
 //! How many connections bonded parties may keep, and who must wait when there are more.
 //!
 //! Each takes a **seat**. While all are taken a newcomer is told to wait, before any cryptography has
-//! been done for it, and those who are seated go undisturbed. There are four exceptions:
+//! been done for it, and those who are seated go undisturbed. There are three exceptions:
 //!
 //! - A party that is in a dispute always gets in, in place of one that is not.
 //! - Whoever has more than a few seats gives one up.
 //! - Seats change hands at a slow, steady rate.
-//! - A party that has been kept out for minutes gets in whoever is seated, and stays for a while. Anyone
-//!   can be in a dispute or ask more often, so stakes could otherwise keep every watcher out for good.
+//!
+//! A party that waits may be a watcher or a standby, whose time is running out though it owes no move.
+//! So the leader holds the clock while it turns anyone away. Purchases and moves go on meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,10 +23,8 @@ use tollgate_protocol::PartyKey;
 const SEATS_PER_PARTY: usize = 4;
 /// How often a seat goes to a party that is in no dispute, while all are taken.
 const TURNOVER: Duration = Duration::from_millis(100);
-/// How long a party can be kept out.
-const LONGEST_WAIT: Duration = Duration::from_secs(300);
-/// A wait ends once the party has been neither refused nor unseated for this long.
-const STAY: Duration = Duration::from_secs(60);
+/// A party that has no seat anywhere asks each replica again well within this.
+const RETURN: Duration = Duration::from_secs(12);
 /// How many seated parties are looked up for one newcomer.
 const CANDIDATES: usize = 8;
 
@@ -40,8 +39,8 @@ struct Hall {
     by_party: BTreeMap<PartyKey, BTreeSet<u64>>,
     /// The parties that have more than [`SEATS_PER_PARTY`].
     greedy: BTreeSet<PartyKey>,
-    /// When each party's latest wait began, and when it was last turned away. Only bonded ones can be.
-    waits: BTreeMap<PartyKey, (Instant, Instant)>,
+    /// When a party was last told to wait, or lost its seat to another.
+    turned_away_at: Option<Instant>,
     issued: u64,
     /// The last seat that was considered for giving up. They are taken in turn.
     considered: u64,
@@ -57,13 +56,13 @@ pub(super) struct Seat {
 
 impl Seats {
     pub fn new(count: usize) -> Self {
-        let (taken, by_party, greedy, waits) = Default::default();
+        let (taken, by_party, greedy) = Default::default();
         let turnover_at = Instant::now();
         let hall = Hall {
             taken,
             by_party,
             greedy,
-            waits,
+            turned_away_at: None,
             issued: 0,
             considered: 0,
             round_end: 0,
@@ -74,6 +73,11 @@ impl Seats {
 
     pub fn taken(&self) -> usize {
         self.hall.lock().taken.len()
+    }
+
+    /// Whether a party may be waiting for a seat.
+    pub fn are_awaited(&self) -> bool {
+        self.hall.lock().turned_away_at.is_some_and(|at| at.elapsed() < RETURN)
     }
 
     /// A seat for `party`, free or not. `unseated` is told if it must be given up.
@@ -92,8 +96,7 @@ impl Seats {
 
     /// Frees a seat for `party` if need be, or says that it must wait.
     ///
-    /// One that must get in does so even if no seat can be freed. If that goes on, the room overflows
-    /// and log time stands still.
+    /// One that must get in does so even if no seat can be freed. If that goes on, the room overflows.
     pub async fn make_room<F: Future<Output = bool>>(
         &self,
         party: PartyKey,
@@ -102,22 +105,15 @@ impl Seats {
         if self.taken() < self.count || self.hall.lock().unseat_greedy(party) {
             return true;
         }
-        let needs_seat = async |party| {
-            let is_overdue = self.hall.lock().is_overdue(party);
-            is_overdue || is_in_dispute(party).await
-        };
-        let must_get_in = needs_seat(party).await;
+        self.hall.lock().turned_away_at = Some(Instant::now());
+        let must_get_in = is_in_dispute(party).await;
         if must_get_in || self.hall.lock().take_turnover() {
             for _ in 0..CANDIDATES {
                 let Some((number, seated)) = self.hall.lock().next_candidate() else { break };
-                if !needs_seat(seated).await && self.hall.lock().unseat(number) {
-                    self.hall.lock().turn_away(seated);
+                if !is_in_dispute(seated).await && self.hall.lock().unseat(number) {
                     return true;
                 }
             }
-        }
-        if !must_get_in {
-            self.hall.lock().turn_away(party);
         }
         must_get_in
     }
@@ -130,19 +126,6 @@ impl Hall {
         let party = has_enough.then_some(newcomer).or(self.greedy.first().copied());
         let oldest = party.and_then(|party| self.by_party[&party].first().copied());
         oldest.is_some_and(|number| self.unseat(number))
-    }
-
-    fn turn_away(&mut self, party: PartyKey) {
-        let now = Instant::now();
-        self.waits.insert(party, (self.waiting_since(party).unwrap_or(now), now));
-    }
-
-    fn waiting_since(&self, party: PartyKey) -> Option<Instant> {
-        self.waits.get(&party).filter(|(_, last)| last.elapsed() < STAY).map(|&(since, _)| since)
-    }
-
-    fn is_overdue(&self, party: PartyKey) -> bool {
-        self.waiting_since(party).is_some_and(|since| since.elapsed() >= LONGEST_WAIT)
     }
 
     fn take_turnover(&mut self) -> bool {
@@ -253,22 +236,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn parties_in_disputes_cannot_keep_a_watcher_out_for_long_nor_push_it_straight_out_again()
-    {
+    async fn a_watcher_that_parties_in_disputes_keep_out_is_waited_for_as_long_as_it_asks() {
         let seats = Seats::new(SEATS.into());
         let _crowd = Vec::from_iter((0..SEATS).map(|it| enter(&seats, 2 * it + 1).unwrap()));
-        let press = || (0..SEATS).for_each(|_| drop(enter(&seats, 101)));
-        for _ in 0..LONGEST_WAIT.as_secs() {
+        assert!(!seats.are_awaited());
+        for _ in 0..100 {
             assert!(enter(&seats, 0).is_none());
-            tokio::time::sleep(Duration::from_secs(1)).await;
+            tokio::time::sleep(RETURN / 2).await;
+            assert!(seats.are_awaited());
         }
-        let watcher = enter(&seats, 0).unwrap();
-        tokio::time::sleep(STAY / 2).await;
-        press();
-        assert!(!watcher.has_lost_its_seat());
-
-        tokio::time::sleep(STAY).await;
-        press();
-        assert!(watcher.has_lost_its_seat() && enter(&seats, 0).is_none());
+        tokio::time::sleep(RETURN / 2).await;
+        assert!(!seats.are_awaited());
     }
 }

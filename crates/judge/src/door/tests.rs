@@ -352,7 +352,7 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
         let handshakes = || door.replica.machine.meters.handshakes.get();
         let enough = handshakes() + 2 * door.seats.taken() as u64;
         until(|| handshakes() > enough).await;
-        bench.wait_for_clock().await;
+        bench.assert_clock_stands_still().await;
         join_all(lines.iter_mut().map(assert_beating)).await;
     };
     tokio::select! {
@@ -362,6 +362,7 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
     assert!(bench.doors.iter().all(|door| door.room.parties_crowded_out() == 0));
     until(|| bench.doors[0].seats.taken() == 0).await;
     bench.listen(&parties[0], 0).await.next().await.unwrap();
+    bench.wait_for_clock().await;
 }
 
 #[tokio::test]
