@@ -27,7 +27,7 @@ They survived for three reasons.
 
 ## Every mutant that `cargo mutants` makes
 
-**Of about 1,340 mutants of `rules`, 18 survive, and none of those changes a deadline, a verdict or a credit.** No survivor showed a bug.
+**Of about 1,350 mutants of `rules`, 18 survive, and none of those changes a deadline, a verdict or a credit.** No survivor showed a bug.
 This repeats the run, with cargo-mutants 27.1. A mutant takes 10 to 15 s, so the whole takes some hours on one job.
 
 ```sh
@@ -43,7 +43,7 @@ crate's tests. The figures are from several partial runs on a shared machine. Th
 | All but `paging`, at `dc58689`, against `--test rules` as it was | 905 | 123 | 649 | 55 | 78 |
 | The same, after its timeouts and survivors were run against the new tests | 904 | 123 | 775 | 4 | 2 |
 | `paging`, against the new tests | 439 | 71 | 342 | 10 | 16 |
-| Functions that were changed after `dc58689` | 15 | 5 | 10 | 0 | 0 |
+| Lines that were changed after `dc58689`, up to `31d4e41` | 37 | 14 | 23 | 0 | 0 |
 
 One survivor set a field that is always set again, and that line is deleted. The others showed these gaps:
 

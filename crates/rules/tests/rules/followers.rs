@@ -1,8 +1,8 @@
 //! Challengers behind the first: each has its own bond, and can always play for itself.
 
 use tollgate_protocol::{
-    Act, AnswerNo, Answers, By, Done, Event, LogTime, Refusal, Settings, Side, Status, Turn,
-    Verdict,
+    Act, AnswerNo, Answers, By, Done, Event, FIRST_CHALLENGERS, Insider, LogTime, Refusal,
+    Settings, Side, Status, Turn, Verdict,
 };
 
 use crate::counting::Inspector;
@@ -255,4 +255,26 @@ fn a_challenger_is_told_that_it_follows_until_its_leader_is_a_millisecond_late()
     assert_eq!(follows(&room), [false, true]);
     room.wait(1);
     assert_eq!(follows(&room), [false, false]);
+}
+
+#[test]
+fn the_feed_is_told_of_the_first_challengers_and_of_each_game_until_the_followers_are_called() {
+    let parties = Vec::from_iter((0..FIRST_CHALLENGERS + 3).map(|place| Party(WATCHER.0 + place)));
+    let (first, &[follower, player, late]) = parties.split_last_chunk().unwrap();
+    let (mut room, honest) = (Courtroom::with(SETTINGS, late.0 + 1), Run::honest());
+    let answer = room.sell(&honest);
+    let insider =
+        |party: Party| Insider { answer, challenger: party.key(), is_leader: party == WATCHER };
+    first.iter().chain([&follower]).for_each(|&party| room.challenge(party, answer));
+    assert_eq!(room.rules.news().1, Vec::from_iter(first.iter().copied().map(insider)));
+
+    room.make_move(SERVER, answer, &honest);
+    room.make_move(follower, answer, &honest);
+    room.stop_following();
+    room.challenge(player, answer);
+    assert_eq!(room.rules.news().1, [follower, player].map(insider));
+
+    room.wait(2 * WINDOW_MS);
+    room.challenge(late, answer);
+    assert_eq!(room.rules.news().1, []);
 }
