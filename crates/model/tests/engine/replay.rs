@@ -136,9 +136,35 @@ fn a_replay_takes_memory_for_its_positions_and_not_for_the_context() {
     let run = answer(100, Sampling::GREEDY, 29);
     let mut replay = replay(&run, run.output());
     replay.root();
+    replay.step_roots(NodeIndex(2000), &[StepIndex(5)]);
     assert!(replay.bytes() < 2 * 128 * TINY.cache_layout().row_stride, "{}", replay.bytes());
     replay.shed();
-    assert!(replay.bytes() < 2 * 128 * size_of::<Root>(), "{}", replay.bytes());
+    let game = kept_for_a_game(&run, NodeIndex(2000 % TINY.shape().first_node(1).0));
+    assert!(replay.bytes() - game < 2 * 128 * size_of::<Root>(), "{}", replay.bytes());
+}
+
+/// How much more a replay holds after shedding if a game has come inside `node`.
+fn kept_for_a_game(run: &Run, node: NodeIndex) -> usize {
+    let mut replay = replay(run, run.output());
+    replay.root();
+    replay.shed();
+    let idle = replay.bytes();
+    replay.step_roots(node, &[StepIndex(5)]);
+    replay.shed();
+    replay.bytes() - idle
+}
+
+#[test]
+fn a_game_keeps_one_machine_at_any_position_and_for_attention_one_layer_of_the_cache() {
+    let run = answer(100, Sampling::GREEDY, 29);
+    for node in 0..TINY.shape().first_node(1).0 {
+        let first = kept_for_a_game(&run, NodeIndex(node));
+        assert!(first < 11 << 10, "{first} at node {node}");
+        let is_attention = matches!(TINY.weights().op(NodeIndex(node)), Op::Attend { .. });
+        let earlier = if is_attention { 127 * TINY.cache_layout().layer_bytes } else { 0 };
+        let last = kept_for_a_game(&run, NodeIndex(TINY.shape().first_node(127).0 + node));
+        assert_eq!(last, first + earlier, "at node {node}");
+    }
 }
 
 #[test]
