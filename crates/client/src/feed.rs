@@ -71,9 +71,18 @@ impl Drop for Feed {
 impl Client {
     /// The events on `topics`, from the present on.
     pub fn feed(&self, topics: Topics) -> Feed {
+        self.spawn_feed(|reader| {
+            Follower { client: self.clone(), topics, cursor: None, reader }.run()
+        })
+    }
+
+    /// The news that `follow` sends.
+    pub(crate) fn spawn_feed<F>(&self, follow: impl FnOnce(mpsc::Sender<News>) -> F) -> Feed
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         let (reader, news) = mpsc::channel(READ_AHEAD);
-        let follower = Follower { client: self.clone(), topics, cursor: None, reader };
-        Feed { news, follower: self.0.runtime.spawn(follower.run()).abort_handle() }
+        Feed { news, follower: self.0.runtime.spawn(follow(reader)).abort_handle() }
     }
 }
 

@@ -17,6 +17,7 @@ mod party;
 mod plan;
 mod query;
 mod queues;
+mod relayed;
 mod routes;
 mod stats;
 mod survey;
@@ -37,6 +38,7 @@ use tollgate_wire::{
 use crate::credit::Slot;
 pub use crate::feed::{Feed, News};
 pub use crate::party::{Listener, Party};
+pub use crate::relayed::Relay;
 use crate::routes::{Route, Router};
 use crate::stats::Counters;
 pub use crate::stats::Stats;

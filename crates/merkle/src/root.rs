@@ -10,6 +10,7 @@ use bytemuck::{Pod, Zeroable};
 #[derive(
     Clone,
     Copy,
+    Default,
     PartialEq,
     Eq,
     PartialOrd,

@@ -163,6 +163,8 @@ pub struct Topics {
     pub challengers: BTreeSet<PartyKey>,
     /// Every answer that is settled, either way.
     pub settlements: bool,
+    /// Every answer that is overturned.
+    pub overturnings: bool,
     /// Every refund that a challenger pays.
     pub refunds: bool,
     /// What these servers need: demands on their answers, and their clearing and settling.
@@ -176,8 +178,9 @@ pub struct Topics {
 impl Topics {
     /// The server that all of them are about, if there is only one.
     pub fn only_server(&self) -> Option<PartyKey> {
-        let Self { claims, games, settlements, refunds, ref servers, .. } = *self;
-        let is_wider = claims || games || settlements || refunds || servers.len() > 1;
+        let Self { claims, games, settlements, overturnings, refunds, ref servers, .. } = *self;
+        let is_wider =
+            claims || games || settlements || overturnings || refunds || servers.len() > 1;
         servers.first().copied().filter(|_| !is_wider)
     }
 
@@ -195,7 +198,7 @@ impl Topics {
             Event::Refunded { .. } => self.refunds,
             Event::Settled { status, .. } => {
                 self.settlements
-                    || (self.games && *status != Status::Final)
+                    || ((self.games || self.overturnings) && *status != Status::Final)
                     || self.include_for_servers(event)
             }
         }

@@ -145,6 +145,8 @@ pub struct Overview {
     pub issued: Credits,
     /// All credits ever burned.
     pub burned: Credits,
+    /// The [hash](crate::ClaimSummary::hash_after) of all the claims that `counts` counts.
+    pub claims_hash: Root,
 }
 
 /// Running totals over all answers.

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    AnswerNo, Done, Fund, Manifest, Piece, Refusal, Side, Status, Stream, Task, Token, Work,
+    AnswerNo, ClaimSummary, Done, Fund, Manifest, Order, Piece, Refusal, Side, Status, Stream,
+    Task, Token, Work,
 };
 
 use crate::Quote;
@@ -64,6 +65,7 @@ impl Court {
         let Some(tokens) = self.drafts.add(now, server, id, piece)? else {
             return Ok(Done::Partial);
         };
+        self.add_to_claims_hash(&answer, order);
         self.file(&answer, tokens);
         Ok(Done::Claimed(Box::new(answer.receipt())))
     }
@@ -78,6 +80,21 @@ impl Court {
             return Err(Refusal::OverCap { needed: settings.least_speed(load) });
         }
         Ok(())
+    }
+
+    fn add_to_claims_hash(&mut self, answer: &Answer, order: &Order) {
+        let summary = ClaimSummary {
+            answer: answer.no,
+            id: answer.id,
+            server: order.server,
+            model: order.model,
+            task: &order.task,
+            output_len: answer.lengths.output,
+            output_root: answer.output_root,
+            root: answer.root,
+            window_closes_at: answer.window_closes_at,
+        };
+        self.head.claims_hash = summary.hash_after(self.head.claims_hash);
     }
 
     fn file(&mut self, answer: &Answer, tokens: Bytes) {

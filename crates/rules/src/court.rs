@@ -38,6 +38,8 @@ pub(crate) struct Head {
     /// The [longest stretch](Manifest::longest_stretch) of each, which every deadline needs.
     pub stretches: Vec<Work>,
     pub counts: Counts,
+    /// See [`Overview::claims_hash`](tollgate_protocol::Overview::claims_hash).
+    pub claims_hash: Root,
     /// That of the latest move to be counted.
     pub sequence: SequenceNo,
     /// The first answer that has not been looked at since its window closed.

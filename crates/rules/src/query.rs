@@ -57,6 +57,7 @@ impl<S: Store> Rules<S> {
             first_open: head.payment_cursor,
             issued: ledger.issued,
             burned: ledger.burned,
+            claims_hash: head.claims_hash,
         }
     }
 

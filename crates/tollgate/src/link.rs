@@ -1,6 +1,7 @@
 //! A party's way to the judge: where the replicas are, and how many of them it reaches.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -8,9 +9,9 @@ use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_catalog::Catalog;
-use tollgate_client::Client;
+use tollgate_client::{Client, Relay};
 use tollgate_node::Probes;
-use tollgate_wire::{Dial, Directory, FileError, Pace, REPLICAS, ReplicaId};
+use tollgate_wire::{Dial, Directory, FileError, MirrorUrl, Pace, REPLICAS, ReplicaId};
 
 /// A client stays connected to one replica. To know that it could turn to the others, a party
 /// visits each about this often.
@@ -44,6 +45,18 @@ pub fn publish(probes: &Probes, client: &Client, directory: &Directory) {
     probes.gauge("outdated_addresses", "Replicas that its cluster file misplaces", move || {
         (0..REPLICAS as ReplicaId).filter(|&replica| directory.is_outdated(replica)).count() as f64
     });
+}
+
+/// The mirror at `url`. Publishes whether it is of use.
+pub fn relay(probes: &Probes, url: MirrorUrl) -> Arc<Relay> {
+    let relay = Relay::new(url);
+    let [used, left] = [(); 2].map(|()| relay.clone());
+    probes.gauge("mirror_in_use", "1 while claims come from its mirror", move || {
+        u8::from(used.is_in_use()).into()
+    });
+    let help = "Times that it left its mirror for lying, lagging or being out of reach";
+    probes.counter("mirror_departures", help, move || left.departures());
+    relay
 }
 
 /// Whether each replica was of use at its last visit.

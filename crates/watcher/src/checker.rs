@@ -60,8 +60,12 @@ impl Checker {
     }
 
     pub async fn run(mut self, reporter: watch::Sender<Progress>) {
-        let topics = Topics { claims: true, settlements: true, ..Topics::default() };
-        let (mut feed, mut reads) = (self.client.feed(topics), JoinSet::<Update>::new());
+        let topics = Topics { claims: true, overturnings: true, ..Topics::default() };
+        let mut feed = match self.config.mirror.clone() {
+            Some(mirror) => self.client.claims_via(mirror),
+            None => self.client.feed(topics),
+        };
+        let mut reads = JoinSet::<Update>::new();
         let (sender, mut findings) = mpsc::unbounded_channel();
         loop {
             tokio::select! {

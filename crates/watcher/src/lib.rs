@@ -19,7 +19,7 @@ use std::sync::Arc;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tollgate_advocate::{Advocate, Prosecution};
-use tollgate_client::Client;
+use tollgate_client::{Client, Relay};
 use tollgate_protocol::{AnswerId, AnswerNo, Identity, Transcript};
 
 use crate::checker::Checker;
@@ -31,6 +31,8 @@ pub struct Config {
     pub identity: Identity,
     /// Answers before this one are passed over, as are all whose windows have closed.
     pub from: AnswerNo,
+    /// A mirror to take the claims from, which spares the judge. It need not be honest.
+    pub mirror: Option<Arc<Relay>>,
     /// Whether to check an answer. It may be asked again about one that it has said yes to.
     pub select: Arc<dyn Fn(&Transcript) -> bool + Send + Sync>,
     /// Called with each wrong answer, to [challenge](Advocate::challenge) it. It must not block.

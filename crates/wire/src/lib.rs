@@ -15,6 +15,7 @@ mod founding;
 pub mod fuzzing;
 mod judge;
 pub mod market;
+mod mirror;
 mod relocation;
 mod remote;
 mod secrets;
@@ -32,6 +33,7 @@ pub use judge::{
     Ack, Bulletin, Cursor, Dial, Judge, MAX_CREDIT, MIN_CREDIT, Pace, Pulse, ReplicaId, Response,
     Submission, Unavailable,
 };
+pub use mirror::MirrorUrl;
 pub use relocation::Relocation;
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};

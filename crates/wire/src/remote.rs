@@ -22,6 +22,9 @@ use crate::{
 /// Replicas do not lie, so this only stops a corrupt length from exhausting memory.
 const MAX_REPLY_BYTES: usize = 256 << 20;
 
+/// A mirror may lie. An honest one sends no more at once than a few entries and their events.
+const MAX_RELAYED_BYTES: usize = 32 << 20;
+
 /// So much more than one stream's that a feed which nobody reads can never hold up the others.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
 
@@ -94,6 +97,12 @@ impl Remote {
             let client = JudgeClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
             Ok(Self { client, directory: None, superseded: pending().boxed().shared() })
         }
+    }
+
+    /// A mirror at the other end of `channel`.
+    pub(crate) fn untrusted(channel: Channel) -> Self {
+        let client = JudgeClient::new(channel).max_decoding_message_size(MAX_RELAYED_BYTES);
+        Self { client, directory: None, superseded: pending().boxed().shared() }
     }
 
     /// The same connection, which tells `directory` what it hears until it is `superseded`.

@@ -151,8 +151,8 @@ fn games() -> Topics {
 }
 
 fn is_games_alone(topics: &Topics) -> bool {
-    let Topics { claims, games, settlements, refunds, ref servers, .. } = *topics;
-    games && !(claims || settlements || refunds) && servers.is_empty()
+    let Topics { claims, games, overturnings, settlements, refunds, ref servers, .. } = *topics;
+    (games || overturnings) && !(claims || settlements || refunds) && servers.is_empty()
 }
 
 struct Subscriber {

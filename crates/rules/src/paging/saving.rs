@@ -12,7 +12,7 @@ use crate::news::News;
 use crate::{ForeignStore, Rules};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 23;
+pub const FORMAT: u32 = 24;
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;

@@ -44,6 +44,7 @@ impl Actor {
         let config = Config {
             identity,
             from: AnswerNo(0),
+            mirror: None,
             select: Arc::new(|_| true),
             accuse: Arc::new(accuse),
         };

@@ -15,7 +15,7 @@ use tollgate_client::Party;
 use tollgate_node::Probes;
 use tollgate_protocol::{Credits, Refusal, Side, Speed, Status, Transcript};
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
-use tollgate_wire::read_key;
+use tollgate_wire::{MirrorUrl, read_key};
 
 use self::bookmark::Bookmark;
 use crate::account::Account;
@@ -59,6 +59,11 @@ pub struct Args {
     /// answers that it challenges [default: nine tenths of its credits, or else the least stake]
     #[arg(long, value_name = "CREDITS")]
     stake: Option<u64>,
+
+    /// A mirror to take the claims from, as http://HOST:PORT. The judge confirms them, and takes the
+    /// mirror's place if that lies or lags [default: take them from the judge]
+    #[arg(long, value_name = "URL")]
+    mirror: Option<MirrorUrl>,
 
     #[command(flatten)]
     hardware: Hardware,
@@ -122,7 +127,8 @@ async fn start(
     let is_in_share = secret_share(party.identity(), args.share);
     let select = Arc::new(move |transcript: &Transcript| is_in_share(transcript.id));
     let (identity, from) = (party.identity().clone(), bookmark.start());
-    let config = Config { identity, from, select, accuse: Arc::new(accuse) };
+    let mirror = args.mirror.map(|url| link::relay(probes, url));
+    let config = Config { identity, from, mirror, select, accuse: Arc::new(accuse) };
     let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
     publish(probes, account, &watcher, &advocate);
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);

@@ -9,7 +9,7 @@ use crate::proto::event::Kind;
 use crate::{Pulse, proto};
 
 messages! {
-    Topics => Topics { claims, games, challengers, settlements, refunds, servers, dissections, resting }
+    Topics => Topics { claims, games, challengers, settlements, overturnings, refunds, servers, dissections, resting }
     Transcript => Transcript {
         answer, id, server, model, task, prompt, output, root, window_closes_at
     }

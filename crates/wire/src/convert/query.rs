@@ -11,7 +11,7 @@ use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::{self, Nothing, answer_query, duty, query, reply};
 
 messages! {
-    Overview => Overview { now, settings, terms, terms_version, counts, first_open, issued, burned }
+    Overview => Overview { now, settings, terms, terms_version, counts, first_open, issued, burned, claims_hash }
     Settings => Settings {
         arity, challenge_window_ms, response_window_ms, allowance_ms, max_tick_ms, retention_ms,
         horizon_ms
