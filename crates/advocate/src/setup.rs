@@ -106,10 +106,10 @@ impl Setup {
         self.positions_in(self.hand_bytes)
     }
 
-    /// A trace has a row of the cache for each position.
+    /// A trace has half a row of the cache for each position. The other half is almost all zeros.
     fn positions_in(&self, bytes: usize) -> u64 {
         let Manifest { image, context, .. } = *self.manifest;
-        let row_bytes = (LEAF_BYTES << image.depths.cache).div_ceil(context as usize);
+        let row_bytes = (LEAF_BYTES << image.depths.cache >> 1).div_ceil(context as usize);
         (bytes / row_bytes).max(1) as u64
     }
 }

@@ -16,9 +16,14 @@ struct Sampler {
     u32 is_greedy;
 };
 
+struct Sample {
+    u64 draw, mass, squares;
+    u32 token, padding;
+};
+
 // Overwrites the logits with their weights.
 KERNEL(1024, 1) sample(const Sampler* samplers, i32* all_logits, u32 width, u32 vocabulary, const Tables* tables,
-                       u32* tokens) {
+                       Sample* samples) {
     take_turn();
     const Sampler sampler = samplers[blockIdx.x];
     i32* logits = all_logits + (u64)blockIdx.x * width;
@@ -27,11 +32,14 @@ KERNEL(1024, 1) sample(const Sampler* samplers, i32* all_logits, u32 width, u32 
     i32 best = LEAST;
     FOR_EACH_TOKEN best = max(best, logits[token]);
     best = across_block(best, Max(), LEAST);
+    u64 squares = 0;
+    FOR_EACH_TOKEN squares += (u64)((i64)logits[token] * logits[token]);
+    squares = across_block(squares, Sum());
     if (sampler.is_greedy) {
         u32 from_end = 0;
         FOR_EACH_TOKEN if (logits[token] == best) from_end = max(from_end, vocabulary - token);
         from_end = across_block(from_end, Max());
-        if (threadIdx.x == 0) tokens[blockIdx.x] = vocabulary - from_end;
+        if (threadIdx.x == 0) samples[blockIdx.x] = {sampler.draw, 0, squares, vocabulary - from_end, 0};
         return;
     }
 
@@ -57,7 +65,7 @@ KERNEL(1024, 1) sample(const Sampler* samplers, i32* all_logits, u32 width, u32 
         }
         least = exp2_minus(tables->exp2, exponent);
     }
-    const u64 target = __umul64hi(sampler.draw, mass(least));
+    const u64 total = mass(least), target = __umul64hi(sampler.draw, total);
 
     // Each thread adds up a run of tokens. The one whose run passes the target looks for the token.
     __shared__ u64 of_thread[1024], of_warp[32];
@@ -75,6 +83,6 @@ KERNEL(1024, 1) sample(const Sampler* samplers, i32* all_logits, u32 width, u32 
     if (passed <= target && target < passed + own) {
         u32 token = first;
         while ((passed += kept(token, least)) <= target) token++;
-        tokens[blockIdx.x] = token;
+        samples[blockIdx.x] = {sampler.draw, total, squares, token, 0};
     }
 }

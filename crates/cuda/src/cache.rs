@@ -91,7 +91,7 @@ impl PagedCache {
     pub fn row_roots(&self, rows: Range<usize>) -> Result<Vec<Root>, DeviceError> {
         let layout = self.device.model.cache_layout();
         let blocks = (layout.row_bytes / BLOCK_BYTES) as u32;
-        let leaves = layout.row_stride / LEAF_BYTES;
+        let leaves = layout.half_stride / LEAF_BYTES;
         // Each level of the trees lies after the last, so they take twice the room of the leaves' hashes.
         self.fetch(rows, 1, 2 * leaves * size_of::<Root>(), |stream, piece, mut level| {
             let count = piece.count;

@@ -26,8 +26,7 @@ use std::sync::Arc;
 use tollgate_merkle::Root;
 use tollgate_model::backend::{Backend, Batch, Cache, DeviceError, Slot};
 use tollgate_model::spec::ops::Op;
-use tollgate_model::{Model, Scratch};
-use tollgate_vm::Token;
+use tollgate_model::{Model, Sample, Scratch};
 
 use self::cache::{PagePool, PagedCache};
 use self::driver::Gpu;
@@ -72,7 +71,7 @@ impl Backend for Cuda {
         Box::new(PagedCache::new(self.device.clone()))
     }
 
-    fn forward(&self, batch: Batch<'_, '_>) -> Result<Vec<Token>, DeviceError> {
+    fn forward(&self, batch: Batch<'_, '_>) -> Result<Vec<Sample>, DeviceError> {
         let mut caches: Vec<_> = batch.caches.iter_mut().map(|cache| own(&mut **cache)).collect();
         for slot in batch.slots {
             caches[slot.run].unshare(slot.position)?;

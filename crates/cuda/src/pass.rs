@@ -7,8 +7,7 @@ use tollgate_model::Shape;
 use tollgate_model::backend::{DeviceError, Sampler, Slot};
 use tollgate_model::spec::layout::MatrixLayout;
 use tollgate_model::spec::ops::{Op, Target};
-use tollgate_model::spec::sampling::{RATE_AT_UNIT_TEMPERATURE, random};
-use tollgate_vm::Token;
+use tollgate_model::spec::sampling::{RATE_AT_UNIT_TEMPERATURE, Sample, random};
 
 use crate::Device;
 use crate::cache::{self, PagedCache};
@@ -99,21 +98,21 @@ impl<'a> Pass<'a> {
         })
     }
 
-    /// Takes every slot as far as it needs to go, and returns the tokens of those that sample.
-    pub fn forward(mut self) -> Result<Vec<Token>, DeviceError> {
+    /// Takes every slot as far as it needs to go, and returns the samples of those that sample.
+    pub fn forward(mut self) -> Result<Vec<Sample>, DeviceError> {
         let ops = self.device.model.weights().ops();
         let last_write = ops.iter().rposition(|op| matches!(op, Op::Rotate { .. }));
         let (for_all, for_sampling) = ops.split_at(last_write.expect("there is a layer") + 1);
         for_all.iter().try_for_each(|op| self.queue(op))?;
         self.live = self.sampling;
-        let mut tokens = vec![0; self.live.slots];
-        if tokens.is_empty() {
+        let mut samples = vec![Sample::default(); self.live.slots];
+        if samples.is_empty() {
             self.stream.wait()?;
         } else {
             for_sampling.iter().try_for_each(|op| self.queue(op))?;
-            self.stream.download(&mut tokens, self.workspace.tokens.address)?;
+            self.stream.download(&mut samples, self.workspace.samples.address)?;
         }
-        Ok(tokens)
+        Ok(samples)
     }
 
     pub fn queue(&mut self, op: &Op) -> Result<(), DeviceError> {
@@ -269,7 +268,7 @@ impl<'a> Pass<'a> {
             width as u32,
             self.shape.vocabulary as u32,
             self.tables(),
-            self.workspace.tokens.address,
+            self.workspace.samples.address,
         )
     }
 

@@ -1,8 +1,8 @@
 //! What lies between two nodes, for every slot of a batch.
 
 use bytemuck::{Pod, cast_slice};
-use tollgate_model::Shape;
 use tollgate_model::backend::DeviceError;
+use tollgate_model::{Sample, Shape};
 
 use crate::driver::{Address, Buffer, Stream};
 use crate::kernel::GROUP_SIZES;
@@ -31,7 +31,7 @@ pub struct Workspace {
     /// What the last projection left. Calls that project nothing use it as they like.
     pub sums: Buffer,
     pub logits: Buffer,
-    pub tokens: Buffer,
+    pub samples: Buffer,
     description: Buffer,
 }
 
@@ -49,7 +49,7 @@ impl Workspace {
             means: empty()?,
             sums: empty()?,
             logits: empty()?,
-            tokens: empty()?,
+            samples: empty()?,
             description: gpu.allocate(DESCRIPTION_BYTES)?,
         };
         workspace.make_room(room)?;
@@ -67,8 +67,9 @@ impl Workspace {
     }
 
     pub fn make_room(&mut self, room: Room) -> Result<(), DeviceError> {
-        let Self { residual, input, input_shifts, queries, means, sums, logits, tokens, .. } = self;
-        let buffers = [residual, input, input_shifts, queries, means, sums, logits, tokens];
+        let Self { residual, input, input_shifts, queries, means, sums, logits, samples, .. } =
+            self;
+        let buffers = [residual, input, input_shifts, queries, means, sums, logits, samples];
         let mut sized = buffers.into_iter().zip(sizes(&self.shape, room));
         sized.try_for_each(|(buffer, bytes)| grow(&self.stream, buffer, bytes))
     }
@@ -127,6 +128,6 @@ fn sizes(shape: &Shape, Room { slots, samplers }: Room) -> [usize; 8] {
         slots * shape.query_width() * WORD,
         logits.max(slots * product * WORD),
         logits,
-        samplers * WORD,
+        samplers * size_of::<Sample>(),
     ]
 }

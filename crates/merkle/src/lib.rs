@@ -40,7 +40,7 @@ pub fn parent(left: &Root, right: &Root) -> Root {
 }
 
 /// [`parent`] of each pair, side by side.
-fn parent_of_each(pairs: &[[Root; 2]]) -> Vec<Root> {
+pub fn parent_of_each(pairs: &[[Root; 2]]) -> Vec<Root> {
     let mut parents = Vec::with_capacity(pairs.len());
     append_parents(pairs, &mut parents);
     parents

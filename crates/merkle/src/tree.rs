@@ -69,6 +69,15 @@ impl Tree {
         self.node(&[], self.depth(), 0)
     }
 
+    /// The two nodes whose parent is the root.
+    ///
+    /// # Panics
+    /// If the root is on the floor.
+    pub fn children(&self) -> [Root; 2] {
+        assert!(self.depth() > self.floor, "the tree does not remember its root's children");
+        [0, 1].map(|index| self.node(&[], self.depth() - 1, index))
+    }
+
     /// Node `index` of `level`. One below the floor is hashed from `subtree`, the bytes under the
     /// floor's node above it.
     pub(crate) fn node(&self, subtree: &[u8], level: u8, index: usize) -> Root {

@@ -18,6 +18,7 @@ use tollgate_vm::{Sampling, Token};
 
 use crate::spec::memory::Scratch;
 use crate::spec::ops::Op;
+use crate::spec::sampling::Sample;
 
 /// Something that runs one model. Many threads may call it at once, each with caches of its own.
 pub trait Backend: Send + Sync {
@@ -33,8 +34,8 @@ pub trait Backend: Send + Sync {
     /// A cache with room for no rows.
     fn new_cache(&self) -> Box<dyn Cache>;
 
-    /// Writes each slot's row of its cache, and returns the token of each slot that samples.
-    fn forward(&self, batch: Batch<'_, '_>) -> Result<Vec<Token>, DeviceError>;
+    /// Writes each slot's keys and values, and returns the sample of each slot that samples.
+    fn forward(&self, batch: Batch<'_, '_>) -> Result<Vec<Sample>, DeviceError>;
 
     /// Does one node of `slot`, and leaves every byte of `scratch` as the reference would. The node is
     /// never [`Op::Sample`] or [`Op::Finish`]. Unless it [uses the cache](Op::cache_layer), that may be empty.
@@ -46,8 +47,8 @@ pub trait Backend: Send + Sync {
         scratch: &mut Scratch,
     ) -> Result<(), DeviceError>;
 
-    /// The root of each of `rows`, padded with zeros to the
-    /// [`row_stride`](crate::spec::layout::CacheLayout::row_stride).
+    /// The root of the keys and values of each of `rows`, padded with zeros to the
+    /// [`half_stride`](crate::spec::layout::CacheLayout::half_stride).
     fn row_roots(&self, cache: &dyn Cache, rows: Range<usize>) -> Result<Vec<Root>, DeviceError>;
 }
 

@@ -23,6 +23,7 @@ pub use spec::fixed;
 pub use spec::graph::{Node, NodeKind};
 pub use spec::memory::{Memory, Scratch};
 pub use spec::ops::{Op, Target};
+pub use spec::sampling::Sample;
 pub use spec::shape::{MAX_CONTEXT, MAX_VOCABULARY, Shape, ShapeError};
 pub use spec::tables::Rope;
 pub use tollgate_kernels::Kernels;

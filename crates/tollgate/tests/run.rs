@@ -14,7 +14,7 @@ use tollgate_catalog::{Catalog, Error, ModelName};
 use crate::specimen::{Q8_0, Specimen, count};
 
 /// A change here means that old and new builds would dispute each other's answers.
-const SMOLLM2_ROOT: &str = "c0dfa0d55764a1a21baa213a352cf1074985090e88135eb55e43e813997f16c8";
+const SMOLLM2_ROOT: &str = "49182ce2bc3b72659e4b4e48a11f6888d0e57373b39e3b5e4cea761cbc9af9a6";
 const QUALITY_TEXT: &str = "/usr/share/common-licenses/GPL-3";
 
 fn tollgate(arguments: &str) -> Command {

@@ -14,7 +14,7 @@ use crate::devices::{config, open};
 type Order = (usize, u32, Sampling);
 
 /// Runs `orders` together, each so many positions at a time as `steps` says by turns, and holds every
-/// token, row and root against the reference's.
+/// sample, row and root against the reference's.
 fn agree(recipe: Recipe, orders: &[Order], steps: &[usize], is_second: bool) {
     let model = recipe.model();
     let (shape, gpu) = (model.shape(), open(&model, is_second));
@@ -43,11 +43,11 @@ fn agree(recipe: Recipe, orders: &[Order], steps: &[usize], is_second: bool) {
         slots.sort_by_key(|slot| index(slot).is_none());
         let sampler = |slot| Some(Sampler { index: index(slot)?, sampling: orders[slot.run].2 });
         let samplers: Vec<_> = slots.iter().map_while(sampler).collect();
-        let right = slots.iter().map_while(|slot| Some(expected[slot.run].output[index(slot)?]));
+        let right = |slot: &Slot| expected[slot.run].samples[slot.position];
 
         let caches: &mut Vec<&mut dyn Cache> = &mut caches.iter_mut().map(|it| &mut **it).collect();
-        let tokens = gpu.forward(Batch { caches, slots: &slots, samplers: &samplers }).unwrap();
-        assert_eq!(tokens, right.collect::<Vec<_>>());
+        let samples = gpu.forward(Batch { caches, slots: &slots, samplers: &samplers }).unwrap();
+        assert_eq!(samples, Vec::from_iter(slots[..samplers.len()].iter().map(right)));
     }
     for (cache, Memory { cache: rows, .. }) in caches.iter().zip(&expected) {
         let read = cache.read(0..rows.len(), 0..shape.layers).unwrap();

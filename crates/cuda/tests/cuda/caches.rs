@@ -23,7 +23,7 @@ pub fn filled(gpu: &Cuda, shape: &Shape, rows: &[Vec<i16>]) -> Box<dyn Cache> {
 }
 
 pub fn roots_of(model: &Model, rows: &[Vec<i16>]) -> Vec<Root> {
-    rows.iter().map(|row| root_of(cast_slice(row), model.cache_layout().row_depth())).collect()
+    rows.iter().map(|row| root_of(cast_slice(row), model.cache_layout().half_depth())).collect()
 }
 
 fn rows(model: &Model, count: u64) -> Vec<Vec<i16>> {

@@ -122,18 +122,18 @@ impl Engine {
         let placed = shares.iter_mut().filter_map(|share| share.run.cache.as_mut());
         let caches = &mut placed.map(|placed| placed.cache_mut()).collect::<Result<Vec<_>, _>>()?;
         let batch = Batch { caches, slots: &slots, samplers: &samplers };
-        let tokens = self.backend(device.as_ref()).forward(batch)?;
+        let samples = self.backend(device.as_ref()).forward(batch)?;
         shares.iter_mut().for_each(|share| share.run.positions_run += share.slots.len() as u64);
 
         for slot in &slots[samplers.len()..] {
             shares[slot.run].run.finish_position(slot.position, None);
         }
-        for (slot, token) in slots.iter().zip(tokens) {
+        for (slot, sample) in slots.iter().zip(samples) {
             let run = &mut shares[slot.run].run;
             // After a wrong guess, or the end, the run's remaining slots were work for nothing.
             let is_next = run.position() == slot.position && !run.is_finished();
             if is_next && run.token(slot.position) == slot.token {
-                run.finish_position(slot.position, Some(token));
+                run.finish_position(slot.position, Some(sample));
             }
         }
         Ok(())

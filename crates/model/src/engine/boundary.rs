@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bytemuck::{cast_slice, pod_collect_to_vec};
+use bytemuck::{cast_slice, pod_collect_to_vec, pod_read_unaligned};
 use tollgate_merkle::leaf_at;
 use tollgate_vm::{Header, NodeIndex, Ram, Segment, Token};
 
@@ -11,7 +11,7 @@ use crate::backend::Slot;
 use crate::model::Model;
 use crate::spec::memory::Scratch;
 use crate::spec::ops::Op;
-use crate::spec::sampling;
+use crate::spec::sampling::{self, Sample};
 
 /// All that a position can write, as it is between two of its nodes or at its end. The run has the rest
 /// of the memory: the task, the prompt and the earlier rows of the cache.
@@ -25,8 +25,10 @@ pub struct Boundary {
     pub output: Vec<Token>,
     /// Whether the stop rule has fired.
     pub finished: bool,
-    /// The position's row of the cache.
+    /// The keys and values in the position's row of the cache.
     pub row: Vec<i16>,
+    /// The sample in that row.
+    pub sample: Sample,
     /// Its vectors.
     pub scratch: Scratch,
 }
@@ -41,6 +43,7 @@ impl Boundary {
             output: run.output()[..sampled].to_vec(),
             finished: run.is_finished() && position == run.position(),
             row: vec![0; model.cache_layout().row_bytes / size_of::<i16>()],
+            sample: Sample::default(),
             scratch: Scratch::zero(model.scratch_layout()),
         }
     }
@@ -54,7 +57,10 @@ impl Boundary {
         let output: &[u8] = cast_slice(&self.output);
         let room = ram.reset(Segment::Output, output.len() + size_of::<Token>());
         room[..output.len()].copy_from_slice(output);
-        ram.set(Segment::Cache, cast_slice(&self.row));
+        let layout = model.cache_layout();
+        let row = ram.reset(Segment::Cache, layout.half_stride + size_of::<Sample>());
+        row[..layout.row_bytes].copy_from_slice(cast_slice(&self.row));
+        row[layout.half_stride..].copy_from_slice(bytemuck::bytes_of(&self.sample));
         let layout = model.scratch_layout();
         self.scratch.write(layout, ram.reset(Segment::Scratch, layout.work.start));
     }
@@ -65,7 +71,9 @@ impl Boundary {
         self.output = pod_collect_to_vec(ram.get(Segment::Output));
         self.output.truncate(header.output_len as usize);
         self.finished = header.finished != 0;
-        self.row = pod_collect_to_vec(ram.get(Segment::Cache));
+        let (layout, row) = (model.cache_layout(), ram.get(Segment::Cache));
+        self.row = pod_collect_to_vec(&row[..layout.row_bytes]);
+        self.sample = pod_read_unaligned(&row[layout.half_stride..][..size_of::<Sample>()]);
         self.scratch = Scratch::from_bytes(model.scratch_layout(), ram.get(Segment::Scratch));
     }
 
@@ -79,7 +87,7 @@ impl Boundary {
 impl Run {
     /// Goes on from the `end` of a position, whatever the run itself made of that one and later ones.
     pub fn resume(&mut self, end: Boundary) {
-        self.accept(end.position, end.row, &end.output, end.finished);
+        self.accept(end.position, end.row, end.sample, &end.output, end.finished);
     }
 }
 
@@ -95,7 +103,8 @@ impl Engine {
         match model.weights().op(index) {
             Op::Sample => {
                 let logits = &at.scratch.logits[..model.shape().vocabulary];
-                at.output.extend(sampler.map(|it| it.sample(self.processor.isa, logits)));
+                at.sample = sampler.expect("it samples").sample(self.processor.isa, logits);
+                at.output.push(at.sample.token);
             }
             Op::Finish => {
                 at.finished = sampling::is_complete(run.task(), &at.output);

@@ -5,12 +5,13 @@
 
 use std::ops::Range;
 
-use tollgate_merkle::{Root, Tree};
+use tollgate_merkle::{self as merkle, Root, Tree};
 use tollgate_vm::tokens_root;
 
 use super::placement::Placed;
 use super::{Engine, Run};
 use crate::backend::Backend;
+use crate::spec::sampling::Sample;
 
 /// What a server claims of a finished run, besides its tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +39,24 @@ impl Engine {
         let hash = |backend: &dyn Backend, placed: &mut Placed| {
             backend.row_roots(placed.cache(), rows.clone())
         };
-        self.with_crew(|engine| engine.with_rows(run, rows.end, hash))
+        let keys_and_values = self.with_crew(|engine| engine.with_rows(run, rows.end, hash));
+        let depth = self.model().cache_layout().half_depth();
+        let mut halves: Vec<_> =
+            keys_and_values.into_iter().map(|first| [first, merkle::empty(depth)]).collect();
+        let sampling = rows.start.max(run.prompt().len() - 1)..rows.end;
+        let samples = sample_roots(sampling.map(|position| run.sample(position)), depth);
+        for (halves, root) in halves.iter_mut().rev().zip(samples.into_iter().rev()) {
+            halves[1] = root;
+        }
+        merkle::parent_of_each(&halves)
     }
+}
+
+/// For each of `samples`, the root of a tree of this `depth` that holds nothing else.
+fn sample_roots(samples: impl Iterator<Item = Sample>, depth: u8) -> Vec<Root> {
+    let leaves: Vec<_> = samples.map(|it| merkle::leaf_at(bytemuck::bytes_of(&it), 0)).collect();
+    (0..depth).fold(Tree::floor_of(leaves.as_flattened(), 0), |nodes, level| {
+        let pairs = nodes.into_iter().map(|node| [node, merkle::empty(level)]);
+        merkle::parent_of_each(&pairs.collect::<Vec<_>>())
+    })
 }

@@ -10,7 +10,7 @@ use crate::backend::{DeviceError, Sampler};
 use crate::model::Model;
 use crate::spec::layout::CacheLayout;
 use crate::spec::memory::Memory;
-use crate::spec::sampling;
+use crate::spec::sampling::{self, Sample};
 use crate::spec::shape::Shape;
 
 /// A task that a model cannot run.
@@ -59,6 +59,9 @@ pub struct Run {
     task: Task,
     /// The prompt, then the output.
     tokens: Vec<Token>,
+    /// One for each position done that samples. They depend on the task, so they stay out of the cache,
+    /// which other runs may take over.
+    samples: Vec<Sample>,
     finished: bool,
     position: usize,
     /// What someone says that the output is.
@@ -91,12 +94,15 @@ impl Run {
         let tokens = [&memory.prompt[..], &memory.output].concat();
         let given = memory.cache[..position].iter().cloned().enumerate().collect();
         let start = Self::start(memory.task.clone(), tokens);
-        Self { finished: memory.finished, position, given, ..start }
+        let samples = memory.samples.iter().take(position).skip(memory.prompt.len() - 1);
+        let samples = samples.copied().collect();
+        Self { finished: memory.finished, position, given, samples, ..start }
     }
 
     pub(super) fn start(task: Task, tokens: Vec<Token>) -> Self {
-        let (claimed, cache, given) = Default::default();
-        Self { task, tokens, finished: false, position: 0, positions_run: 0, claimed, cache, given }
+        let (samples, claimed, cache, given) = Default::default();
+        let (finished, position, positions_run) = (false, 0, 0);
+        Self { task, tokens, samples, finished, position, positions_run, claimed, cache, given }
     }
 
     /// What the order asks for.
@@ -112,6 +118,12 @@ impl Run {
     /// The tokens sampled so far.
     pub fn output(&self) -> &[Token] {
         &self.tokens[self.task.prompt_len as usize..]
+    }
+
+    /// The sample in the row of a `position` that is done. It is zero if the position samples nothing.
+    pub fn sample(&self, position: usize) -> Sample {
+        let sample = self.sampler(position).and_then(|sampler| self.samples.get(sampler.index));
+        sample.copied().unwrap_or_default()
     }
 
     /// Whether the stop rule has fired.
@@ -139,7 +151,7 @@ impl Run {
         let tokens = self.tokens.capacity() + self.claimed.as_ref().map_or(0, Vec::capacity);
         let given = self.given.values().map(|row| size_of_val(&row[..])).sum::<usize>();
         let cache = self.cache.as_ref().map_or(0, Placed::bytes);
-        tokens * size_of::<Token>() + given + cache
+        tokens * size_of::<Token>() + self.samples.capacity() * size_of::<Sample>() + given + cache
     }
 
     /// Lets the engine run ahead on a claimed output, many positions at a time, for as long as it
@@ -170,6 +182,7 @@ impl Run {
         self.cache = None;
         self.claimed.take_if(|_| self.finished);
         self.tokens.shrink_to_fit();
+        self.samples.shrink_to_fit();
     }
 
     /// The tokens, known or expected, of the positions whose rows can be written next.
@@ -193,10 +206,11 @@ impl Run {
     }
 
     /// Counts the row of `position` as written. If the position is a new one, it ends with `sampled`.
-    pub(super) fn finish_position(&mut self, position: usize, sampled: Option<Token>) {
+    pub(super) fn finish_position(&mut self, position: usize, sampled: Option<Sample>) {
         self.cache.as_mut().expect("a run in a batch has a cache").rows = position + 1;
         if position == self.position {
-            self.tokens.extend(sampled);
+            self.tokens.extend(sampled.map(|sample| sample.token));
+            self.samples.extend(sampled);
             self.position += 1;
             self.finished = sampling::is_complete(&self.task, self.output());
         }
@@ -207,11 +221,15 @@ impl Run {
         &mut self,
         position: usize,
         row: Vec<i16>,
+        sample: Sample,
         output: &[Token],
         finished: bool,
     ) {
         self.tokens.truncate(self.task.prompt_len as usize);
         self.tokens.extend(output);
+        let index = self.sampler(position).map(|sampler| sampler.index);
+        self.samples.resize(index.unwrap_or(0), Sample::default());
+        self.samples.extend(index.map(|_| sample));
         (self.position, self.finished) = (position + 1, finished);
         self.given.retain(|&given, _| given < position);
         self.given.insert(position, row);

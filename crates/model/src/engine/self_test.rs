@@ -125,16 +125,19 @@ impl Engine {
             let Some(Boundary { output, row, scratch, .. }) = before else { continue };
             (memory.output, memory.cache[position], memory.scratch) = (output, row, scratch);
             reference::apply(model.weights(), &mut memory, index);
-            if (&memory.output, &memory.cache[position], &memory.scratch)
-                != (&at.output, &at.row, &at.scratch)
+            if (&memory.output, &memory.cache[position], memory.samples[position], &memory.scratch)
+                != (&at.output, &at.row, at.sample, &at.scratch)
             {
                 return Err(self.wrong(shape.node(index)));
             }
         }
-        if at.row != row || !run.output().starts_with(&at.output) {
+        if (&at.row, at.sample) != (&row, run.sample(position))
+            || !run.output().starts_with(&at.output)
+        {
             return Err(self.wrong("a batch"));
         }
-        let root = root_of(cast_slice(&row), model.cache_layout().row_depth());
+        let layout = model.cache_layout();
+        let root = root_of(cast_slice(&layout.whole_row(&row, at.sample)), layout.row_depth());
         match self.row_roots(run, 0..position + 1)[position] == root {
             true => Ok(()),
             false => Err(self.wrong("the root of a row")),

@@ -37,7 +37,7 @@ use crate::model::Model;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::memory::Scratch;
 use crate::spec::ops::Op;
-use crate::spec::sampling;
+use crate::spec::sampling::{self, Sample};
 use crate::spec::tables::Tables;
 
 /// Rows are gathered a panel at a time, or fewer if those would not stay in cache until hashed.
@@ -130,7 +130,7 @@ impl Backend for Processor {
         Box::new(Cache::new(self.model.shape()))
     }
 
-    fn forward(&self, batch: backend::Batch<'_, '_>) -> Result<Vec<Token>, DeviceError> {
+    fn forward(&self, batch: backend::Batch<'_, '_>) -> Result<Vec<Sample>, DeviceError> {
         let backend::Batch { caches, slots, samplers } = batch;
         let mut caches: Vec<_> = caches.iter_mut().map(|cache| own(*cache)).collect();
         self.make_room(&mut caches, slots);
@@ -170,16 +170,16 @@ impl Backend for Processor {
         let cache: &Cache = (cache as &dyn Any).downcast_ref().expect(FOREIGN);
         let (layout, layers) = (self.model.cache_layout(), self.model.shape().layers);
         // Gathering and hashing take about a cycle a byte.
-        let cycles = rows.len() * layout.row_stride;
+        let cycles = rows.len() * layout.half_stride;
         let pass = self.threads.begin_pass(cycles);
         let share = rows.len().div_ceil(pass.threads_for(cycles));
-        let together = share.min(GATHERED_BYTES / layout.row_stride).clamp(1, PANEL_ROWS);
+        let together = share.min(GATHERED_BYTES / layout.half_stride).clamp(1, PANEL_ROWS);
         let mut roots = vec![Root::zeroed(); rows.len()];
         let pieces = cut(rows, together).zip(roots.chunks_mut(together));
         pass.for_each(cycles, pieces, |(rows, roots)| {
-            let stride = layout.row_stride / size_of::<i16>();
+            let stride = layout.half_stride / size_of::<i16>();
             let rows = vectorised!(self.isa, cache.rows(rows, 0..layers, stride));
-            roots.copy_from_slice(&Tree::floor_of(cast_slice(&rows), layout.row_depth()));
+            roots.copy_from_slice(&Tree::floor_of(cast_slice(&rows), layout.half_depth()));
         });
         Ok(roots)
     }
@@ -190,7 +190,7 @@ fn own(cache: &mut dyn backend::Cache) -> &mut Cache {
 }
 
 impl Sampler {
-    pub(crate) fn sample(&self, isa: Isa, logits: &[i32]) -> Token {
+    pub(crate) fn sample(&self, isa: Isa, logits: &[i32]) -> Sample {
         let tables = Tables::get();
         vectorised!(isa, sampling::sample(tables, logits, &self.sampling, self.index))
     }

@@ -127,6 +127,12 @@ impl Replay {
         self.record.tree().root()
     }
 
+    /// The two children of that root, which no claim shows. An auditor passes an answer by opening them.
+    pub fn cache_children(&mut self) -> [Root; 2] {
+        self.record.reach(usize::MAX);
+        self.record.tree().children()
+    }
+
     /// The root of the memory at the end. A claim is right exactly if it states this one.
     pub fn root(&mut self) -> Root {
         self.node_roots(&[NodeIndex(u32::MAX)])[0]

@@ -168,7 +168,8 @@ impl Replay {
                 return proof;
             };
             let Record { engine, run, .. } = &mut self.record;
-            *lacking = engine.read(run, row..row + 1, 0..model.shape().layers);
+            let keys_and_values = engine.read(run, row..row + 1, 0..model.shape().layers);
+            *lacking = model.cache_layout().whole_row(&keys_and_values, run.sample(row));
         }
     }
 

@@ -9,7 +9,7 @@ use super::Author;
 use super::fixed::Shift;
 use crate::spec::fixed::{ACTIVATION_BITS, EXPONENT_BITS, SCALE_BITS};
 use crate::spec::layout::{MatrixLayout, PANEL_ROWS};
-use crate::spec::sampling::{CUTOFF_BITS, RATE_AT_UNIT_TEMPERATURE, SPLITMIX};
+use crate::spec::sampling::{CUTOFF_BITS, RATE_AT_UNIT_TEMPERATURE, SPLITMIX, Sample};
 
 impl<'r> Author<'r> {
     pub(super) fn halt_within_prompt(&self) {
@@ -44,15 +44,23 @@ impl<'r> Author<'r> {
     }
 
     pub(super) fn sample(&self) {
-        let (token, best) = self.first_likeliest();
+        let (token, best, squares) = self.survey_logits();
         let index = self.header(offset_of!(Header, output_len));
+        self.sample_in_row().store::<u64>(offset_of!(Sample, squares), squares);
+        self.sample_in_row().store::<u64>(offset_of!(Sample, draw), self.random(&index));
+        self.sample_in_row().store::<u64>(offset_of!(Sample, mass), self.code.constant(0));
         let temperature = self.header(offset_of!(Header, temperature_q16));
         self.code.when(temperature.is_at_least(1), || {
             self.list_weights(&best, &temperature);
             let least = self.least_weight_in_nucleus();
-            token.set(&self.draw(&least, self.random(&index).apply(Op::Mulhu, self.mass(&least))));
+            let mass = self.mass(&least);
+            self.sample_in_row().store::<u64>(offset_of!(Sample, mass), &mass);
+            let draw = self.sample_in_row().load::<u64>(offset_of!(Sample, draw));
+            token.set(&self.draw(&least, draw.apply(Op::Mulhu, mass)));
             self.clear(self.scratch(&self.scratch.work), self.shape.padded_vocabulary() / LANES);
         });
+        // The wide store zeroes the padding too.
+        self.sample_in_row().store::<u64>(offset_of!(Sample, token), &token);
         self.token_at(Segment::Output, &index).store::<Token>(0, token);
         self.set_header(offset_of!(Header, output_len), index + 1);
     }
@@ -76,18 +84,27 @@ impl<'r> Author<'r> {
         });
     }
 
-    /// The first token with the highest logit, and that logit. The search runs from the last.
-    fn first_likeliest(&self) -> (Value<'r>, Value<'r>) {
+    /// A pointer to the position's [`Sample`].
+    fn sample_in_row(&self) -> Value<'r> {
+        let first = self.code.address(Segment::Cache, self.cache.half_stride);
+        first + self.code.position() * self.cache.row_stride
+    }
+
+    /// The first token with the highest logit, that logit, and the sum of all their squares. The search
+    /// runs from the last.
+    fn survey_logits(&self) -> (Value<'r>, Value<'r>, Value<'r>) {
+        let squares = self.code.constant(0);
         let (first, best) = (self.code.constant(0), self.code.constant(i32::MIN.into()));
         let token = self.code.constant(self.shape.vocabulary as i64);
         let logits = self.scratch(&self.scratch.logits);
         self.code.repeat(self.shape.vocabulary, || {
             token.increase(-1);
             let logit = (&logits + (&token << 2)).load::<i32>(0);
+            squares.increase(&logit * &logit);
             best.update(Op::Max, &logit);
             self.code.when(best.equals(logit), || first.set(&token));
         });
-        (first, best)
+        (first, best, squares)
     }
 
     /// Lists each token's weight in the work area.

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use tollgate_merkle::LEAF_BYTES;
 
+use super::sampling::Sample;
 use super::shape::Shape;
 use super::tables::Tables;
 
@@ -120,16 +121,19 @@ impl WeightLayout {
     }
 }
 
-/// The cache segment: a row for each position, which holds, layer by layer, all keys and then all
-/// values, as `i16`.
+/// The cache segment: a row for each position, in two halves. The first holds, layer by layer, all keys
+/// and then all values, as `i16`. The second starts with the position's [`Sample`], if it has one.
 ///
-/// Rows start a power of two apart, so that each is one subtree and is hashed once.
+/// Rows start a power of two apart, so that each is one subtree and is hashed once. A backend keeps
+/// and hashes only the first half, which follows from the tokens alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CacheLayout {
     /// The length of one layer's keys and values within a row.
     pub layer_bytes: usize,
-    /// The length of the part of a row that is ever written.
+    /// The length of a row's keys and values.
     pub row_bytes: usize,
+    /// The length of half a row, and so the offset of its sample.
+    pub half_stride: usize,
     /// The distance between rows.
     pub row_stride: usize,
     /// The length of a whole context's rows.
@@ -141,13 +145,27 @@ impl CacheLayout {
     pub const fn new(shape: &Shape) -> Self {
         let layer_bytes = 2 * shape.kv_width() * size_of::<i16>();
         let row_bytes = shape.layers * layer_bytes;
-        let row_stride = row_bytes.next_power_of_two();
-        Self { layer_bytes, row_bytes, row_stride, bytes: shape.context * row_stride }
+        let half_stride = row_bytes.next_power_of_two();
+        let row_stride = 2 * half_stride;
+        Self { layer_bytes, row_bytes, half_stride, row_stride, bytes: shape.context * row_stride }
     }
 
     /// The height of one row's subtree.
     pub const fn row_depth(&self) -> u8 {
-        (self.row_stride / LEAF_BYTES).ilog2() as u8
+        self.half_depth() + 1
+    }
+
+    /// The height of the subtree of half a row.
+    pub const fn half_depth(&self) -> u8 {
+        (self.half_stride / LEAF_BYTES).ilog2() as u8
+    }
+
+    /// A row as the VM has it, up to the end of its sample.
+    pub fn whole_row(&self, keys_and_values: &[i16], sample: Sample) -> Vec<i16> {
+        let mut row = keys_and_values.to_vec();
+        row.resize(self.half_stride / size_of::<i16>(), 0);
+        row.extend_from_slice(bytemuck::cast_slice(&[sample]));
+        row
     }
 }
 

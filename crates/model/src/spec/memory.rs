@@ -6,6 +6,7 @@ use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use tollgate_vm::{Task, Token};
 
 use super::layout::ScratchLayout;
+use super::sampling::Sample;
 use super::shape::Shape;
 
 /// What the nodes of one position pass to each other. A node writes only the start of a vector
@@ -76,9 +77,11 @@ pub struct Memory {
     pub output: Vec<Token>,
     /// Whether the stop rule has fired.
     pub finished: bool,
-    /// The cache's rows, one for each position begun; see
+    /// The keys and values in the cache's rows, one for each position begun; see
     /// [`CacheLayout`](super::layout::CacheLayout).
     pub cache: Vec<Vec<i16>>,
+    /// The sample in each of those rows. It is zero until the position samples.
+    pub samples: Vec<Sample>,
     /// The current position's vectors.
     pub scratch: Scratch,
 }
@@ -87,7 +90,8 @@ impl Memory {
     /// The memory before a run's first node.
     pub fn start(shape: &Shape, task: Task, prompt: Vec<Token>) -> Self {
         let scratch = Scratch::zero(&ScratchLayout::new(shape));
-        Self { task, prompt, output: Vec::new(), finished: false, cache: Vec::new(), scratch }
+        let (output, cache, samples) = Default::default();
+        Self { task, prompt, output, finished: false, cache, samples, scratch }
     }
 
     /// The token at `position`: the prompt's, and then the output's.

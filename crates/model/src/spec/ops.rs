@@ -42,7 +42,7 @@ pub enum Op {
     },
     /// Makes the input from the product's gates and their operands, by SwiGLU.
     Activate,
-    /// Appends a token to the output.
+    /// Appends a token to the output, and caches how it was chosen.
     Sample,
     /// Applies the stop rule, and zeroes scratch.
     Finish,

@@ -6,7 +6,7 @@ use super::fixed::{self, ACTIVATION_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALU
 use super::layout::ScratchLayout;
 use super::memory::{Memory, Scratch};
 use super::ops::{Op, Target};
-use super::sampling;
+use super::sampling::{self, Sample};
 use super::shape::Shape;
 use super::tables::Tables;
 use crate::weights::{Matrix, Weights};
@@ -19,12 +19,13 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
     let shape = weights.shape();
     let node = shape.node(index);
     let token = memory.token(node.position);
-    let samples = node.position + 1 >= memory.prompt.len();
-    let Memory { task, output, finished, cache, scratch, .. } = memory;
+    let is_sampling = node.position + 1 >= memory.prompt.len();
+    let Memory { task, output, finished, cache, samples, scratch, .. } = memory;
     cache.resize(node.position + 1, vec![0; shape.layers * 2 * shape.kv_width()]);
+    samples.resize(node.position + 1, Sample::default());
 
     match weights.op(index) {
-        _ if node.kind.serves_sampling() && !samples => {}
+        _ if node.kind.serves_sampling() && !is_sampling => {}
         Op::Embed(matrix) => embed(weights.matrix(matrix), shape.embedding_row(token), scratch),
         Op::Normalise { gains } => normalise(shape, weights.numbers(gains), scratch),
         Op::Project { matrix, into } => project(weights.matrix(matrix), *into, scratch),
@@ -35,7 +36,9 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
         Op::Activate => activate(shape, scratch),
         Op::Sample => {
             let logits = &scratch.logits[..shape.vocabulary];
-            output.push(sampling::sample(Tables::get(), logits, &task.sampling, output.len()));
+            let sample = sampling::sample(Tables::get(), logits, &task.sampling, output.len());
+            output.push(sample.token);
+            samples[node.position] = sample;
         }
         Op::Finish => {
             *finished = sampling::is_complete(task, output);

@@ -2,6 +2,7 @@
 //!
 //! Nothing here sorts, so the work is a fixed number of passes over the logits, whatever they are.
 
+use bytemuck::{Pod, Zeroable};
 use tollgate_vm::{MAX_STOP_TOKENS, Sampling, Task, Token};
 
 use super::fixed::{ACTIVATION_BITS, EXPONENT_BITS, exp2_minus};
@@ -17,6 +18,26 @@ pub const RATE_AT_UNIT_TEMPERATURE: u64 = LOG2_E_Q32 >> (32 - ACTIVATION_BITS - 
 pub const SPLITMIX: [u64; 3] =
     [0x9e37_79b9_7f4a_7c15, 0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb];
 
+/// What a sampling node leaves in its position's row of the cache.
+///
+/// Keys and values show only that the tokens went through the layers. This shows that the logits were
+/// worked out too, at every position that samples. So nobody can open the cache's root, as an auditor
+/// must, without the whole replay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Sample {
+    /// The token's [`random`] number.
+    pub draw: u64,
+    /// The softmax sum of the tokens that were drawn from. It is 0 at temperature 0.
+    pub mass: u64,
+    /// The wrapping sum of the squares of all logits. Unlike `mass`, it is as hard to guess at any temperature.
+    pub squares: u64,
+    /// The token that was chosen.
+    pub token: Token,
+    /// Zero.
+    pub padding: u32,
+}
+
 /// Output number `index`, from 0, of SplitMix64 started at `seed`.
 #[inline(always)]
 pub fn random(seed: u64, index: u64) -> u64 {
@@ -30,10 +51,14 @@ pub fn random(seed: u64, index: u64) -> u64 {
 ///
 /// At temperature 0 it is the first of the likeliest tokens.
 #[inline(always)]
-pub fn sample(tables: &Tables, logits: &[i32], sampling: &Sampling, index: usize) -> Token {
+pub fn sample(tables: &Tables, logits: &[i32], sampling: &Sampling, index: usize) -> Sample {
     let best = logits.iter().fold(i32::MIN, |best, &logit| best.max(logit));
+    let square = |&logit: &i32| u64::from(logit.unsigned_abs()).pow(2);
+    let squares = logits.iter().map(square).fold(0, u64::wrapping_add);
+    let draw = random(sampling.seed, index as u64);
     if sampling.temperature_q16 == 0 {
-        return logits.iter().take_while(|&&logit| logit != best).count() as Token;
+        let token = logits.iter().take_while(|&&logit| logit != best).count() as Token;
+        return Sample { draw, mass: 0, squares, token, padding: 0 };
     }
     let rate = RATE_AT_UNIT_TEMPERATURE / u64::from(sampling.temperature_q16);
     let mut weights = vec![0; logits.len()];
@@ -44,14 +69,15 @@ pub fn sample(tables: &Tables, logits: &[i32], sampling: &Sampling, index: usize
     }
 
     let least = least_weight_in_nucleus(tables, &weights, sampling.top_p_q16);
-    let draw = u128::from(random(sampling.seed, index as u64));
-    let target = ((draw * u128::from(mass(&weights, least))) >> 64) as u64;
+    let mass = mass(&weights, least);
+    let target = ((u128::from(draw) * u128::from(mass)) >> 64) as u64;
     let mut passed = 0;
     let falls_short = |&&weight: &&i32| {
         passed += if weight >= least { weight as u64 } else { 0 };
         passed <= target
     };
-    weights.iter().take_while(falls_short).count() as Token
+    let token = weights.iter().take_while(falls_short).count() as Token;
+    Sample { draw, mass, squares, token, padding: 0 }
 }
 
 /// The sum of the weights that are at least `least`.

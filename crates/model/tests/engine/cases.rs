@@ -41,9 +41,13 @@ pub fn by_reference(model: &Model, task: &Task, prompt: &[Token]) -> Memory {
 
 /// The root of the cache in `memory`, hashed as one array.
 pub fn cache_root(model: &Model, memory: &Memory) -> Root {
-    let stride = model.cache_layout().row_stride / 2;
-    let padded = |row: &Vec<i16>| [row.clone(), vec![0; stride - row.len()]].concat();
-    let rows: Vec<_> = memory.cache.iter().flat_map(padded).collect();
+    let layout = model.cache_layout();
+    let padded = |(row, &sample): (&Vec<i16>, _)| {
+        let mut row = layout.whole_row(row, sample);
+        row.resize(layout.row_stride / 2, 0);
+        row
+    };
+    let rows: Vec<_> = memory.cache.iter().zip(&memory.samples).flat_map(padded).collect();
     root_of(bytemuck::cast_slice(&rows), model.image().depths.cache)
 }
 
@@ -63,6 +67,7 @@ pub fn boundary(model: &Model, memory: &Memory, node: NodeIndex) -> Boundary {
         output: memory.output.clone(),
         finished: memory.finished,
         row: memory.cache.get(position).cloned().unwrap_or_else(zeros),
+        sample: memory.samples.get(position).copied().unwrap_or_default(),
         scratch: memory.scratch.clone(),
     }
 }

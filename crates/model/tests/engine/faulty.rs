@@ -8,8 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use tollgate_merkle::Root;
 use tollgate_model::backend::{Backend, Batch, Cache, DeviceError, Slot};
-use tollgate_model::{Engine, Kernels, Model, Op, Processor, Scratch};
-use tollgate_vm::Token;
+use tollgate_model::{Engine, Kernels, Model, Op, Processor, Sample, Scratch};
 
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -93,7 +92,7 @@ impl Backend for Faulty {
         Box::new(FaultyCache(self.inner.new_cache(), self.calls.clone()))
     }
 
-    fn forward(&self, batch: Batch<'_, '_>) -> Result<Vec<Token>, DeviceError> {
+    fn forward(&self, batch: Batch<'_, '_>) -> Result<Vec<Sample>, DeviceError> {
         self.batches.lock().unwrap().push(batch.caches.len());
         let caches = &mut Vec::from_iter(batch.caches.iter_mut().map(|cache| unwrap(*cache)));
         let tokens =

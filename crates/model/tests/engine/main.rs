@@ -8,6 +8,7 @@ mod faulty;
 mod fidelity;
 mod files;
 mod hand_over;
+mod passes;
 mod past;
 mod prefixes;
 mod replay;

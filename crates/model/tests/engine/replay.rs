@@ -137,7 +137,7 @@ fn a_replay_takes_memory_for_its_positions_and_not_for_the_context() {
     let mut replay = replay(&run, run.output());
     replay.root();
     replay.step_roots(NodeIndex(2000), &[StepIndex(5)]);
-    assert!(replay.bytes() < 2 * 128 * TINY.cache_layout().row_stride, "{}", replay.bytes());
+    assert!(replay.bytes() < 2 * 128 * TINY.cache_layout().half_stride, "{}", replay.bytes());
     replay.shed();
     let game = kept_for_a_game(&run, NodeIndex(2000 % TINY.shape().first_node(1).0));
     assert!(replay.bytes() - game < 2 * 128 * size_of::<Root>(), "{}", replay.bytes());

@@ -108,7 +108,9 @@ impl Census {
 /// With a census, the first node of each kind is proved too.
 fn compare_position(engine: &Engine, run: &mut Run, mut census: Option<&mut Census>) {
     let (model, position) = (engine.model(), run.position());
-    let past = Past::new(model, rows(engine, run));
+    let rows = rows(engine, run).into_iter().enumerate();
+    let whole = |(at, row): (_, Vec<_>)| model.cache_layout().whole_row(&row, run.sample(at));
+    let past = Past::new(model, rows.map(whole).collect());
     let (shape, mut at) = (model.shape(), Boundary::start(model, run, position));
     let mut kinds = HashSet::new();
     for node in (at.next.0..shape.first_node(position + 1).0).map(NodeIndex) {

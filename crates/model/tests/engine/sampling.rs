@@ -16,7 +16,9 @@ fn assert_shares(probabilities: &[f64], temperature: f64, top_p: f64, expected: 
     let (temperature_q16, top_p_q16) = ((temperature * 65_536.0) as u32, (top_p * 65_536.0) as u32);
     let sampling = Sampling { temperature_q16, top_p_q16, seed: 1 };
     let mut counts = vec![0_u32; logits.len()];
-    (0..DRAWS).for_each(|i| counts[sample(Tables::get(), &logits, &sampling, i) as usize] += 1);
+    for index in 0..DRAWS {
+        counts[sample(Tables::get(), &logits, &sampling, index).token as usize] += 1;
+    }
     for (&count, weight) in counts.iter().zip(expected) {
         let (seen, share) =
             (f64::from(count) / DRAWS as f64, weight / expected.iter().sum::<f64>());
@@ -51,6 +53,6 @@ proptest! {
         logits in prop::collection::vec(prop_oneof![Just(i32::MIN), Just(i32::MAX), any::<i32>()], 1..40),
         sampling in samplings(),
     ) {
-        prop_assert!((sample(Tables::get(), &logits, &sampling, 0) as usize) < logits.len());
+        prop_assert!((sample(Tables::get(), &logits, &sampling, 0).token as usize) < logits.len());
     }
 }

@@ -22,8 +22,8 @@ fn tiny_has_its_golden_roots() {
             roots.map(|root| root.to_string()),
             [
                 "73367b18e23e0a515760640485f80c9372ccd97e4fc32cb3f0c1a8fabf53a1ee",
-                "445672baead85991b95b81437549b3c28932843386c9a7c789de5ad34a9963dc",
-                "54e1906111a7ccab8059b886587f8c7f3773d2f4ceaa509ba4fc286aa09d9588"
+                "4c6f121059823e6f8fbc76ec48074986e4ee0f0afe6715387ad5f14e1ed6273e",
+                "1c4c15a58a47b5b5f0fd01b4746c955c13f7e441295e5f923154f02f4bc702f7"
             ]
         );
     }

@@ -9,7 +9,6 @@ mod survey;
 mod vectors;
 
 use tollgate_kernels::Isa;
-use tollgate_vm::Token;
 
 use self::scratch::Grids;
 use super::cache::Cache;
@@ -18,6 +17,7 @@ use super::{Processor, Slot};
 use crate::backend::Sampler;
 use crate::spec::memory::Scratch;
 use crate::spec::ops::{Op, Target};
+use crate::spec::sampling::Sample;
 use crate::weights::Weights;
 
 /// Slots, and their scratch.
@@ -109,12 +109,12 @@ impl<'a, 'b> Batch<'a, 'b> {
     }
 
     /// The token of each slot that samples.
-    pub fn sample(&self, samplers: &[Sampler]) -> Vec<Token> {
-        let mut tokens = vec![0; self.samplers];
+    pub fn sample(&self, samplers: &[Sampler]) -> Vec<Sample> {
+        let mut samples = vec![Sample::default(); self.samplers];
         let cycles = self.samplers * self.weights.shape().vocabulary;
-        self.pass.for_each(cycles, tokens.iter_mut().enumerate(), |(index, token)| {
-            *token = samplers[index].sample(self.isa, self.logits(index));
+        self.pass.for_each(cycles, samples.iter_mut().enumerate(), |(index, sample)| {
+            *sample = samplers[index].sample(self.isa, self.logits(index));
         });
-        tokens
+        samples
     }
 }

@@ -12,7 +12,6 @@ use std::cell::Cell;
 use std::sync::{Mutex, PoisonError};
 
 use tollgate_kernels::{Isa, vectorised};
-use tollgate_vm::Token;
 
 use self::exchange::{Exchange, Member};
 use self::input::Input;
@@ -27,6 +26,7 @@ use super::{Processor, Slot};
 use crate::backend::Sampler;
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::ops::Target;
+use crate::spec::sampling::Sample;
 use crate::weights::{Matrix, Weights};
 
 /// Takes `slot` from its token to the one that it samples.
@@ -37,7 +37,7 @@ pub fn decode(
     cache: &mut Cache,
     slot: Slot,
     sampler: Sampler,
-) -> Token {
+) -> Sample {
     thread_local!(static EXCHANGE: Cell<Exchange> = Cell::default());
     thread_local!(static ROWS: Cell<Rows> = Cell::default());
     let (isa, weights) = (processor.isa, processor.model.weights());
@@ -45,18 +45,18 @@ pub fn decode(
     let mut exchange = EXCHANGE.take();
     exchange.reset(pass.threads(), plan.shared_results(weights.shape()));
 
-    let token = pass.on_each_thread(pass.threads(), |thread| {
+    let sample = pass.on_each_thread(pass.threads(), |thread| {
         let (member, rows) = (exchange.enter(thread), ROWS.take());
         let mut walk = Walk { isa, weights, slot, member, rows };
         // Only the caller's thread needs the logits.
         let logits =
             walk.forward(plan, &heads).filter(|()| thread == 0).and_then(|()| walk.logits());
-        let token = logits.map(|logits| sampler.sample(isa, logits));
+        let sample = logits.map(|logits| sampler.sample(isa, logits));
         ROWS.set(walk.rows);
-        token
+        sample
     });
     EXCHANGE.set(exchange);
-    token.expect("only the caller ends a pass")
+    sample.expect("only the caller ends a pass")
 }
 
 /// One thread's scratch: grids of one row.
