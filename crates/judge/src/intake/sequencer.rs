@@ -311,6 +311,7 @@ impl Proposer {
                 let _ = fate.send(Applied { effects, trip_us });
             }
         } else {
+            self.shared.machine.meters.refused_entries.add(1);
             self.refused_at = Some(Instant::now());
         }
     }

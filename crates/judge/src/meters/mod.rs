@@ -67,6 +67,7 @@ meters! {
     batches, true, "Batches that parties have sent to this replica";
     moot_acts, true, "Acts that came too late to matter, and were answered without the log";
     acts, true, "Acts applied";
+    refused_entries, true, "Entries that this replica proposed as it was losing the lead";
     log_bytes, true, "Bytes of log applied";
     checkpoints, true, "Checkpoints written";
     snapshots_installed, true, "Snapshots taken over from a leader";

@@ -25,6 +25,7 @@ mod clock;
 mod disks;
 mod distance;
 mod failover;
+mod handover;
 mod intake;
 mod partitions;
 mod pipeline;
@@ -67,10 +68,11 @@ fn genesis() -> Genesis {
 }
 
 async fn boot(switch: &Switch, id: ReplicaId, log: Log, state: Arc<State>) -> Node {
-    boot_at(Delays::default(), switch, id, log, state).await
+    boot_at(genesis(), Delays::default(), switch, id, log, state).await
 }
 
 async fn boot_at(
+    genesis: Genesis,
     delays: Delays,
     switch: &Switch,
     id: ReplicaId,
@@ -87,8 +89,7 @@ async fn boot_at(
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
     };
-    let config =
-        Config { id, genesis: genesis(), judge: identity(0), log_retention_bytes: RETENTION_BYTES };
+    let config = Config { id, genesis, judge: identity(0), log_retention_bytes: RETENTION_BYTES };
     let replica = Replica::start(config, host).await.unwrap();
     switch.send_modify(|plugged| _ = plugged.insert(id, replica.clone()));
     Node { id, replica, log, state, cpu, is_mute }
@@ -109,12 +110,26 @@ impl Dial for Dialer {
 
 impl Bench {
     async fn new() -> Self {
+        Self::with(genesis()).await
+    }
+
+    async fn with(genesis: Genesis) -> Self {
         let (switch, mut nodes) = (Switch::default(), vec![]);
         let delays = Delays::default();
         for id in 0..5 {
-            nodes.push(boot_at(delays.clone(), &switch, id, Log::default(), Arc::default()).await);
+            nodes.push(
+                boot_at(
+                    genesis.clone(),
+                    delays.clone(),
+                    &switch,
+                    id,
+                    Log::default(),
+                    Arc::default(),
+                )
+                .await,
+            );
         }
-        let client = Client::new(genesis(), Dialer(switch.clone()), 0);
+        let client = Client::new(genesis, Dialer(switch.clone()), 0);
         let booth = Booth::open(&client, &identity(0)).await;
         let server = booth.party(&client, 1).await;
         client.clock().wait_for(|&now| now > LogTime(0)).await.unwrap();
