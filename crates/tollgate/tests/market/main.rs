@@ -9,6 +9,7 @@ mod floods;
 mod games;
 mod gpus;
 mod local;
+mod lying_mirrors;
 mod monitoring;
 mod moves;
 mod newcomers;
