@@ -12,7 +12,7 @@ fuzz_target!(init: tollgate_fuzz::sow("files", seeds()), |bytes: &[u8]| {
         cluster.genesis.settings.delivery(bytes.len());
     }
     _ = read_key(file.path());
-    _ = ReplicaSecrets::read(file.path()).map(|secrets| secrets.judge());
+    _ = ReplicaSecrets::read(file.path()).map(|secrets| secrets.identity());
 });
 
 fn seeds() -> [Vec<u8>; 3] {

@@ -52,7 +52,7 @@ impl Arena {
         let genesis = Genesis {
             cluster: ClusterId([1; 32]),
             operator: operator.key(),
-            judge: Self::judge().key(),
+            replicas: [Self::judge().key(); _],
             settings,
             terms: Terms::default(),
         };

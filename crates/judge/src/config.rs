@@ -10,8 +10,8 @@ pub struct Config {
     pub id: ReplicaId,
     /// The same on all five.
     pub genesis: Genesis,
-    /// The key that signs receipts, also the same on all five.
-    pub judge: Identity,
+    /// Its own key, which the genesis lists.
+    pub identity: Identity,
     /// How much log to keep. A peer that falls further behind is sent a snapshot.
     pub log_retention_bytes: u64,
 }

@@ -165,7 +165,7 @@ fn run(
 ) -> Result<Stopped, Stopped> {
     let Setup { directory, secrets, data, log_retention_bytes } = setup;
     let cluster = directory.cluster();
-    if secrets.judge().key() != cluster.genesis.judge {
+    if cluster.genesis.replicas.get(secrets.replica as usize) != Some(&secrets.identity().key()) {
         return Err(Stopped::Misconfigured("the key file is not one of this cluster's".to_owned()));
     }
     prepare_memory();
@@ -189,8 +189,12 @@ fn run(
         consensus: consensus.handle().clone(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
     };
-    let (id, genesis, judge) = (secrets.replica, cluster.genesis.clone(), secrets.judge());
-    let config = Config { id, genesis, judge, log_retention_bytes };
+    let config = Config {
+        id: secrets.replica,
+        genesis: cluster.genesis.clone(),
+        identity: secrets.identity(),
+        log_retention_bytes,
+    };
     let replica = parties.block_on(Replica::start(config, host))?;
 
     let for_peers = Listener::for_few(register(&consensus, listeners.peers)?);

@@ -9,8 +9,9 @@
 //! | `pings`, `takeover` | who can be reached, how far away they are, and replacing a leader that is gone |
 //! | `rejoin` | what a replica may do after it boots |
 //! | `handover`, `backup` | what an operator can ask for |
-//! | `state` | applying the log; checkpoints and snapshots |
+//! | `state` | applying the log; its hash chain; checkpoints and snapshots |
 //! | `reads`, `feed` | telling parties of the state |
+//! | `publisher` | the signed log, for anyone who wants to check it |
 //! | `pulse` | telling them who leads, and what time it is |
 //! | `halt`, `meters` | how a replica stops, and what it counts |
 //! | `timing` | what each check costs and takes |
@@ -40,6 +41,7 @@ mod peer;
 mod pings;
 mod position;
 mod proto;
+mod publisher;
 mod pulse;
 mod raft;
 mod reads;

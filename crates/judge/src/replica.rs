@@ -10,13 +10,16 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use tokio::sync::watch;
 use tollgate_protocol::{Identity, LogTime, Query, Reply, Topics};
-use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pace, Pulse, Submission, Unavailable};
+use tollgate_wire::{
+    Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
+};
 
 use crate::halt::{Halt, Stopped};
 use crate::handover::Handover;
 use crate::host::Pool;
 use crate::intake::{Intake, Session};
 use crate::pings::Pings;
+use crate::publisher::Publisher;
 use crate::pulse::Pulses;
 use crate::raft::{self, Leadership, Raft};
 use crate::reads::{Asker, Reads};
@@ -68,7 +71,7 @@ pub struct Replica(Arc<Parts>);
 #[doc(hidden)]
 pub struct Parts {
     pub(crate) id: ReplicaId,
-    pub(crate) judge: Identity,
+    pub(crate) identity: Identity,
     pub(crate) host: Host,
     pub(crate) halt: Halt,
     pub(crate) raft: Raft,
@@ -79,6 +82,7 @@ pub struct Parts {
     pub(crate) reads: Reads,
     pub(crate) takeover: Takeover,
     pub(crate) pings: Arc<Pings>,
+    pub(crate) publisher: Arc<Publisher>,
     pulses: Pulses,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
@@ -138,10 +142,19 @@ impl Replica {
         let pulses =
             Pulses::new(machine.clone(), intake.clone(), pings.clone(), leadership.clone());
         halt.spawn(pulses.clone().run());
+        let publisher = Publisher::new(
+            &config,
+            &host,
+            machine.clone(),
+            rejoin.clone(),
+            leadership.clone(),
+            halt.clone(),
+        );
+        halt.spawn(publisher.clone().order_snapshots(raft.clone()));
 
         let replica = Self(Arc::new(Parts {
             id,
-            judge: config.judge,
+            identity: config.identity,
             host,
             halt,
             raft,
@@ -152,6 +165,7 @@ impl Replica {
             handover,
             takeover,
             pings,
+            publisher,
             pulses,
             leadership,
         }));
@@ -262,5 +276,9 @@ impl Judge for Replica {
             return stream::empty().boxed();
         }
         self.until_stopped(self.machine.feed.follow(after, topics))
+    }
+
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        self.until_stopped(self.publisher.clone().serve(request))
     }
 }

@@ -76,6 +76,10 @@ impl Replica {
             Asked::HashState(_) => {
                 self.commit(Commands(encode(&Command::HashState).into())).await?
             }
+            Asked::WantSnapshot(_) => {
+                self.publisher.want_snapshot();
+                Answer::Done(Nothing {})
+            }
             Asked::StateHash(index) => {
                 Answer::StateHash(encode(&self.machine.hash_at(index).await?).into())
             }

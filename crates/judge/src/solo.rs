@@ -50,7 +50,7 @@ impl Solo {
         let config = Config {
             id: secrets.replica,
             genesis: cluster.genesis.clone(),
-            judge: secrets.judge(),
+            identity: secrets.identity(),
             log_retention_bytes: Config::LOG_RETENTION_BYTES,
         };
         let machine = Machine::open(&config, host.clone(), Halt::default());

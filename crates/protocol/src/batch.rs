@@ -80,8 +80,7 @@ impl Batch {
             return Err(Refusal::Oversized);
         }
         match borsh::from_slice::<Signed<Self>>(bytes) {
-            Ok(batch) if batch.body.is_oversized() => Err(Refusal::Oversized),
-            Ok(batch) if !batch.body.acts.is_empty() => Ok(batch),
+            Ok(batch) if !batch.body.acts.is_empty() => batch.body.check_size().map(|()| batch),
             _ => Err(Refusal::malformed("these bytes are not a signed batch of acts")),
         }
     }
@@ -92,12 +91,22 @@ impl Batch {
         batch.verify(cluster).map(|()| batch)
     }
 
-    fn is_oversized(&self) -> bool {
+    /// Refuses a batch that is too large, or has an act that is.
+    pub fn check_size(&self) -> Result<(), Refusal> {
         let mut taken = 0;
-        self.acts.iter().map(Self::room_of).any(|room| {
+        let is_oversized = self.acts.iter().map(Self::room_of).any(|room| {
             taken += room;
             room > MAX_ACT_BYTES || taken > Self::ROOM
-        })
+        });
+        if is_oversized { Err(Refusal::Oversized) } else { Ok(()) }
+    }
+
+    /// The runs of acts between those at the `skipped` places, which must ascend. A place that does
+    /// not, or is past the end, skips nothing.
+    pub fn without<'a>(&'a self, skipped: &'a [u16]) -> impl Iterator<Item = &'a [Act]> {
+        let mut start = 0;
+        let ends = skipped.iter().map(|&place| usize::from(place)).chain([self.acts.len()]);
+        ends.filter_map(move |end| self.acts.get(start..end).inspect(|_| start = end + 1))
     }
 
     /// The queue that it waits in.

@@ -6,13 +6,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use borsh::BorshSerialize;
+
 use crate::{
     AnswerId, AnswerNo, By, Interval, Lengths, LogTime, PartyKey, Root, SequenceNo, Status, Task,
     Token,
 };
 
 /// Something that an entry in the log brought about.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub enum Event {
     /// A claim is complete, and its window is open.
     Claimed(Arc<Transcript>),
@@ -122,7 +124,7 @@ impl Event {
 }
 
 /// All that anyone needs to check an answer or to defend it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Transcript {
     /// The claim's place in the log.
     pub answer: AnswerNo,

@@ -12,6 +12,7 @@ mod act;
 mod answers;
 mod audience;
 mod batch;
+mod chain;
 mod claim;
 mod claims_hash;
 mod course;
@@ -32,6 +33,7 @@ pub use act::{Act, Lane, MAX_ACT_BYTES, Offer};
 pub use answers::Answers;
 pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
 pub use batch::Batch;
+pub use chain::{Head, RowHasher, Snapshot, TERMS_PER_EPOCH};
 pub use claim::{Claim, Contradiction, Excerpt, Piece, Receipt};
 pub use claims_hash::ClaimSummary;
 pub use course::{Course, Interval};
@@ -45,7 +47,7 @@ pub use query::{
     PurchaseView, Query, RecentSales, Record, Reply, Scope, Story, StoryRound, Turn,
 };
 pub use sale::{CROWDING, Decline, Delivery};
-pub use settings::{Genesis, Settings, Terms};
+pub use settings::{Genesis, REPLICAS, Settings, Terms};
 pub use signed::{Identity, Signable, Signed};
 pub use speed::Speed;
 pub use tokens::{CHUNK_TOKENS, Chunk, Stream};

@@ -43,16 +43,16 @@ pub enum Done<R: Clone = Receipt> {
 
 impl Done {
     /// Signs the receipt, if there is one.
-    pub fn seal(self, cluster: ClusterId, judge: &Identity) -> Done<Signed<Receipt>> {
+    pub fn seal(self, cluster: ClusterId, replica: &Identity) -> Done<Signed<Receipt>> {
         match self {
             Self::Accepted => Done::Accepted,
             Self::Partial => Done::Partial,
             Self::Lodged => Done::Lodged,
-            Self::Claimed(receipt) => Done::Claimed(Box::new(judge.sign(cluster, *receipt))),
+            Self::Claimed(receipt) => Done::Claimed(Box::new(replica.sign(cluster, *receipt))),
             Self::Arrived { ahead, sequence } => Done::Arrived { ahead, sequence },
             Self::Following { ahead } => Done::Following { ahead },
             Self::Each(parts) => {
-                let seal = |part: Result<Self, _>| part.map(|done| done.seal(cluster, judge));
+                let seal = |part: Result<Self, _>| part.map(|done| done.seal(cluster, replica));
                 Done::Each(parts.into_iter().map(seal).collect())
             }
         }

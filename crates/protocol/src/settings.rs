@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, ClusterId, Credits, PartyKey, Refusal, Speed, Work};
+use crate::{Batch, ClusterId, Credits, PartyKey, Refusal, Signable, Signed, Speed, Work};
+
+/// How many replicas a cluster has. Any two can be lost.
+pub const REPLICAS: usize = 5;
 
 /// What all five replicas must agree on before the first entry.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -13,12 +16,20 @@ pub struct Genesis {
     pub cluster: ClusterId,
     /// Issues credits, registers models and changes the terms.
     pub operator: PartyKey,
-    /// Signs receipts.
-    pub judge: PartyKey,
+    /// Each replica's key, in the order of the cluster file. It signs receipts, heads and snapshots.
+    pub replicas: [PartyKey; REPLICAS],
     /// The clocks and the arity.
     pub settings: Settings,
     /// The terms in force until the operator changes them.
     pub terms: Terms,
+}
+
+impl Genesis {
+    /// The place of the replica that has signed `signed`, if one has.
+    pub fn replica_that_signed<T: Signable>(&self, signed: &Signed<T>) -> Option<usize> {
+        let place = self.replicas.iter().position(|&key| key == signed.signer)?;
+        signed.verify(self.cluster).is_ok().then_some(place)
+    }
 }
 
 /// The clocks and the arity. They never change: windows then close in log order, and no game's

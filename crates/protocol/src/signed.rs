@@ -57,11 +57,16 @@ fn is_strictly_valid(key: &VerifyingKey, message: &[u8], signature: &Signature) 
 }
 
 fn digest<T: Signable>(cluster: ClusterId, signer: PartyKey, body: &T) -> [u8; 32] {
+    hash(T::PURPOSE, &(cluster, signer, body))
+}
+
+/// BLAKE3 of the encoding of `value`, in the mode that derives a key for `purpose`.
+pub(crate) fn hash(purpose: &str, value: &impl BorshSerialize) -> [u8; 32] {
     let mut digester = Digester {
-        hasher: blake3::Hasher::new_derive_key(T::PURPOSE),
+        hasher: blake3::Hasher::new_derive_key(purpose),
         waiting: Vec::with_capacity(Digester::RUN_BYTES),
     };
-    (cluster, signer, body).serialize(&mut digester).expect("hashing cannot fail");
+    value.serialize(&mut digester).expect("hashing cannot fail");
     let hasher = digester.hasher.update(&digester.waiting);
     charge_hashes(1, hasher.count() as usize);
     hasher.finalize().into()

@@ -131,6 +131,15 @@ impl Ledger {
         Some((no, account))
     }
 
+    /// See [`Rules::ledger_page`](crate::Rules::ledger_page).
+    pub fn page(&self, turn: u64) -> (Credits, Credits, Vec<(PartyKey, Funds)>) {
+        const ACCOUNTS: u32 = 1024;
+        let len = self.accounts.len();
+        let first = (turn % u64::from(len.div_ceil(ACCOUNTS).max(1))) as u32 * ACCOUNTS;
+        let accounts = (first..len.min(first + ACCOUNTS)).map(|no| &self.accounts[no]);
+        (self.issued, self.burned, accounts.map(|it| (it.key, it.funds)).collect())
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = PartyKey> {
         self.by_key.keys().copied()
     }

@@ -48,7 +48,9 @@ mod unwinding;
 mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Act, Done, Event, Insider, LogTime, PartyKey, Refusal};
+use tollgate_protocol::{
+    Act, Batch, ClusterId, Done, Event, Insider, LogTime, PartyKey, Refusal, Signed,
+};
 
 use crate::court::Court;
 pub use crate::outlook::Outlook;
@@ -68,13 +70,23 @@ pub enum Entry {
         /// How far log time moves.
         step_ms: u64,
     },
-    /// See [`Rules::act`]. Replicas do not lie, so the signature that was checked is not kept.
+    /// See [`Rules::act`].
     Acts {
-        /// Who signed them.
-        signer: PartyKey,
-        /// What they ask.
-        acts: Vec<Act>,
+        /// As it was sent, so that anyone can check its signature.
+        batch: Signed<Batch>,
+        /// The places of the acts that were refused before the log, in ascending order.
+        skipped: Vec<u16>,
     },
+}
+
+impl Entry {
+    /// Makes every check that needs no state. An honest replica puts nothing in the log that fails it.
+    pub fn check(&self, cluster: ClusterId) -> Result<(), Refusal> {
+        let Self::Acts { batch, skipped } = self else { return Ok(()) };
+        batch.body.check_size()?;
+        batch.verify(cluster)?;
+        batch.body.without(skipped).flatten().try_for_each(|act| act.check(cluster, batch.signer))
+    }
 }
 
 /// A store that was written under another genesis, or by an incompatible version.
@@ -174,6 +186,12 @@ impl<S: Store> Rules<S> {
     /// Every party that [is bonded](Self::is_bonded). It looks at every account.
     pub fn bonded_parties(&self) -> impl Iterator<Item = PartyKey> {
         self.court.ledger.keys().filter(|&party| self.is_bonded(party))
+    }
+
+    /// The supply of credits, and the funds of a bounded number of accounts. Successive `turn`s go
+    /// round all the accounts.
+    pub fn ledger_page(&self, turn: u64) -> impl BorshSerialize + use<S> {
+        self.court.ledger.page(turn)
     }
 
     /// Log time.

@@ -41,7 +41,7 @@ impl SavedReceipt {
     pub fn check(&self, genesis: &Genesis) -> Result<&Receipt, BadReceipt> {
         let Fields { root, price, claimed_at_ms, window_closes_at_ms, signed } = &self.receipt;
         let Hex(signed) = signed.as_ref().ok_or(BadReceipt::Unsigned)?;
-        if signed.signer != genesis.judge || signed.verify(genesis.cluster).is_err() {
+        if genesis.replica_that_signed(signed).is_none() {
             return Err(BadReceipt::Signature);
         }
         let body = &signed.body;

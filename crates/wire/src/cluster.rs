@@ -1,17 +1,15 @@
 //! The cluster file: all that anyone needs to find the judge and to know it for the real one.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::Genesis;
+use tollgate_protocol::{Genesis, REPLICAS};
 use tonic::transport::{Certificate, ClientTlsConfig};
 
 use crate::{BadCluster, FileError, Relocation, ReplicaId, file, tls};
-
-/// How many replicas a cluster has. Any two can be lost.
-pub const REPLICAS: usize = 5;
 
 /// The public description of a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +36,10 @@ pub struct Addresses {
     pub peers: String,
     /// For operators and monitoring: plain HTTP.
     pub http: String,
+}
+
+impl file::Versioned for Cluster {
+    const VERSION: i64 = 2;
 }
 
 impl Cluster {
@@ -92,6 +94,9 @@ impl Cluster {
     pub(crate) fn check(&self) -> Result<(), String> {
         if self.replicas.len() != REPLICAS {
             return Err(format!("a cluster has {REPLICAS} replicas, not {}", self.replicas.len()));
+        }
+        if BTreeSet::from(self.genesis.replicas).len() != REPLICAS {
+            return Err("each replica needs a key of its own".to_owned());
         }
         let mut addresses = self.replicas.iter().flat_map(|at| [&at.parties, &at.peers, &at.http]);
         if let Some(address) = addresses.find(|address| host(address).is_none()) {

@@ -9,7 +9,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::{NamedTempFile, PersistError};
 
-const VERSION: i64 = 1;
+/// Something that has a file.
+pub(crate) trait Versioned {
+    /// Changes with the file's fields.
+    const VERSION: i64;
+}
 
 /// A cluster file or a key file cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -25,19 +29,19 @@ impl FileError {
     }
 }
 
-pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+pub(crate) fn read<T: DeserializeOwned + Versioned>(path: &Path) -> Result<T, FileError> {
     let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
     // A whole TOML error quotes the offending line, which may be a secret.
     let malformed = |error: toml::de::Error| FileError::new(path, error.message());
     let mut table: toml::Table = text.parse().map_err(malformed)?;
-    if table.remove("version") != Some(VERSION.into()) {
-        let problem = format!("expected `version = {VERSION}`; use the release that wrote it");
+    if table.remove("version") != Some(T::VERSION.into()) {
+        let problem = format!("expected `version = {}`; use the release that wrote it", T::VERSION);
         return Err(FileError::new(path, problem));
     }
     table.try_into().map_err(malformed)
 }
 
-pub(crate) fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+pub(crate) fn read_secret<T: DeserializeOwned + Versioned>(path: &Path) -> Result<T, FileError> {
     check_secret(path).and_then(|()| read(path))
 }
 
@@ -50,19 +54,22 @@ pub fn check_secret(path: &Path) -> Result<(), FileError> {
     Ok(())
 }
 
-pub(crate) fn write(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+pub(crate) fn write(path: &Path, value: &(impl Serialize + Versioned)) -> Result<(), FileError> {
     save(path, value, 0o666, |draft| draft.persist(path))
 }
 
 /// Never replaces a file: a key that is overwritten is gone, with all that it owned.
-pub(crate) fn write_secret(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+pub(crate) fn write_secret(
+    path: &Path,
+    value: &(impl Serialize + Versioned),
+) -> Result<(), FileError> {
     save(path, value, 0o600, |draft| draft.persist_noclobber(path))
 }
 
 /// The file takes its name only once it is whole, so a crash or a full disk leaves what was there.
-fn save(
+fn save<T: Serialize + Versioned>(
     path: &Path,
-    value: &impl Serialize,
+    value: &T,
     mode: u32,
     name: impl FnOnce(NamedTempFile) -> Result<File, PersistError>,
 ) -> Result<(), FileError> {
@@ -73,7 +80,7 @@ fn save(
         fs::create_dir_all(directory)?;
         let permissions = Permissions::from_mode(mode);
         let mut draft = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
-        draft.write_all(format!("version = {VERSION}\n{body}").as_bytes())?;
+        draft.write_all(format!("version = {}\n{body}", T::VERSION).as_bytes())?;
         draft.as_file().sync_all()?;
         name(draft)?;
         File::open(directory)?.sync_all()

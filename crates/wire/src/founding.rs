@@ -43,10 +43,12 @@ pub fn found(
     settings: Settings,
     terms: Terms,
 ) -> Result<Founding, BadCluster> {
-    let (id, operator, judge) = (ClusterId(random()), new_identity(), new_identity());
+    let id = ClusterId(random());
+    let operator = new_identity();
+    let identities = std::array::from_fn(|_| new_identity());
+    let replicas = identities.each_ref().map(Identity::key);
     let authority = authority(id)?;
-    let genesis =
-        Genesis { cluster: id, operator: operator.key(), judge: judge.key(), settings, terms };
+    let genesis = Genesis { cluster: id, operator: operator.key(), replicas, settings, terms };
     let cluster =
         Cluster { authority: authority.pem(), genesis, replicas: addresses, relocations: vec![] };
     cluster.check().map_err(BadCluster)?;
@@ -54,8 +56,8 @@ pub fn found(
     let secrets = |(replica, at): (ReplicaId, &Addresses)| {
         let key = new_key()?;
         let certificate = replica_params(replica, at)?.signed_by(&key, &authority)?.pem();
-        let (judge_secret, tls_key) = (judge.secret(), key.serialize_pem());
-        Ok(ReplicaSecrets { replica, judge_secret, certificate, tls_key })
+        let secret = identities[replica as usize].secret();
+        Ok(ReplicaSecrets { replica, secret, certificate, tls_key: key.serialize_pem() })
     };
     let replicas = (0..).zip(&cluster.replicas).map(secrets).collect::<Result<_, BadCluster>>()?;
     Ok(Founding { cluster, operator, replicas })

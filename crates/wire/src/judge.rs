@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use tollgate_protocol::{Event, LogTime, Outcome, Query, Refusal, Reply, Settings, Topics};
+
+use crate::{LogPart, LogRequest};
 
 /// A replica's place in the cluster file, from 0.
 pub type ReplicaId = u64;
@@ -32,6 +34,11 @@ pub trait Judge: Send + Sync + 'static {
 
     /// The events among `topics` that follow `after`, or from the present on.
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin>;
+
+    /// A part of the signed log. One that keeps no log ends the stream at once.
+    fn log(&self, _request: LogRequest) -> BoxStream<'static, LogPart> {
+        Box::pin(stream::empty())
+    }
 }
 
 /// The network, as a client sees it.

@@ -14,6 +14,7 @@ mod founding;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod judge;
+mod log;
 pub mod market;
 mod mirror;
 mod relocation;
@@ -24,7 +25,7 @@ mod socket;
 mod ticket;
 mod tls;
 
-pub use cluster::{Addresses, Cluster, REPLICAS};
+pub use cluster::{Addresses, Cluster};
 pub use directory::Directory;
 pub use encoded::Encodings;
 pub use file::{FileError, check_secret};
@@ -33,6 +34,7 @@ pub use judge::{
     Ack, Bulletin, Cursor, Dial, Judge, MAX_CREDIT, MIN_CREDIT, Pace, Pulse, ReplicaId, Response,
     Submission, Unavailable,
 };
+pub use log::{LogPart, LogRequest, Record, Row};
 pub use mirror::MirrorUrl;
 pub use relocation::Relocation;
 pub use remote::endpoint;
@@ -40,6 +42,7 @@ pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};
 pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, http2_server, server, service};
 pub use socket::peer_channel;
 pub use ticket::{Opening, Ticket, TicketKey, WAIT_ALERT};
+pub use tollgate_protocol::REPLICAS;
 
 #[expect(clippy::too_many_lines, reason = "generated")]
 mod proto {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{Genesis, Identity, Signable, Signed, encode};
 
-use crate::{Addresses, REPLICAS, ReplicaId};
+use crate::{Addresses, REPLICAS, ReplicaId, file};
 
 /// One replica's change of address. Holding one proves nothing until it has been verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -22,6 +22,10 @@ pub struct Relocation {
     pub to: Addresses,
     #[serde(with = "hex")]
     signature: [u8; 64],
+}
+
+impl file::Versioned for Relocation {
+    const VERSION: i64 = 1;
 }
 
 /// What the operator signs.

@@ -15,8 +15,8 @@ use crate::convert::Convert;
 use crate::proto::judge_client::JudgeClient;
 use crate::socket::channel;
 use crate::{
-    Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, Pace, Pulse, ReplicaId,
-    STREAM_WINDOW_BYTES, Submission, TicketKey, Unavailable, proto,
+    Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, LogPart, LogRequest, Pace, Pulse,
+    ReplicaId, STREAM_WINDOW_BYTES, Submission, TicketKey, Unavailable, proto,
 };
 
 /// Replicas do not lie, so this only stops a corrupt length from exhausting memory.
@@ -166,5 +166,11 @@ impl Judge for Remote {
         let mut client = self.client.clone();
         let request = proto::FeedRequest { after: after.to_proto(), topics: topics.to_proto() };
         receive(async move { client.feed(request).await })
+    }
+
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        let mut client = self.client.clone();
+        let request: proto::LogRequest = request.to_proto();
+        receive(async move { client.log(request).await })
     }
 }

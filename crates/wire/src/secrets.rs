@@ -29,6 +29,10 @@ struct KeyFile {
     secret: [u8; 32],
 }
 
+impl file::Versioned for KeyFile {
+    const VERSION: i64 = 1;
+}
+
 /// Reads a party's key file, unless others can read it too.
 pub fn read_key(path: &Path) -> Result<Identity, FileError> {
     let KeyFile { key, secret } = file::read_secret(path)?;
@@ -51,9 +55,13 @@ pub struct ReplicaSecrets {
     /// Which replica they make their holder.
     pub replica: ReplicaId,
     #[serde(with = "hex")]
-    pub(crate) judge_secret: [u8; 32],
+    pub(crate) secret: [u8; 32],
     pub(crate) certificate: String,
     pub(crate) tls_key: String,
+}
+
+impl file::Versioned for ReplicaSecrets {
+    const VERSION: i64 = 2;
 }
 
 impl ReplicaSecrets {
@@ -67,9 +75,9 @@ impl ReplicaSecrets {
         file::write_secret(path, self)
     }
 
-    /// Signs receipts. Replicas share it, so a receipt is the same whichever of them hands it out.
-    pub fn judge(&self) -> Identity {
-        Identity::from_secret(self.judge_secret)
+    /// Signs receipts, heads and snapshots. No other replica has it.
+    pub fn identity(&self) -> Identity {
+        Identity::from_secret(self.secret)
     }
 
     /// For the port that replicas call. Only those of `cluster` may connect.

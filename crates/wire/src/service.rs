@@ -91,6 +91,7 @@ impl judge_server::Judge for Edge {
     type PulsesStream = Stream<proto::Pulse>;
     type SubmitStream = Stream<proto::Ack>;
     type FeedStream = Stream<proto::Bulletin>;
+    type LogStream = Stream<proto::LogPart>;
 
     async fn pulses(&self, request: Request<proto::PulsesRequest>) -> Returned<Self::PulsesStream> {
         let pace = if request.get_ref().resting { Pace::Resting } else { Pace::Quick };
@@ -116,6 +117,10 @@ impl judge_server::Judge for Edge {
             Ok(reply) => Ok(Response::new(reply.to_proto())),
             Err(why) => Err(Status::unavailable(why.0)),
         }
+    }
+
+    async fn log(&self, request: Request<proto::LogRequest>) -> Returned<Self::LogStream> {
+        respond(self.judge.log(Convert::from_proto(request.into_inner())?))
     }
 
     async fn feed(&self, request: Request<proto::FeedRequest>) -> Returned<Self::FeedStream> {

@@ -1,6 +1,6 @@
 //! How a party shows whose a connection is, before the replica has done any work for it.
 //!
-//! A party's key and the judge's give the two a shared secret, without a message between them. The
+//! A party's key and a replica's give the two a shared secret, without a message between them. The
 //! party sends a **ticket** ahead of its TLS hello: its key, a serial number, and a MAC under that
 //! secret. So nothing is issued or stored, and a check costs one hash.
 //!
@@ -53,14 +53,14 @@ pub struct Ticket {
 }
 
 impl TicketKey {
-    /// As the party works it out. None if `judge` is no sound key.
-    pub fn of_party(party: &Identity, judge: PartyKey) -> Option<Self> {
-        Some(Self::derive(party.key(), party.shared_secret(judge)?))
+    /// As the party works it out. None if `replica` is no sound key.
+    pub fn of_party(party: &Identity, replica: PartyKey) -> Option<Self> {
+        Some(Self::derive(party.key(), party.shared_secret(replica)?))
     }
 
     /// As a replica works it out, which takes about as long as checking a signature.
-    pub fn of_judge(judge: &Identity, party: PartyKey) -> Option<Self> {
-        Some(Self::derive(party, judge.shared_secret(party)?))
+    pub fn of_replica(replica: &Identity, party: PartyKey) -> Option<Self> {
+        Some(Self::derive(party, replica.shared_secret(party)?))
     }
 
     fn derive(party: PartyKey, shared: [u8; 32]) -> Self {
@@ -139,7 +139,7 @@ mod tests {
         let is_good = |bytes: &[u8], judge: &Identity, replica| {
             let ticket = Opening::parse(bytes).and_then(|opening| opening.ticket);
             ticket.is_some_and(|ticket| {
-                let key = TicketKey::of_judge(judge, ticket.party);
+                let key = TicketKey::of_replica(judge, ticket.party);
                 key.is_some_and(|key| key.accepts(&ticket, replica))
             })
         };

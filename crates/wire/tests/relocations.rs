@@ -107,7 +107,7 @@ fn only_what_this_clusters_operator_signed_is_believed() {
     directory.hear(&["junk".into()]);
     assert_eq!(directory.cluster(), founding.cluster);
 
-    let (thief, now) = (founding.replicas[0].judge(), SystemTime::now());
+    let (thief, now) = (founding.replicas[0].identity(), SystemTime::now());
     assert!(directory.cluster().relocate(&thief, 0, at("thief:1"), now).is_err());
 }
 

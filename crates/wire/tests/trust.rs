@@ -94,7 +94,7 @@ fn files_read_back_as_written_and_keys_are_never_overwritten() {
     let genesis = founding.cluster.genesis;
     assert_eq!(read_key(&Founding::operator_path(dir)).unwrap().key(), genesis.operator);
     let secrets = ReplicaSecrets::read(&Founding::replica_path(dir, 4)).unwrap();
-    assert_eq!((secrets.replica, secrets.judge().key()), (4, genesis.judge));
+    assert_eq!((secrets.replica, secrets.identity().key()), (4, genesis.replicas[4]));
 }
 
 #[test]
@@ -123,7 +123,7 @@ fn a_cluster_file_of_another_version_or_with_an_unknown_field_is_refused() {
     let path = dir.path().join("cluster.toml");
     founding().cluster.write(&path).unwrap();
     let text = fs::read_to_string(&path).unwrap();
-    for (from, to, hint) in [("version = 1", "version = 2", "version"), ("arity", "arty", "arty")] {
+    for (from, to, hint) in [("version = 2", "version = 1", "version"), ("arity", "arty", "arty")] {
         fs::write(&path, text.replace(from, to)).unwrap();
         assert!(Cluster::read(&path).unwrap_err().to_string().contains(hint));
     }

@@ -51,7 +51,8 @@ impl Storm {
             ..Settings::default()
         };
         let (key, terms) = (operator.key(), Terms::default());
-        let genesis = Genesis { cluster: CLUSTER, operator: key, judge: key, settings, terms };
+        let genesis =
+            Genesis { cluster: CLUSTER, operator: key, replicas: [key; _], settings, terms };
         let mut rules = Rules::open(MemoryStore::default(), &genesis).unwrap();
         let manifest = outline(&Shape::LLAMA_2_7B, "7b-shape").unwrap();
         rules.act(key, &Act::Register(Box::new(manifest.clone()))).unwrap();

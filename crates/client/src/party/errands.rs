@@ -75,10 +75,7 @@ impl Party {
         receipt: Signed<Receipt>,
     ) -> Result<Signed<Receipt>, Refusal> {
         let genesis = self.client().genesis();
-        if receipt.signer != genesis.judge {
-            return Err(Refusal::BadSignature);
-        }
-        receipt.verify(genesis.cluster)?;
+        genesis.replica_that_signed(&receipt).ok_or(Refusal::BadSignature)?;
         let Receipt { id, root, output_len, output_root, .. } = receipt.body;
         let is_for_claim = id == claim.order.id(genesis.cluster)
             && (root, output_len, output_root) == (claim.root, claim.output_len, claim.output_root);

@@ -77,7 +77,8 @@ impl Stage {
         let settings = Settings { response_window_ms: 2000, ..Settings::default() };
         stage.edit(|script| script.settings = settings);
         let (key, terms) = (identity.key(), Terms::default());
-        let genesis = Genesis { cluster: CLUSTER, operator: key, judge: key, settings, terms };
+        let genesis =
+            Genesis { cluster: CLUSTER, operator: key, replicas: [key; _], settings, terms };
         let client = Client::new(genesis, stage.clone(), 0);
         while !client.standings().contains(&Standing::Follower) {
             sleep(ROUND_TRIP).await;

@@ -45,7 +45,6 @@ impl<'a> Received<'a> {
         receipt.id == self.id
             && receipt.output_len as usize == self.output.len()
             && receipt.output_root == tokens_root(&self.output)
-            && signed.signer == self.genesis.judge
-            && signed.verify(self.genesis.cluster).is_ok()
+            && self.genesis.replica_that_signed(signed).is_some()
     }
 }

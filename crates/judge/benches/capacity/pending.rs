@@ -18,8 +18,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 use tollgate_judge::Solo;
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Claim, ClusterId, Credits, Done, LogTime, Manifest, Order, PartyKey,
-    Query, Reply, Sampling, Signed, Status, Tariff, Task, Token,
+    Act, AnswerNo, AnswerRef, Batch, Claim, ClusterId, Credits, Done, LogTime, Manifest, Order,
+    PartyKey, Query, Reply, Sampling, Signed, Status, Tariff, Task, Token,
 };
 use tollgate_rules::Entry;
 use tollgate_vm::tokens_root;
@@ -114,16 +114,19 @@ fn server_of(no: u64) -> PartyKey {
     party((no / CLAIMS_PER_ENTRY) as u32 % SERVERS)
 }
 
+/// A [`Solo`] checks no signatures.
+fn unsigned(signer: PartyKey, acts: Vec<Act>) -> Entry {
+    let batch = Signed { body: Batch { acts }, signer, signature: [0; 64] };
+    Entry::Acts { batch, skipped: vec![] }
+}
+
 impl Shop {
     async fn open(&self, solo: &mut Solo, operator: PartyKey) {
         let issue = |number| Act::Issue { to: party(number), total: FORTUNE };
         let register = Act::Register(Box::new(self.manifest.clone()));
         let acts = (0..SERVERS + USERS).map(issue).chain([register]).collect();
-        let stake = |server| Entry::Acts {
-            signer: party(server),
-            acts: vec![Act::Stake { total: FORTUNE }],
-        };
-        let commands = [Entry::Acts { signer: operator, acts }].into_iter();
+        let stake = |server| unsigned(party(server), vec![Act::Stake { total: FORTUNE }]);
+        let commands = [unsigned(operator, acts)].into_iter();
         let outcomes = solo.commit(commands.chain((0..SERVERS).map(stake)).collect()).await;
         assert!(outcomes.unwrap().iter().all(Result::is_ok));
     }
@@ -166,7 +169,7 @@ impl Shop {
                     let (claim, prompt, output) = shop.claim(no);
                     claim.pieces(&prompt, &output)
                 });
-                let batch = Entry::Acts { signer: server_of(first), acts: acts.collect() };
+                let batch = unsigned(server_of(first), acts.collect());
                 entries.blocking_send(vec![batch]).unwrap();
             }
             used(ClockId::ThreadCPUTime)

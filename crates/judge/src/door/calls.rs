@@ -15,7 +15,8 @@ use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_r
 use tollgate_listener::{OpenCalls, Tab};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Judge, MAX_REQUEST_BYTES, Pace, Pulse, Submission, Unavailable,
+    Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, MAX_REQUEST_BYTES, Pace, Pulse, Submission,
+    Unavailable,
 };
 use tonic::Status;
 use tonic::body::Body;
@@ -129,6 +130,10 @@ impl Judge for Reception {
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
         self.replica.feed(after, topics)
+    }
+
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        self.replica.log(request)
     }
 }
 

@@ -80,7 +80,7 @@ impl Door {
         unseated: &Arc<Notify>,
     ) -> Option<Option<Seat>> {
         let Machine { genesis, meters, .. } = &*self.replica.machine;
-        let needs_seat = party != genesis.judge && party != genesis.operator;
+        let needs_seat = !genesis.replicas.contains(&party) && party != genesis.operator;
         if needs_seat && !self.seats.make_room(party, |party| self.is_in_dispute(party)).await {
             meters.parties_told_to_wait.add(1);
             let _ = stream.write(tollgate_wire::WAIT_ALERT);

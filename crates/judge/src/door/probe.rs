@@ -35,7 +35,7 @@ impl Door {
     pub(super) async fn probe(self: Arc<Self>, address: SocketAddr) {
         let (replica, address) = (&self.replica, dialable(address).to_string());
         let cluster = self.directory.cluster();
-        let key = TicketKey::of_party(&replica.judge, cluster.genesis.judge);
+        let key = TicketKey::of_party(&replica.identity, replica.identity.key());
         let dial = || async {
             let judge = cluster.dial_at(replica.id, &address, key.clone());
             judge.await.ok()?.pulses(Pace::Quick).next().await

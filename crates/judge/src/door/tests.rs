@@ -87,7 +87,9 @@ impl Bench {
 
     /// Begins a handshake that is never finished.
     async fn begin_handshake(&self, party: Option<&Identity>, replica: ReplicaId) -> TcpStream {
-        let key = party.and_then(|party| TicketKey::of_party(party, self.cluster.genesis.judge));
+        let key = party.and_then(|party| {
+            TicketKey::of_party(party, self.cluster.genesis.replicas[replica as usize])
+        });
         let opening = key.map_or(HELLO.to_vec(), |key| key.open_with(replica, HELLO));
         let address = &self.cluster.replicas[replica as usize].parties;
         let mut stream = TcpStream::connect(address).await.unwrap();
@@ -298,7 +300,7 @@ async fn a_replica_that_starts_from_a_checkpoint_knows_who_is_bonded() {
 async fn a_copy_of_a_ticket_is_not_admitted_and_a_clock_that_is_set_back_is_forgiven() {
     let bench = Bench::new().await;
     let (tickets, operator) = (&bench.doors[0].tickets, bench.judge.operator());
-    let key = TicketKey::of_party(operator, bench.cluster.genesis.judge).unwrap();
+    let key = TicketKey::of_party(operator, bench.cluster.genesis.replicas[0]).unwrap();
     let ticket = |_| Opening::parse(&key.open_with(0, HELLO)).unwrap().ticket.unwrap();
     let [unseen, next, later @ ..] = std::array::from_fn::<_, 50, _>(ticket);
 
@@ -427,7 +429,7 @@ async fn a_ticket_that_arrives_in_pieces_counts_against_its_party_s_line() {
     let (door, operator) = (&bench.doors[0], bench.judge.operator());
     let owner = Owner::Party(operator.key());
     let _line = Vec::from_iter(std::iter::from_fn(|| door.shares.place_in_line(owner)));
-    let key = TicketKey::of_party(operator, bench.cluster.genesis.judge).unwrap();
+    let key = TicketKey::of_party(operator, bench.cluster.genesis.replicas[0]).unwrap();
 
     let mut stream = TcpStream::connect(&bench.cluster.replicas[0].parties).await.unwrap();
     stream.set_nodelay(true).unwrap();

@@ -28,10 +28,9 @@ impl Tickets {
         Self { replica: replica.clone(), known: Mutex::default() }
     }
 
-    /// Whether `party` comes before strangers. The judge's own key is for the [probe](super::probe).
+    /// Whether `party` comes before strangers. The replica's own key is for the [probe](super::probe).
     pub fn has_priority(&self, party: PartyKey) -> bool {
-        let machine = &self.replica.machine;
-        machine.was_bonded(party) || party == machine.genesis.judge
+        self.replica.machine.was_bonded(party) || party == self.replica.identity.key()
     }
 
     /// The party, if it has priority and the ticket is its own and new. Otherwise an eavesdropper
@@ -42,7 +41,7 @@ impl Tickets {
         }
         let mut known = self.known.lock();
         let Known { key, serials } = known.entry(ticket.party).or_insert_with(|| Known {
-            key: TicketKey::of_judge(&self.replica.judge, ticket.party),
+            key: TicketKey::of_replica(&self.replica.identity, ticket.party),
             serials: BTreeSet::new(),
         });
         let is_new = key.as_ref()?.accepts(ticket, self.replica.id)
@@ -54,7 +53,7 @@ impl Tickets {
     /// The party, bonded or not, whose ticket was not admitted but began a handshake that has now
     /// been finished. That was no copy, so if it looked old, the party's clock has been set back.
     pub fn confirm(&self, ticket: &Ticket) -> Option<PartyKey> {
-        let key = TicketKey::of_judge(&self.replica.judge, ticket.party)?;
+        let key = TicketKey::of_replica(&self.replica.identity, ticket.party)?;
         if !key.accepts(ticket, self.replica.id) {
             return None;
         }

@@ -47,6 +47,11 @@ pub trait Cpu: Send + Sync + 'static {
         (0, 0)
     }
 
+    /// The wall clock, in milliseconds since 1970. A simulated machine need not say.
+    fn unix_ms(&self) -> Option<u64> {
+        None
+    }
+
     /// How much wall time should pass between two readings of that clock.
     fn resolution(&self) -> Duration {
         Duration::ZERO

@@ -8,6 +8,7 @@ use std::ops::{Deref, Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tokio::sync::oneshot;
+pub use tollgate_wire::Row;
 
 use crate::{Position, ReplicaId};
 
@@ -97,17 +98,6 @@ impl dyn LogDisk {
 
 /// A table's place among the rules' tables.
 pub type TableNo = u8;
-
-/// One row of the state.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Row {
-    /// The table that holds it.
-    pub table: TableNo,
-    /// Never empty.
-    pub key: Bytes,
-    /// What is stored.
-    pub value: Bytes,
-}
 
 /// For each table, the rows to write and (with no value) those to delete.
 pub type Changes = Vec<BTreeMap<Key, Option<Bytes>>>;

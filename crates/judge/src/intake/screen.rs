@@ -8,7 +8,7 @@ use super::checked::Checked;
 use super::queue::Flow;
 use crate::state::{Command, Machine};
 
-/// The acts of a batch that the log need not hear of, by their places in it.
+/// The acts of a batch that the rules need not hear of, by their places in it.
 pub struct Refusals(Vec<(usize, Refusal)>);
 
 impl Refusals {
@@ -43,20 +43,19 @@ pub fn moot(machine: &Machine, batch: &Batch) -> Option<Screened> {
     Some(Screened { refusals: Refusals(moot), rest: None })
 }
 
-/// Parts the acts that the log is to hear of from those that are refused.
+/// Marks the acts that are refused. They go to the log with the others, since one signature covers all.
 pub fn check(machine: &Machine, batch: Signed<Batch>, flow: Flow) -> Result<Screened, Refusal> {
     let refusals = sift(machine, &batch)?;
     let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
     machine.meters.moot_acts.add(moot.count() as u64);
     let full_cost = batch.body.full_cost();
-    let Signed { body: Batch { mut acts }, signer, .. } = batch;
-    let (mut places, mut refused) = (0.., refusals.iter().map(|(place, _)| *place).peekable());
-    acts.retain(|_| places.next().is_none_or(|place| refused.next_if_eq(&place).is_none()));
-    let rest = (!acts.is_empty()).then(|| Checked {
+    let skipped = Vec::from_iter(refusals.iter().map(|(place, _)| *place as u16));
+    let acts = batch.body.without(&skipped).flatten().map(|act| act.checks().div_ceil(4)).sum();
+    let rest = (skipped.len() < batch.body.acts.len()).then(|| Checked {
         flow,
         full_cost,
-        acts: acts.iter().map(|act| act.checks().div_ceil(4)).sum(),
-        command: encode_exactly(&Command::Rules(Entry::Acts { signer, acts })),
+        acts,
+        command: encode_exactly(&Command::Rules(Entry::Acts { batch, skipped })),
     });
     Ok(Screened { refusals: Refusals(refusals), rest })
 }

@@ -21,7 +21,7 @@ use crate::ReplicaId;
 use crate::host::Job;
 use crate::pings::Pings;
 use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
-use crate::state::{Command, Machine};
+use crate::state::{Command, HEAD_PERIOD_MS, Machine};
 use crate::ticker::Ticker;
 
 /// An entry that is not full goes at once if none is in flight. Otherwise it follows the last no sooner
@@ -93,7 +93,7 @@ impl Sequencer {
 
     /// Stops log time until the result is dropped.
     pub fn stop_clock(&self) -> impl Send + use<> {
-        self.0.guarantees.stop(self.0.machine.genesis.judge)
+        self.0.guarantees.stop(self.0.machine.genesis.replicas[0])
     }
 
     /// Queues `batch` at once. Dropping the future withdraws it, if it has yet to be proposed.
@@ -276,6 +276,12 @@ impl Proposer {
             if has_chores { self.pipeline.entry_weight().div_ceil(CHORE_WEIGHT) } else { 0 };
         for step_ms in step_ms.into_iter().chain((0..chore_ticks).map(|_| 0)) {
             commands.extend(encode(&Command::Rules(Entry::Tick { step_ms })));
+        }
+        let periods = |now: LogTime| now.0 / HEAD_PERIOD_MS;
+        if step_ms.is_some_and(|it| periods(self.log_time().after(it)) > periods(self.log_time()))
+            && let Some(unix_ms) = self.shared.machine.unix_ms()
+        {
+            commands.extend(encode(&Command::WallClock { unix_ms }));
         }
         if step_ms.is_some() {
             self.shared.signatures.rescue(OVERDUE, RESCUED_COST);

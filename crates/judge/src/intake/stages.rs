@@ -34,7 +34,7 @@ pub(crate) struct Intake {
     pub latencies: Latencies,
     pub(super) machine: Arc<Machine>,
     id: ReplicaId,
-    judge: Identity,
+    identity: Identity,
     cpu: Arc<dyn Cpu>,
     halt: Halt,
     rejoin: Arc<Rejoin>,
@@ -61,7 +61,7 @@ impl Intake {
             latencies: Latencies::default(),
             machine,
             id: config.id,
-            judge: config.judge.clone(),
+            identity: config.identity.clone(),
             cpu: host.cpu.clone(),
             halt,
             rejoin,
@@ -198,7 +198,7 @@ impl Intake {
             effects.iter().filter(|it| matches!(it, Ok(Done::Claimed(_)))).count() as u64;
         let intake = self.clone();
         let seal = move || {
-            let seal = |done: Done| done.seal(intake.machine.genesis.cluster, &intake.judge);
+            let seal = |done: Done| done.seal(intake.machine.genesis.cluster, &intake.identity);
             effects.into_iter().map(|effect| effect.map(seal)).collect()
         };
         if receipts > RECEIPTS_IN_PLACE {

@@ -116,6 +116,7 @@ pub async fn serve_peers(
     tls: ServerTlsConfig,
     listener: Listener,
 ) -> Result<(), tonic::transport::Error> {
+    let cluster = directory.cluster();
     Server::builder()
         .tls_config(tls)?
         .http2_keepalive_interval(Some(PING))
@@ -127,7 +128,7 @@ pub async fn serve_peers(
             PeerServer::new(Service { replica, book, directory })
                 .max_decoding_message_size(MAX_MESSAGE_BYTES),
         )
-        .serve_with_incoming(peer_port::admitted(listener, &secrets))
+        .serve_with_incoming(peer_port::admitted(listener, &cluster, &secrets))
         .await
 }
 

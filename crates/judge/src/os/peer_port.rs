@@ -1,7 +1,7 @@
 //! Who gets a TLS handshake at the peers' port.
 //!
 //! The port is served by the threads that run Raft, and a handshake is dear to them and free to
-//! ask for. So a replica opens with a ticket under the judge's own key, which only replicas hold.
+//! ask for. So a replica opens with a ticket under its own key, which the genesis lists.
 //! Anyone else gets one of a few handshakes a second, enough to be told what is wrong.
 
 use std::future::ready;
@@ -12,25 +12,30 @@ use std::time::{Duration, Instant};
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tollgate_listener::{Connection, Listener, Owner};
-use tollgate_wire::{Opening, ReplicaSecrets, TicketKey};
+use tollgate_wire::{Cluster, Opening, ReplicaSecrets, TicketKey};
 
 use crate::ReplicaId;
 
 /// The least time between two handshakes for callers without a ticket.
 const STRANGERS_PAUSE: Duration = Duration::from_millis(20);
 
-pub(super) fn ticket_key(secrets: &ReplicaSecrets) -> Option<TicketKey> {
-    let judge = secrets.judge();
-    TicketKey::of_party(&judge, judge.key())
+pub(super) fn ticket_key(
+    cluster: &Cluster,
+    secrets: &ReplicaSecrets,
+    peer: ReplicaId,
+) -> Option<TicketKey> {
+    TicketKey::of_party(&secrets.identity(), cluster.genesis.replicas[peer as usize])
 }
 
 /// The connections that may go on to a handshake.
 pub(super) fn admitted(
     listener: Listener,
+    cluster: &Cluster,
     secrets: &ReplicaSecrets,
 ) -> impl Stream<Item = io::Result<Connection>> + use<> {
+    let key = |&peer| TicketKey::of_replica(&secrets.identity(), peer);
     let gate = Arc::new(Gate {
-        key: ticket_key(secrets),
+        keys: cluster.genesis.replicas.iter().filter_map(key).collect(),
         replica: secrets.replica,
         next_stranger_at: Instant::now().into(),
     });
@@ -40,7 +45,7 @@ pub(super) fn admitted(
 }
 
 struct Gate {
-    key: Option<TicketKey>,
+    keys: Vec<TicketKey>,
     replica: ReplicaId,
     next_stranger_at: Mutex<Instant>,
 }
@@ -49,8 +54,7 @@ impl Gate {
     async fn admit(self: Arc<Self>, mut connection: Connection) -> Option<Connection> {
         let Opening { ticket, rest } = Opening::read(&mut connection).await?;
         connection.put_back(rest);
-        match ticket.filter(|it| self.key.as_ref().is_some_and(|key| key.accepts(it, self.replica)))
-        {
+        match ticket.filter(|it| self.keys.iter().any(|key| key.accepts(it, self.replica))) {
             // Not yet as a peer, or copies of a ticket could evict those who have finished a handshake.
             Some(ticket) => connection.tab().identify(Owner::Party(ticket.party)),
             None => {
@@ -66,7 +70,7 @@ impl Gate {
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
-    use tollgate_wire::Addresses;
+    use tollgate_wire::{Addresses, Founding};
 
     use super::*;
 
@@ -79,13 +83,13 @@ mod tests {
         };
         let founding =
             tollgate_wire::found((1..=5).map(at).collect(), <_>::default(), <_>::default());
-        let replicas = founding.unwrap().replicas;
+        let Founding { cluster, replicas, .. } = founding.unwrap();
         let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = socket.local_addr().unwrap();
         let listener = Listener::for_few(socket);
 
         let began = Instant::now();
-        let connections = admitted(listener, &replicas[0]);
+        let connections = admitted(listener, &cluster, &replicas[0]);
         tokio::spawn(connections.for_each(async |connection| {
             let mut connection = connection.unwrap();
             let first = connection.read_u8().await.unwrap();
@@ -96,7 +100,7 @@ mod tests {
             stream.write_all(opening).await.unwrap();
             stream.read_u8().await.is_ok_and(|echo| echo == b'h')
         };
-        let (key, mut strangers) = (ticket_key(&replicas[1]).unwrap(), 0);
+        let (key, mut strangers) = (ticket_key(&cluster, &replicas[1], 0).unwrap(), 0);
         for _ in 0..100 {
             strangers += u32::from(is_admitted(b"hello").await);
             strangers += u32::from(is_admitted(&key.open_with(3, b"hello")).await);

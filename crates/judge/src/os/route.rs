@@ -37,7 +37,7 @@ pub fn connect(cluster: &Cluster, secrets: &ReplicaSecrets, peer: ReplicaId) -> 
             .initial_connection_window_size(2 * WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES)
     };
-    let key = peer_port::ticket_key(secrets);
+    let key = peer_port::ticket_key(cluster, secrets, peer);
     let channel = || peer_channel(cluster, secrets, peer, key.clone(), tune);
     let channels = [channel()?, channel()?, channel()?];
     Ok(Route { at, channels })

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use crossbeam_channel::{Receiver, Sender, select_biased, unbounded};
 use rustix::time::{ClockId, clock_gettime};
@@ -109,6 +109,10 @@ impl Cpu for Queues {
 
     fn prepare_for_checks(&self) {
         Reserve::refill();
+    }
+
+    fn unix_ms(&self) -> Option<u64> {
+        UNIX_EPOCH.elapsed().ok().map(|since| since.as_millis() as u64)
     }
 
     fn resolution(&self) -> Duration {

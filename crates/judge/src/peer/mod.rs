@@ -71,6 +71,10 @@ impl Peers {
         position(self.ask(leader, request::Kind::Barrier(Nothing {})).await?)
     }
 
+    pub(crate) async fn want_snapshot(&self, leader: ReplicaId) -> io::Result<()> {
+        self.ask(leader, request::Kind::WantSnapshot(Nothing {})).await.map(drop)
+    }
+
     pub(crate) async fn applied(&self, replica: ReplicaId) -> io::Result<Position> {
         position(self.ask(replica, request::Kind::Progress(Nothing {})).await?)
     }

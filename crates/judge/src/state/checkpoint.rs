@@ -1,30 +1,25 @@
 //! The moments at which the rows on disk are the whole state, and what is done with them: they are
 //! restarted from, sent as snapshots and hashed.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_protocol::Root;
+use tollgate_protocol::Head;
 use tollgate_rules::Rules;
 
+use super::chain::Chain;
 use super::schedule::{Applied, Memory};
 use super::{Buffer, Machine, Progress, open_rules};
 use crate::Position;
 use crate::host::{Changes, Export, LogEntry, Pool, Staged};
 
-/// The latest state hashes by index, with no value while one is being made.
-pub type Hashes = BTreeMap<u64, Option<Root>>;
-const KEPT_HASHES: usize = 8;
-/// How many rows are hashed in one job, so that checkpoints get a turn in between.
-const HASHED_AT_ONCE: usize = 4096;
-
 /// The writes since the last checkpoint, which leave the rows equal to the state at `position`.
 pub struct Checkpoint {
     changes: Arc<Changes>,
     position: Position,
-    hash: bool,
+    /// The head at that position, if the rows are to be hashed.
+    hash: Option<Head>,
 }
 
 impl Machine {
@@ -33,7 +28,7 @@ impl Machine {
         rules: &mut Rules<Buffer>,
         entry: &LogEntry,
         time: Duration,
-        hash: bool,
+        hash: Option<Head>,
     ) -> Option<Checkpoint> {
         let mut schedule = self.schedule.lock();
         let frozen_bytes = rules.store().frozen_bytes();
@@ -49,14 +44,15 @@ impl Machine {
         let applied = Applied { bytes: entry.commands.len(), time, now: rules.now() };
         let left_bytes = schedule.handle_entry(applied, memory);
         left_bytes.inspect(|&left_bytes| rules.save_ahead(left_bytes));
-        if !hash && left_bytes != Some(0) {
+        if hash.is_none() && left_bytes != Some(0) {
             return None;
         }
         schedule.handle_checkpoint();
-        if hash {
-            self.record_hash(entry.position.index, None);
+        if hash.is_some() {
+            self.record_snapshot(entry.position.index, None);
         }
         rules.save();
+        self.chain.lock().save(rules.store_mut());
         Some(Checkpoint { changes: rules.store_mut().freeze(), position: entry.position, hash })
     }
 
@@ -73,10 +69,11 @@ impl Machine {
             machine.rules().store_mut().release();
             machine.durable.send_replace(position);
             machine.meters.checkpoints.add(1);
-            hash.then(|| machine.host.state.export()).transpose()
+            hash.map(|head| machine.export_hashed_rows(head).map(|export| (head, export)))
+                .transpose()
         };
-        if let Some(export) = self.halt.disk(self.host.cpu.run(Pool::Disk, write).await?)? {
-            self.halt.spawn(self.clone().hash(export));
+        if let Some((head, export)) = self.halt.disk(self.host.cpu.run(Pool::Disk, write).await?)? {
+            self.halt.spawn(self.clone().hash(head, export));
         }
         Ok(())
     }
@@ -103,6 +100,11 @@ impl Machine {
                 halt.stop(why.clone());
                 io::Error::other(why)
             })?;
+            let chain = Chain::open(rules.store(), &machine.genesis);
+            let heads = chain.heads(rules.store());
+            halt.check()?;
+            machine.heads.send_replace(heads);
+            *machine.chain.lock() = chain;
             machine.schedule.lock().handle_checkpoint();
             machine.hints.reset_bonds(rules.bonded_parties());
             machine.feed.restart(position.index, rules.now());
@@ -114,47 +116,4 @@ impl Machine {
         };
         self.host.cpu.run(Pool::Rules, install).await?
     }
-
-    /// The hash made at `index`, once it is there.
-    pub async fn hash_at(&self, index: u64) -> io::Result<Root> {
-        let _ = self.progress().wait_for(|progress| progress.applied.index >= index).await;
-        let mut hashes = self.hashes.subscribe();
-        let hashes = hashes.wait_for(|hashes| hashes.get(&index) != Some(&None)).await;
-        hashes.ok().and_then(|hashes| *hashes.get(&index)?).ok_or_else(|| {
-            io::Error::other("this replica restarted or took a snapshot meanwhile; hash again")
-        })
-    }
-
-    async fn hash(self: Arc<Self>, mut export: Export) {
-        let mut hasher = Box::new(blake3::Hasher::new_derive_key("tollgate 1 state"));
-        let mut more = true;
-        while more {
-            let absorb =
-                move || absorb(&mut export, &mut hasher).map(|more| (export, hasher, more));
-            let Ok(absorbed) = self.host.cpu.run(Pool::Disk, absorb).await else { return };
-            let Ok(absorbed) = self.halt.disk(absorbed) else { return };
-            (export, hasher, more) = absorbed;
-        }
-        self.record_hash(export.position.index, Some(Root::from(*hasher.finalize().as_bytes())));
-    }
-
-    fn record_hash(&self, index: u64, hash: Option<Root>) {
-        self.hashes.send_modify(|hashes| {
-            hashes.insert(index, hash);
-            if hashes.len() > KEPT_HASHES {
-                hashes.pop_first();
-            }
-        });
-    }
-}
-
-/// Hashes some rows, and says whether there may be more.
-fn absorb(export: &mut Export, hasher: &mut blake3::Hasher) -> io::Result<bool> {
-    let mut bytes = vec![];
-    for row in export.rows.by_ref().take(HASHED_AT_ONCE) {
-        let row = row?;
-        borsh::to_writer(&mut bytes, &(row.table, &row.key[..], &row.value[..]))?;
-    }
-    hasher.update(&bytes);
-    Ok(!bytes.is_empty())
 }

@@ -5,7 +5,9 @@
 //! checkpoint and applies the rest again.
 
 mod buffer;
+mod chain;
 mod checkpoint;
+mod hashing;
 mod hints;
 mod schedule;
 
@@ -15,18 +17,23 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::watch;
-use tollgate_protocol::{Done, Genesis, LogTime, PartyKey, Query, Refusal, Reply, encoded_len};
+use tokio::sync::{oneshot, watch};
+use tollgate_protocol::{
+    Done, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
+};
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
 pub(crate) use self::buffer::Buffer;
-use self::checkpoint::{Checkpoint, Hashes};
+pub(crate) use self::chain::HEAD_PERIOD_MS;
+use self::chain::{Chain, Heads};
+use self::checkpoint::Checkpoint;
+use self::hashing::Hashes;
 use self::hints::Hints;
 pub(crate) use self::schedule::ENTRY_OVERHEAD_BYTES;
 use self::schedule::Schedule;
 use crate::feed::Feed;
 use crate::halt::{Halt, Stopped};
-use crate::host::{LogEntry, Pool};
+use crate::host::{Export, LogEntry, Pool};
 use crate::meters::Meters;
 use crate::timing::{self, Stopwatch};
 use crate::{Config, Host, Position};
@@ -40,6 +47,11 @@ pub(crate) enum Command {
     Rules(Entry),
     /// Every replica hashes its rows as they are after this entry.
     HashState,
+    /// The leader's wall clock, once for each second of log time. It decides nothing, and lets a
+    /// reader of old entries say when they were made.
+    WallClock {
+        unix_ms: u64,
+    },
 }
 
 /// What became of each act in a command.
@@ -60,7 +72,12 @@ pub(crate) struct Machine {
     /// The last checkpoint that is durable.
     durable: watch::Sender<Position>,
     schedule: Mutex<Schedule>,
+    /// Used only with the rules locked.
+    chain: Mutex<Chain>,
+    heads: watch::Sender<Heads>,
     hashes: watch::Sender<Hashes>,
+    /// Those who wait for the rows that are hashed next.
+    readers: Mutex<Vec<oneshot::Sender<(Head, Export)>>>,
     pub hints: Hints,
     pub feed: Feed,
     pub genesis: Genesis,
@@ -81,6 +98,9 @@ impl Machine {
             written.map_err(|error| Stopped::disk(&error))?;
             rules.store_mut().release();
         }
+        let chain = Chain::open(rules.store(), &config.genesis);
+        let heads = chain.heads(rules.store());
+        halt.check().map_err(|error| Stopped::disk(&error))?;
         let progress = Progress::of(&rules, position);
         let hints = Hints::default();
         hints.reset_bonds(rules.bonded_parties());
@@ -90,7 +110,10 @@ impl Machine {
             durable: watch::Sender::new(position),
             schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
             hints,
+            chain: Mutex::new(chain),
+            heads: watch::Sender::new(heads),
             hashes: watch::Sender::default(),
+            readers: Mutex::default(),
             feed: Feed::new(position.index, progress.now, config.genesis.settings),
             genesis: config.genesis.clone(),
             meters: Arc::default(),
@@ -113,6 +136,19 @@ impl Machine {
 
     pub fn checkpoints(&self) -> watch::Receiver<Position> {
         self.durable.subscribe()
+    }
+
+    pub fn heads(&self) -> watch::Receiver<Heads> {
+        self.heads.subscribe()
+    }
+
+    /// Whether a checkpoint could be made now without holding up the rules.
+    pub fn is_calm(&self) -> bool {
+        self.schedule.lock().is_calm()
+    }
+
+    pub fn unix_ms(&self) -> Option<u64> {
+        self.host.cpu.unix_ms()
     }
 
     pub fn stopwatch(&self, subject: &'static str) -> Stopwatch<'_> {
@@ -180,16 +216,21 @@ impl Machine {
             match self.halt.disk(Command::deserialize(&mut commands))? {
                 Command::Rules(command) => effects.push(self.apply_command(&command, &mut time)),
                 Command::HashState => hash = true,
+                Command::WallClock { .. } => {}
             }
         }
         self.meters.log_bytes.add(entry.commands.len() as u64);
 
         let mut rules = self.rules();
-        checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, hash));
-        let progress = Progress::of(&rules, entry.position);
         let (events, insiders) = rules.news();
+        let head = self.chain.lock().extend(entry, (&effects, &events), &mut rules, hash);
+        checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, head.filter(|_| hash)));
+        let progress = Progress::of(&rules, entry.position);
         drop(rules);
         self.halt.check()?;
+        if let Some(head) = head {
+            self.heads.send_modify(|heads| heads.push(head));
+        }
         events.iter().for_each(|event| self.hints.note_event(event));
         self.feed.publish(entry.position.index, progress.now, events, &insiders);
         self.progress.send_replace(progress);
@@ -207,13 +248,15 @@ impl Machine {
                 *time += stopwatch.total();
                 vec![]
             }
-            Entry::Acts { signer, acts } => {
-                let largest_bytes = acts.iter().map(encoded_len).max().unwrap_or(0);
+            Entry::Acts { batch, skipped } => {
+                let signer = &batch.signer;
+                let runs = || batch.body.without(skipped);
+                let largest_bytes = runs().flatten().map(encoded_len).max().unwrap_or(0);
                 self.meters.largest_check_bytes.raise(largest_bytes as u64);
-                self.meters.acts.add(acts.iter().map(|act| act.checks() as u64).sum());
-                let mut effects = Vec::with_capacity(acts.len());
+                self.meters.acts.add(runs().flatten().map(|act| act.checks() as u64).sum());
+                let mut effects = Vec::with_capacity(batch.body.acts.len());
                 let mut stopwatch = self.stopwatch("an act");
-                for acts in acts.chunks(PREFETCHED_CHECKS) {
+                for acts in runs().flat_map(|acts| acts.chunks(PREFETCHED_CHECKS)) {
                     rules.prefetch(acts);
                     for act in acts {
                         stopwatch.subject = timing::subject(act);

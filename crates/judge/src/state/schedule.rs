@@ -140,6 +140,11 @@ impl Schedule {
         self.room_bytes.saturating_sub(room_for(row_bytes))
     }
 
+    /// Whether so little is unsaved of open disputes, and lately was, that it could be saved at once.
+    pub fn is_calm(&self) -> bool {
+        self.peak_bytes < USUAL_BYTES / 2
+    }
+
     pub fn handle_checkpoint(&mut self) {
         (self.log_bytes, self.replay) = (0, Duration::ZERO);
         (self.peak_bytes, self.left_bytes) = (0, None);

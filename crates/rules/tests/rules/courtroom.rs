@@ -102,7 +102,8 @@ impl<S: Store> Courtroom<S> {
 
     pub fn for_model(manifest: &Manifest, store: S, settings: Settings, parties: u32) -> Self {
         let (operator, terms) = (OPERATOR.key(), Terms::default());
-        let genesis = Genesis { cluster: CLUSTER, operator, judge: JUDGE.key(), settings, terms };
+        let genesis =
+            Genesis { cluster: CLUSTER, operator, replicas: [JUDGE.key(); _], settings, terms };
         let rules = Rules::open(store, &genesis).unwrap();
         let mut room = Self { rules, genesis, parties, orders: 0 };
         room.must(OPERATOR, Act::Register(Box::new(manifest.clone())));

@@ -82,10 +82,11 @@ impl Actor {
             consensus: Handle::current(),
             boot: Boot(world.luck.number()),
         };
+        let id = node.index() as u64;
         let config = Config {
-            id: node.index() as u64,
+            id,
             genesis: world.scenario.genesis.clone(),
-            judge: world.scenario.judge.clone(),
+            identity: world.scenario.replicas[id as usize].clone(),
             log_retention_bytes: world.scenario.log_retention_bytes,
         };
         let why = match Replica::start(config, host).await {

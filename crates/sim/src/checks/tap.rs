@@ -9,7 +9,10 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tollgate_protocol::{Batch, Query, Reply, Topics};
-use tollgate_wire::{Ack, Bulletin, Cursor, Judge, Pace, Pulse, Response, Submission, Unavailable};
+use tollgate_wire::{
+    Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, Pace, Pulse, Response, Submission,
+    Unavailable,
+};
 
 use super::history::{Horizon, Moment};
 use super::require;
@@ -67,6 +70,10 @@ impl Judge for Tap {
             after = cursor;
         };
         bulletins.inspect(check).boxed()
+    }
+
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        self.judge.log(request)
     }
 }
 

@@ -11,8 +11,8 @@ use tollgate_adversary::{Cheat, Lie, Play, Plot};
 use tollgate_gateway::buyer::{Listing, Purchase};
 use tollgate_model::{Engine, Model, Shape, Weights};
 use tollgate_protocol::{
-    AnswerId, ClusterId, Course, Credits, Genesis, Identity, Lengths, Manifest, Sampling, Settings,
-    Side, Speed, Tariff, Task, Terms, Token,
+    AnswerId, ClusterId, Course, Credits, Genesis, Identity, Lengths, Manifest, REPLICAS, Sampling,
+    Settings, Side, Speed, Tariff, Task, Terms, Token,
 };
 use tollgate_rules::{Quote, least_tariff};
 use tollgate_vm::tokens_root;
@@ -47,7 +47,7 @@ pub struct Scenario {
     pub kind: Kind,
     pub genesis: Genesis,
     pub manifest: Manifest,
-    pub judge: Identity,
+    pub replicas: [Identity; REPLICAS],
     pub log_retention_bytes: u64,
     /// How far the processes run between two deliveries, and so the least that a message takes.
     pub step_ms: u64,
@@ -92,12 +92,14 @@ impl Scenario {
             .into_iter()
             .chain([(Node::WATCHERS[0], 1), (Node::WATCHERS[1], 2), (Node::MOB, 3)]);
         let hosts = hosts.flat_map(|(node, count)| std::iter::repeat_n(node, count));
-        let (identities, judge) =
-            (Vec::from_iter(hosts.map(|node| (node, identity()))), identity());
+        let identities = Vec::from_iter(hosts.map(|node| (node, identity())));
+        let secret: [u8; 32] = luck.bytes();
+        let replicas =
+            std::array::from_fn(|id| Identity::from_secret(secret.map(|byte| byte ^ id as u8)));
         let genesis = Genesis {
             cluster: ClusterId(luck.bytes()),
             operator: identities[0].1.key(),
-            judge: judge.key(),
+            replicas: replicas.each_ref().map(Identity::key),
             settings: settings(&luck),
             terms: Terms::default(),
         };
@@ -109,7 +111,7 @@ impl Scenario {
             kind,
             genesis,
             manifest: tollgate_player::manifest(&MODEL, "simulated"),
-            judge,
+            replicas,
             log_retention_bytes: luck.choose(&[16 << 10, 64 << 10, 256 << 10, 512 << 20]),
             step_ms: luck.choose(&[4, 10, 10, 20]),
             errands: vec![],

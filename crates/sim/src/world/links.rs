@@ -13,7 +13,8 @@ use tollgate_protocol::{Delivery, Order, Query, Reply, Signed, Token, Topics};
 use tollgate_server::Server;
 use tollgate_wire::market::{Seller, Sellers};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Dial, Judge, Pace, Pulse, REPLICAS, ReplicaId, Submission, Unavailable,
+    Ack, Bulletin, Cursor, Dial, Judge, LogPart, LogRequest, Pace, Pulse, REPLICAS, ReplicaId,
+    Submission, Unavailable,
 };
 
 use super::network::Broken;
@@ -134,6 +135,10 @@ impl Judge for Line {
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
         self.ask(move |replica: &Replica| replica.feed(after, topics))
+    }
+
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        self.ask(move |replica: &Replica| replica.log(request))
     }
 }
 

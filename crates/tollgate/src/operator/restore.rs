@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
+use tollgate_protocol::TERMS_PER_EPOCH;
 
 use super::{Office, status};
 use crate::output::Output;
@@ -39,8 +40,8 @@ pub fn execute(Args { file, data }: Args, office: &Office, output: Output) -> an
     );
     let is_empty = fs::read_dir(&data).map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty; move what is there aside", data.display());
-    // Nobody knows the lost judge's last term, but it held less than one election a second.
-    let term = UNIX_EPOCH.elapsed()?.as_secs();
+    // Nobody knows the lost judge's last term. Its epoch was an earlier second's, or the first.
+    let term = UNIX_EPOCH.elapsed()?.as_secs() * TERMS_PER_EPOCH;
     let position = File::open(&file).and_then(|backup| {
         tollgate_judge::restore(office.cluster.genesis.cluster, BufReader::new(backup), &data, term)
     });

@@ -37,6 +37,7 @@ macro_rules! required {
 }
 
 mod event;
+mod log;
 mod outcome;
 mod query;
 mod sale;

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Directory;
 use crate::remote::Remote;
-use crate::{Dial, Judge, ReplicaId, Unavailable};
+use crate::{Dial, Judge, ReplicaId, TicketKey, Unavailable};
 
 /// How long the newest address is tried alone, and the pause before it is tried again.
 const HEAD_START: Duration = Duration::from_secs(1);
@@ -44,7 +44,8 @@ impl Directory {
     }
 
     fn connect(&self, replica: ReplicaId, address: String) -> BoxFuture<'static, Connected> {
-        let key = self.ticket_key.clone();
+        let theirs = self.known.borrow().listed.genesis.replicas[replica as usize];
+        let key = self.owner.as_ref().and_then(|owner| TicketKey::of_party(owner, theirs));
         let remote = Remote::connect(&self.known.borrow().listed, replica, &address, key);
         async move { Ok((address, remote.await?)) }.boxed()
     }

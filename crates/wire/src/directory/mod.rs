@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tollgate_protocol::Identity;
 
 use self::memory::Memory;
-use crate::{Addresses, Cluster, FileError, Relocation, ReplicaId, TicketKey};
+use crate::{Addresses, Cluster, FileError, Relocation, ReplicaId};
 
 /// A cluster whose addresses are kept up to date. Clones share what they learn.
 #[derive(Clone)]
@@ -23,7 +23,8 @@ pub struct Directory {
     known: watch::Sender<Known>,
     file: Option<Arc<Path>>,
     memory: Arc<Memory>,
-    ticket_key: Option<TicketKey>,
+    /// Whose tickets its connections show.
+    owner: Option<Identity>,
 }
 
 struct Known {
@@ -50,7 +51,7 @@ impl From<Cluster> for Directory {
     fn from(listed: Cluster) -> Self {
         let newest = listed.relocations.iter().map(|it| (it.replica, it.clone())).collect();
         let known = watch::Sender::new(Known { listed, newest });
-        Self { known, file: None, memory: Arc::default(), ticket_key: None }
+        Self { known, file: None, memory: Arc::default(), owner: None }
     }
 }
 
@@ -83,8 +84,7 @@ impl Directory {
     /// A clone whose connections belong to `owner`. While that is bonded, replicas serve them ahead
     /// of strangers', and log time waits if they cannot.
     pub fn as_party(&self, owner: &Identity) -> Self {
-        let judge = self.known.borrow().listed.genesis.judge;
-        Self { ticket_key: TicketKey::of_party(owner, judge), ..self.clone() }
+        Self { owner: Some(owner.clone()), ..self.clone() }
     }
 
     /// The cluster, with each replica at its newest address.

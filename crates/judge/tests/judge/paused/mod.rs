@@ -30,6 +30,7 @@ mod intake;
 mod partitions;
 mod pipeline;
 mod readings;
+mod signed_log;
 mod slowness;
 mod vouching;
 
@@ -56,12 +57,16 @@ struct Bench {
     server: Party,
 }
 
+fn replica_identity(id: ReplicaId) -> Identity {
+    Identity::from_secret([200 + id as u8; 32])
+}
+
 fn genesis() -> Genesis {
     let (cluster, key) = (tollgate_protocol::ClusterId([1; 32]), identity(0).key());
     Genesis {
         cluster,
         operator: key,
-        judge: key,
+        replicas: std::array::from_fn(|id| replica_identity(id as ReplicaId).key()),
         settings: Settings::default(),
         terms: Terms::default(),
     }
@@ -89,7 +94,12 @@ async fn boot_at(
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
     };
-    let config = Config { id, genesis, judge: identity(0), log_retention_bytes: RETENTION_BYTES };
+    let config = Config {
+        id,
+        genesis,
+        identity: replica_identity(id),
+        log_retention_bytes: RETENTION_BYTES,
+    };
     let replica = Replica::start(config, host).await.unwrap();
     switch.send_modify(|plugged| _ = plugged.insert(id, replica.clone()));
     Node { id, replica, log, state, cpu, is_mute }

@@ -1,0 +1,62 @@
+//! Committed entries, straight from Raft's log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{FutureExt, Stream, stream};
+use tokio::time::sleep;
+use tollgate_wire::{LogPart, Record};
+
+use super::{PART_BYTES, Publisher};
+use crate::host::{LogEntry, Pool};
+
+/// A reader that has caught up waits this long, so that one read serves many entries.
+const PAUSE: Duration = Duration::from_millis(20);
+/// Ticks are tiny, and each may be a read of its own.
+const PART_ENTRIES: u64 = 1024;
+
+impl Publisher {
+    pub(super) fn entries(self: Arc<Self>, after: u64) -> impl Stream<Item = LogPart> {
+        stream::unfold(Some(after), move |after| {
+            let publisher = self.clone();
+            async move {
+                let (reading, records) = publisher.records(after?).remote_handle();
+                tokio::spawn(reading);
+                let records = records.await?;
+                Some(match records.last().map(|last| last.index) {
+                    Some(last) => (LogPart::Entries(records), Some(last)),
+                    None => (LogPart::Compacted, None),
+                })
+            }
+        })
+    }
+
+    /// The next entries, once there are any. They are none if the first has been purged.
+    async fn records(self: Arc<Self>, after: u64) -> Option<Vec<Record>> {
+        let mut progress = self.machine.progress();
+        if self.machine.applied().index <= after.saturating_add(PART_ENTRIES / 16) {
+            sleep(PAUSE).await;
+        }
+        progress.wait_for(|progress| progress.applied.index > after).await.ok()?;
+        if self.leads() {
+            return None;
+        }
+        let (machine, log) = (self.machine.clone(), self.host.log.clone());
+        let read = move || {
+            // Whatever has been applied is committed.
+            let last = machine.applied().index.min(after + PART_ENTRIES);
+            if after + PART_ENTRIES < log.state().last.index {
+                log.read_ahead(after + 1);
+            }
+            log.read(after + 1..last + 1, PART_BYTES)
+        };
+        let entries = self.in_turn(Pool::Log, read).await?;
+        let record = |LogEntry { position, commands }| Record {
+            term: position.term,
+            index: position.index,
+            commands,
+        };
+        let follows = entries.first().is_some_and(|first| first.position.index == after + 1);
+        Some(if follows { entries.into_iter().map(record).collect() } else { vec![] })
+    }
+}

@@ -1,0 +1,121 @@
+//! The hash chain over applied entries, and the [heads](Head) that close its stretches.
+//!
+//! Only committed entries are applied, and nothing but the log decides where a head falls. So every
+//! replica makes the same heads, and makes them again after a restart on any disk. The chain is kept
+//! in rows of the state, and so is part of every checkpoint, snapshot and backup.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{ClusterId, Event, Genesis, Head, Identity, Signed, encode};
+use tollgate_rules::{Rules, Store, Table};
+
+use super::{ENTRY_OVERHEAD_BYTES, Effects};
+use crate::host::LogEntry;
+
+/// A head closes each such period of log time.
+pub const HEAD_PERIOD_MS: u64 = 1000;
+/// One also follows this much log, since log time may stand still while entries come.
+const STRETCH_BYTES: u64 = 4 << 20;
+/// Over two hours of them. A later head vouches for all the entries before it, but only these tell
+/// a reader that is catching up at which second something went wrong.
+const KEPT_HEADS: u64 = 8192;
+const CHAIN_ROW: &[u8] = b"chain";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Chain {
+    /// As of the last entry, with the number of the last head.
+    end: Head,
+    /// How much log has come since that head.
+    stretch_bytes: u64,
+}
+
+impl Chain {
+    pub fn open(store: &impl Store, genesis: &Genesis) -> Self {
+        read(store, CHAIN_ROW).unwrap_or(Self { end: Head::first(genesis), stretch_bytes: 0 })
+    }
+
+    pub fn save(&self, store: &mut impl Store) {
+        store.put(Table::Singles, CHAIN_ROW, encode(self).into());
+    }
+
+    /// Takes an entry that `rules` have just applied, and what came of it. Returns the head that it
+    /// makes, if one is due or `is_wanted`.
+    pub fn extend(
+        &mut self,
+        entry: &LogEntry,
+        results: (&[Effects], &[Event]),
+        rules: &mut Rules<impl Store>,
+        is_wanted: bool,
+    ) -> Option<Head> {
+        let end = &mut self.end;
+        let has_ticked_over = rules.now().0 / HEAD_PERIOD_MS > end.now.0 / HEAD_PERIOD_MS;
+        end.term = entry.position.term;
+        end.index = entry.position.index;
+        end.now = rules.now();
+        end.log = Head::link(end.log, end.term, end.index, &entry.commands);
+        end.absorb(&results);
+        self.stretch_bytes += (entry.commands.len() + ENTRY_OVERHEAD_BYTES) as u64;
+        if !(is_wanted || has_ticked_over || self.stretch_bytes >= STRETCH_BYTES) {
+            return None;
+        }
+        self.stretch_bytes = 0;
+        end.number += 1;
+        // Credits can appear with no outcome or event to show for it.
+        end.absorb(&rules.ledger_page(end.number));
+        rules.store_mut().put(Table::Singles, &head_row(end.number), encode(end).into());
+        Some(*end)
+    }
+
+    pub fn heads(&self, store: &impl Store) -> Heads {
+        let numbers = self.end.number.saturating_sub(KEPT_HEADS) + 1..=self.end.number;
+        let mut heads = Heads::default();
+        numbers.filter_map(|number| read(store, &head_row(number))).for_each(|it| heads.push(it));
+        heads
+    }
+}
+
+fn head_row(number: u64) -> Vec<u8> {
+    [CHAIN_ROW, &(number % KEPT_HEADS).to_be_bytes()].concat()
+}
+
+fn read<T: BorshDeserialize>(store: &impl Store, key: &[u8]) -> Option<T> {
+    let row = store.get(Table::Singles, key)?;
+    Some(borsh::from_slice(&row).expect("a row holds what the chain wrote to it"))
+}
+
+/// The latest heads, oldest first.
+#[derive(Default)]
+pub(crate) struct Heads(VecDeque<Arc<KeptHead>>);
+
+impl Heads {
+    pub(super) fn push(&mut self, head: Head) {
+        if self.0.len() as u64 == KEPT_HEADS {
+            self.0.pop_front();
+        }
+        self.0.push_back(Arc::new(KeptHead { head, signed: OnceLock::new() }));
+    }
+
+    /// The number of the last.
+    pub fn latest(&self) -> u64 {
+        self.0.back().map_or(0, |kept| kept.head.number)
+    }
+
+    /// Those with this number or a higher one.
+    pub fn from(&self, number: u64) -> impl Iterator<Item = &Arc<KeptHead>> {
+        self.0.range(self.0.partition_point(|kept| kept.head.number < number)..)
+    }
+}
+
+/// A head, which is signed when it is first asked for.
+pub(crate) struct KeptHead {
+    pub head: Head,
+    signed: OnceLock<Signed<Head>>,
+}
+
+impl KeptHead {
+    pub fn signed(&self, cluster: ClusterId, replica: &Identity) -> Signed<Head> {
+        self.signed.get_or_init(|| replica.sign(cluster, self.head)).clone()
+    }
+}

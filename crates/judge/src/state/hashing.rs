@@ -1,0 +1,115 @@
+//! Hashing all the rows as they are after one entry, which makes a [`Snapshot`] that can be signed.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep};
+use tollgate_protocol::{Head, Root, RowHasher, Snapshot};
+
+use super::Machine;
+use crate::host::{Export, Pool};
+
+const KEPT_SNAPSHOTS: usize = 8;
+/// How much is hashed in one job, so that checkpoints get a turn in between.
+const HASHED_AT_ONCE_BYTES: u64 = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Hashes {
+    /// The latest by index, with no value while one is being made.
+    pub snapshots: BTreeMap<u64, Option<Snapshot>>,
+    /// The last one that this run has finished.
+    pub last: Option<Hashing>,
+}
+
+/// What it took to make a snapshot.
+#[derive(Clone, Copy)]
+pub(crate) struct Hashing {
+    pub began_at: Instant,
+    pub took: Duration,
+    pub state_bytes: u64,
+    /// What the meter of the log's bytes read at the beginning.
+    pub log_bytes: u64,
+}
+
+impl Machine {
+    pub fn hashes(&self) -> watch::Receiver<Hashes> {
+        self.hashes.subscribe()
+    }
+
+    /// The hash made at `index`, once it is there.
+    pub async fn hash_at(&self, index: u64) -> io::Result<Root> {
+        let _ = self.progress().wait_for(|progress| progress.applied.index >= index).await;
+        let mut hashes = self.hashes();
+        let hashes = hashes.wait_for(|hashes| hashes.snapshots.get(&index) != Some(&None)).await;
+        let snapshot = hashes.ok().and_then(|hashes| *hashes.snapshots.get(&index)?);
+        snapshot.map(|snapshot| snapshot.rows).ok_or_else(|| {
+            io::Error::other("this replica restarted or took a snapshot meanwhile; hash again")
+        })
+    }
+
+    /// The rows that are hashed next, and their head.
+    pub fn next_hashed_rows(&self) -> oneshot::Receiver<(Head, Export)> {
+        let (reader, rows) = oneshot::channel();
+        let mut readers = self.readers.lock();
+        readers.retain(|reader| !reader.is_closed());
+        readers.push(reader);
+        rows
+    }
+
+    /// The rows of the last checkpoint, which is at `head`, for the hasher and for each reader. Blocks.
+    pub(super) fn export_hashed_rows(&self, head: Head) -> io::Result<Export> {
+        let readers = std::mem::take(&mut *self.readers.lock());
+        for reader in readers {
+            let _ = reader.send((head, self.host.state.export()?));
+        }
+        self.host.state.export()
+    }
+
+    pub(super) async fn hash(self: Arc<Self>, head: Head, mut export: Export) {
+        let began_at = Instant::now();
+        let log_bytes = self.meters.log_bytes.get();
+        let mut hasher = RowHasher::default();
+        let mut state_bytes = 0;
+        loop {
+            let asked_at = Instant::now();
+            let absorb = move || absorb(&mut export, &mut hasher).map(|it| (export, hasher, it));
+            let Ok(absorbed) = self.host.cpu.run(Pool::Disk, absorb).await else { return };
+            let Ok(absorbed) = self.halt.disk(absorbed) else { return };
+            let bytes;
+            (export, hasher, bytes) = absorbed;
+            state_bytes += bytes;
+            if bytes < HASHED_AT_ONCE_BYTES {
+                break;
+            }
+            // A large state takes a while, and parties need the cores meanwhile.
+            sleep(asked_at.elapsed()).await;
+        }
+        let last = Hashing { began_at, took: began_at.elapsed(), state_bytes, log_bytes };
+        self.hashes.send_modify(|hashes| hashes.last = Some(last));
+        self.record_snapshot(head.index, Some(Snapshot { head, rows: hasher.finish() }));
+    }
+
+    pub(super) fn record_snapshot(&self, index: u64, snapshot: Option<Snapshot>) {
+        self.hashes.send_modify(|hashes| {
+            hashes.snapshots.insert(index, snapshot);
+            if hashes.snapshots.len() > KEPT_SNAPSHOTS {
+                hashes.snapshots.pop_first();
+            }
+        });
+    }
+}
+
+/// Hashes some rows, and says how many bytes they had. Too few mean that there are no more.
+fn absorb(export: &mut Export, hasher: &mut RowHasher) -> io::Result<u64> {
+    let mut bytes = 0;
+    while bytes < HASHED_AT_ONCE_BYTES
+        && let Some(row) = export.rows.next().transpose()?
+    {
+        hasher.add(row.table, &row.key, &row.value);
+        bytes += (row.key.len() + row.value.len()) as u64;
+    }
+    Ok(bytes)
+}
