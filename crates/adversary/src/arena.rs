@@ -84,6 +84,7 @@ impl Arena {
             task: task.clone(),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: LogTime(u64::MAX),
+            audit: false,
         };
         self.user.sign(self.genesis.cluster, order)
     }

@@ -51,6 +51,9 @@ fn botched(due: &Act) -> Act {
         | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)
+        | Act::Pass { .. }
+        | Act::Seat { .. }
+        | Act::Permit { .. }
         | Act::Amend { .. } => {}
     }
     act

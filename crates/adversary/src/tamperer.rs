@@ -96,6 +96,9 @@ fn holds_up(duty: &Duty, act: &Act) -> bool {
         | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)
+        | Act::Pass { .. }
+        | Act::Seat { .. }
+        | Act::Permit { .. }
         | Act::Amend { .. } => false,
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{
     AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Duty, Manifest, Overview, Page,
-    PartyKey, PurchaseView, Query, Reply, Scope, Story, Transcript,
+    PartyKey, PurchaseView, Query, Reply, Scope, Staffing, Story, Transcript,
 };
 
 use crate::routes::Prefer;
@@ -56,6 +56,11 @@ impl Client {
     /// The registered models.
     pub async fn models(&self) -> Vec<Manifest> {
         ask!(self, Query::Models => Models)
+    }
+
+    /// The seats and the waiting audits of each registered model.
+    pub async fn staffing(&self) -> Vec<Staffing> {
+        ask!(self, Query::Staffing => Staffing)
     }
 
     /// A party's account, if it has ever been issued credits.

@@ -187,6 +187,7 @@ fn run(
         network: Arc::new(GrpcNetwork::new(book.clone(), Some(secrets.replica))),
         cpu: Arc::new(threads.cpu()),
         consensus: consensus.handle().clone(),
+        draw_secret: tollgate_wire::random(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
     };
     let config = Config {

@@ -46,6 +46,7 @@ impl Solo {
             cpu: Arc::new(threads.cpu()),
             consensus: Handle::current(),
             boot: Boot(0),
+            draw_secret: [0; 32],
         };
         let config = Config {
             id: secrets.replica,

@@ -16,7 +16,7 @@ pub fn respond(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option
     let Duty { answer, interval, round, .. } = *duty;
     let cuts = || course.cuts(interval).collect::<Vec<_>>();
     Some(match &duty.turn {
-        Turn::Wait => return None,
+        Turn::Wait | Turn::Audit => return None,
         Turn::Dissect => {
             Act::Dissect { answer, interval, roots: trace.roots(interval, &cuts()).into() }
         }

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AnswerNo, Answers, Batch, ClusterId, Contradiction, Credits, Interval, Manifest, NodeIndex,
-    PartyKey, Piece, Refusal, Root, Speed, StepIndex, Tariff, Terms,
+    PartyKey, Permit, Piece, Refusal, Root, Speed, StepIndex, Tariff, Terms,
 };
 
 /// The most that one act, and so any one check, may take up.
@@ -120,6 +120,32 @@ pub enum Act {
         /// The same for them all.
         refunds: bool,
     },
+    /// The auditor of an answer shows that it has replayed it, and reached the claimed state. If it
+    /// has reached another, it sends a [`Challenge`](Self::Challenge), which then needs no stake and
+    /// is not bound by the window.
+    Pass {
+        /// The answer.
+        answer: AnswerNo,
+        /// The two children of the claim's cache root, left first.
+        children: Box<[Root; 2]>,
+    },
+    /// A bonded party that sells nothing takes a seat for a model's audits, or leaves it. It gets its
+    /// bond back when it has finished the audits that it was given before it left.
+    Seat {
+        /// Higher than that of its last such act for this model.
+        version: u64,
+        /// The model's root.
+        model: Root,
+        /// Whether it takes the seat.
+        is_taken: bool,
+    },
+    /// The operator lets a party take seats beyond the ration, or bars it from them.
+    Permit {
+        /// The party, which must have an account.
+        to: PartyKey,
+        /// What is decided.
+        permit: Permit,
+    },
 }
 
 /// As Borsh would, but in one copy and not one for each root: they are most of a storm's bytes.
@@ -190,7 +216,9 @@ impl Act {
     /// The queue that it waits in.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Dissect { .. } | Self::Pick { .. } | Self::Prove { .. } => Lane::Moves,
+            Self::Dissect { .. } | Self::Pick { .. } | Self::Prove { .. } | Self::Pass { .. } => {
+                Lane::Moves
+            }
             Self::Challenge { .. } | Self::ChallengeMany { .. } | Self::Contradict(_) => {
                 Lane::Challenges
             }
@@ -202,6 +230,8 @@ impl Act {
             | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
+            | Self::Seat { .. }
+            | Self::Permit { .. }
             | Self::Amend { .. } => Lane::Other,
         }
     }
@@ -222,6 +252,9 @@ impl Act {
             | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
+            | Self::Pass { .. }
+            | Self::Seat { .. }
+            | Self::Permit { .. }
             | Self::Amend { .. } => 0,
         }
     }
@@ -237,12 +270,13 @@ impl Act {
         Some(answers.iter().map(move |answer| Self::Challenge { answer, refunds }))
     }
 
-    /// The one answer that it disputes or defends.
+    /// The one answer that it disputes, defends or passes.
     pub fn answer(&self) -> Option<AnswerNo> {
         match self {
             Self::Challenge { answer, .. }
             | Self::Dissect { answer, .. }
             | Self::Pick { answer, .. }
+            | Self::Pass { answer, .. }
             | Self::Prove { answer, .. } => Some(*answer),
             Self::Contradict(contradiction) => Some(contradiction.answer),
             Self::Claim(_)
@@ -254,6 +288,8 @@ impl Act {
             | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
+            | Self::Seat { .. }
+            | Self::Permit { .. }
             | Self::Amend { .. } => None,
         }
     }
@@ -287,6 +323,9 @@ impl Act {
             | Self::Declare { .. }
             | Self::Offer { .. }
             | Self::NameStandby { .. }
+            | Self::Pass { .. }
+            | Self::Seat { .. }
+            | Self::Permit { .. }
             | Self::Issue { .. } => Ok(()),
         }
     }

@@ -230,6 +230,7 @@ impl Audiences {
             }
             Event::Claimed(_)
             | Event::Refunded { .. }
+            | Event::Audit { .. }
             | Event::Dismissed { .. }
             | Event::Cleared { .. } => None,
         }

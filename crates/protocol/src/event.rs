@@ -9,8 +9,8 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 
 use crate::{
-    AnswerId, AnswerNo, By, Interval, Lengths, LogTime, PartyKey, Root, SequenceNo, Status, Task,
-    Token,
+    AnswerId, AnswerNo, AuditView, By, Interval, Lengths, LogTime, PartyKey, Root, SequenceNo,
+    Status, Task, Token,
 };
 
 /// Something that an entry in the log brought about.
@@ -80,6 +80,16 @@ pub enum Event {
         /// Its server.
         server: PartyKey,
     },
+    /// An audit has come to a new [status](crate::AuditStatus). It is drawn when it is `Owed`, or
+    /// `Waiting` for want of a seat. It is drawn again by way of `Waiting`.
+    Audit {
+        /// The answer.
+        answer: AnswerNo,
+        /// Its id.
+        id: AnswerId,
+        /// The audit as it is now.
+        audit: Box<AuditView>,
+    },
     /// An answer has been paid for or overturned. Any games still open on it have been won.
     Settled {
         /// The answer.
@@ -104,6 +114,7 @@ impl Event {
             | Self::Refunded { answer, .. }
             | Self::Dismissed { answer, .. }
             | Self::Cleared { answer, .. }
+            | Self::Audit { answer, .. }
             | Self::Settled { answer, .. } => answer,
         }
     }
@@ -118,6 +129,7 @@ impl Event {
             Self::Claimed(_)
             | Self::Called { .. }
             | Self::Refunded { .. }
+            | Self::Audit { .. }
             | Self::Dismissed { .. } => None,
         }
     }
@@ -169,6 +181,10 @@ pub struct Topics {
     pub overturnings: bool,
     /// Every refund that a challenger pays.
     pub refunds: bool,
+    /// Every change to any audit.
+    pub audits: bool,
+    /// Every change to an audit that one of these parties holds, the one that takes it away included.
+    pub auditors: BTreeSet<PartyKey>,
     /// What these servers need: demands on their answers, and their clearing and settling.
     pub servers: BTreeSet<PartyKey>,
     /// What their standby needs beside that: the dissections of those servers' answers.
@@ -180,9 +196,16 @@ pub struct Topics {
 impl Topics {
     /// The server that all of them are about, if there is only one.
     pub fn only_server(&self) -> Option<PartyKey> {
-        let Self { claims, games, settlements, overturnings, refunds, ref servers, .. } = *self;
-        let is_wider =
-            claims || games || settlements || overturnings || refunds || servers.len() > 1;
+        let Self { claims, games, settlements, overturnings, refunds, audits, ref servers, .. } =
+            *self;
+        let audits = audits || !self.auditors.is_empty();
+        let is_wider = claims
+            || games
+            || settlements
+            || overturnings
+            || refunds
+            || audits
+            || servers.len() > 1;
         servers.first().copied().filter(|_| !is_wider)
     }
 
@@ -198,6 +221,9 @@ impl Topics {
                 self.games && (self.challengers.is_empty() || self.challengers.contains(challenger))
             }
             Event::Refunded { .. } => self.refunds,
+            Event::Audit { audit, .. } => {
+                self.audits || audit.auditor.is_some_and(|key| self.auditors.contains(&key))
+            }
             Event::Settled { status, .. } => {
                 self.settlements
                     || ((self.games || self.overturnings) && *status != Status::Final)

@@ -11,6 +11,7 @@
 mod act;
 mod answers;
 mod audience;
+mod audit;
 mod batch;
 mod chain;
 mod claim;
@@ -32,6 +33,10 @@ mod units;
 pub use act::{Act, Lane, MAX_ACT_BYTES, Offer};
 pub use answers::Answers;
 pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
+pub use audit::{
+    AuditStatus, AuditView, Entropy, LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEATS, Permit, SeatView,
+    Staffing,
+};
 pub use batch::Batch;
 pub use chain::{Head, RowHasher, Snapshot, TERMS_PER_EPOCH};
 pub use claim::{Claim, Contradiction, Excerpt, Piece, Receipt};

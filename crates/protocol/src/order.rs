@@ -23,6 +23,9 @@ pub struct Order {
     pub tariff: Tariff,
     /// No claim is accepted from this time on.
     pub expires_at: LogTime,
+    /// Whether the answer is audited for certain. The user then pays the price of one replay on top,
+    /// at the terms in force when the claim is filed, and has it back unless the audit is passed.
+    pub audit: bool,
 }
 
 impl Signable for Order {
@@ -42,7 +45,7 @@ impl AnswerId {
     /// output. One index on the first part then finds an answer by id and stops a second claim for
     /// a purchase.
     ///
-    /// The server, the tariff and the expiry are left out, so that an answer keeps the id under
+    /// The server, the tariff, the expiry and the audit are left out, so that an answer keeps the id under
     /// which its first tokens were streamed even if another server has to finish it.
     pub fn of(
         cluster: ClusterId,

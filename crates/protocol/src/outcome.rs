@@ -161,6 +161,17 @@ pub enum Refusal {
         /// The lowest tariff that would be listed.
         least: Tariff,
     },
+    /// The two roots are not the children of the claim's cache root.
+    #[error(
+        "the pass does not open the claimed state; if the replay is right, challenge the answer"
+    )]
+    BadPass,
+    /// The model's seats are all taken, or the signer is barred from them.
+    #[error("no seat is free for this key; ask the operator for a permit")]
+    NoSeat,
+    /// A key that has an offer or a pending answer can take no seat, and one with a seat cannot sell.
+    #[error("one key cannot both sell answers and hold a seat; use another key")]
+    SellerAndAuditor,
 }
 
 impl Refusal {
@@ -182,9 +193,9 @@ pub enum Fund {
 /// Where an answer stands. It only ever moves from pending to one of the others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Status {
-    /// Its window is open, or a game on it is.
+    /// Its window is open, or a game on it is, or its audit is.
     Pending,
-    /// Its window has closed with no game open. The server is paid.
+    /// Its window has closed with no game and no audit open. The server is paid.
     Final,
     /// The server has lost. The user is refunded.
     Overturned(By),

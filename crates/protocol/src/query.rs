@@ -6,8 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    AnswerId, AnswerNo, Credits, Interval, Lengths, LogTime, Manifest, Offer, PartyKey, Receipt,
-    Root, SequenceNo, Settings, Speed, Status, Terms, Transcript, Verdict, Work,
+    AnswerId, AnswerNo, AuditView, Credits, Interval, Lengths, LogTime, Manifest, Offer, PartyKey,
+    Permit, Receipt, Root, SeatView, SequenceNo, Settings, Speed, Staffing, Status, Terms,
+    Transcript, Verdict, Work,
 };
 
 /// A question. Each has the [`Reply`] of the same name, of bounded size.
@@ -17,6 +18,8 @@ pub enum Query {
     Overview,
     /// The registered models.
     Models,
+    /// The seats and the waiting audits of each registered model.
+    Staffing,
     /// One party's account.
     Account(PartyKey),
     /// The bonded accounts whose offer has not expired.
@@ -47,7 +50,7 @@ pub enum Query {
     },
     /// The transcripts that have not been pruned, in log order.
     Transcripts(Scope),
-    /// Where a party's open games stand, on either side.
+    /// Where a party's open games stand, on either side, and the audits that it owes.
     Duties {
         /// The party.
         party: PartyKey,
@@ -62,6 +65,7 @@ pub enum Query {
 pub enum Reply {
     Overview(Overview),
     Models(Vec<Manifest>),
+    Staffing(Vec<Staffing>),
     Account(Option<AccountView>),
     Offers(Page<AccountView>),
     Answer(Option<AnswerView>),
@@ -80,6 +84,7 @@ impl Query {
         match self {
             Self::Overview | Self::Purchase { .. } => 1,
             Self::Models
+            | Self::Staffing
             | Self::Account(_)
             | Self::Offers { .. }
             | Self::Answer { .. }
@@ -162,6 +167,14 @@ pub struct Counts {
     pub games: u64,
     /// Games in play.
     pub open_games: u64,
+    /// Answers drawn for an audit, or whose audit was ordered.
+    pub audits: u64,
+    /// Those that were passed.
+    pub audits_passed: u64,
+    /// Those that no seat could take in time.
+    pub unaudited: u64,
+    /// Seats whose auditor lost a game or missed an audit.
+    pub seats_lost: u64,
 }
 
 /// A party's account.
@@ -201,6 +214,10 @@ pub struct AccountView {
     pub standby: Option<PartyKey>,
     /// The version of its last naming of a standby.
     pub standby_version: u64,
+    /// One for each model on which it has ever taken or left a seat.
+    pub seats: Vec<SeatView>,
+    /// What the operator last decided about its seats.
+    pub permit: Option<Permit>,
 }
 
 /// A server's latest answers: at least its last 64, and at least those of its last minute of selling.
@@ -219,9 +236,9 @@ pub struct Obligation {
     pub model: Root,
     /// The answers that it has claimed and that are not settled.
     pub answers: u64,
-    /// The games that it has started as a challenger and that are not over.
+    /// The games that it has started as a challenger and that are not over, and the audits that it owes.
     pub games: u64,
-    /// None of those answers can be challenged from then on. Games may go on for longer.
+    /// Only an auditor can challenge one of those answers from then on. Games may go on for longer.
     pub last_window_closes_at: LogTime,
 }
 
@@ -257,6 +274,10 @@ pub struct Record {
     pub challenges_won: u64,
     /// Its challenges that were dismissed.
     pub challenges_lost: u64,
+    /// The audits that it has passed.
+    pub audits_passed: u64,
+    /// The seats that it has forfeited.
+    pub seats_lost: u64,
 }
 
 /// One answer.
@@ -278,6 +299,8 @@ pub struct AnswerView {
     pub collateral: Credits,
     /// The challenger who has paid the user the price, and owns the escrow in its place.
     pub refunded_by: Option<PartyKey>,
+    /// None if no audit was ordered or drawn.
+    pub audit: Option<AuditView>,
     /// The log time at which all this was so.
     pub now: LogTime,
     /// Its games.
@@ -361,4 +384,6 @@ pub enum Turn {
     Pick(Arc<[Root]>),
     /// The challenger must see that the step is proven.
     Prove,
+    /// The auditor must pass the answer or challenge it.
+    Audit,
 }

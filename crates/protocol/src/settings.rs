@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, ClusterId, Credits, PartyKey, Refusal, Signable, Signed, Speed, Work};
+use crate::{
+    Batch, ClusterId, Credits, LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEATS, PartyKey, Refusal,
+    Signable, Signed, Speed, Work,
+};
 
 /// How many replicas a cluster has. Any two can be lost.
 pub const REPLICAS: usize = 5;
@@ -164,6 +167,15 @@ pub struct Terms {
     pub burn_percent: u8,
     /// How long an offer is listed, unless its server posts it again.
     pub offer_lifetime_ms: u64,
+    /// How many answers in a million are drawn for an audit.
+    pub audit_share_ppm: u32,
+    /// While a model has fewer seats than this, any bonded key that sells nothing may take one. Beyond
+    /// that it takes a [permit](crate::Permit). To lower it puts nobody out.
+    pub seat_ration: u32,
+    /// What a seat stands to lose on top of `bond`, in prices of its model's longest replay.
+    pub seat_bond_replays: u32,
+    /// How long an audit waits for a seat, if that is past its answer's window.
+    pub audit_wait_ms: u64,
 }
 
 impl Default for Terms {
@@ -176,6 +188,10 @@ impl Default for Terms {
             fee_per_work_ms: Credits(1),
             burn_percent: 50,
             offer_lifetime_ms: 3_600_000,
+            audit_share_ppm: 0,
+            seat_ration: 64,
+            seat_bond_replays: 100,
+            audit_wait_ms: LONGEST_AUDIT_WAIT_MS,
         }
     }
 }
@@ -189,6 +205,15 @@ impl Terms {
         }
         if self.offer_lifetime_ms < 1000 {
             return Err(Refusal::malformed("an offer must be listed for at least a second"));
+        }
+        if self.audit_share_ppm > MILLION {
+            return Err(Refusal::malformed("the audit share must be from 0 to 1"));
+        }
+        if self.seat_ration > MOST_SEATS {
+            return Err(Refusal::Malformed(format!("a model has at most {MOST_SEATS} seats")));
+        }
+        if self.audit_wait_ms > LONGEST_AUDIT_WAIT_MS {
+            return Err(Refusal::malformed("an audit waits at most 7 days for a seat"));
         }
         Ok(())
     }

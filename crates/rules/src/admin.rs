@@ -64,6 +64,7 @@ impl Court {
             _ => self.bonded(signer)?,
         };
         if let Some(offer) = offer {
+            self.check_may_sell(party)?;
             self.check_price(party, offer)?;
             self.ledger.sellers.insert(party);
         } else {
@@ -125,7 +126,7 @@ impl Court {
         Ok(())
     }
 
-    fn require_operator(&self, signer: PartyKey) -> Result<(), Refusal> {
+    pub fn require_operator(&self, signer: PartyKey) -> Result<(), Refusal> {
         if signer == self.genesis.operator { Ok(()) } else { Err(Refusal::NotOperator) }
     }
 

@@ -6,6 +6,7 @@ use tollgate_protocol::{
     Transcript, Work,
 };
 
+use crate::audit::Audit;
 use crate::court::{Court, ModelNo};
 use crate::ledger::AccountNo;
 
@@ -30,6 +31,8 @@ pub(crate) struct Answer {
     /// The challenger who has bought the purchase. Until the answer is settled, only the copy in its
     /// dispute says so.
     pub refunded_by: Option<AccountNo>,
+    /// Its audit, from the draw on. That too is only in its dispute's copy until it is settled.
+    pub audit: Option<Box<Audit>>,
     pub claimed_at: LogTime,
     pub window_closes_at: LogTime,
     /// The status as far as money has moved. An answer can be final for a moment before it is paid.
@@ -57,7 +60,7 @@ impl Answer {
         self.refunded_by.unwrap_or(self.user)
     }
 
-    /// Its status, given that no game on it is open. Finality is a comparison, and no write.
+    /// Its status, given that no game and no audit on it is open. Finality is a comparison, and no write.
     pub fn undisputed_status(&self, now: LogTime) -> Status {
         match self.settled {
             Status::Pending if now >= self.window_closes_at => Status::Final,

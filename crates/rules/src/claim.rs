@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    AnswerNo, ClaimSummary, Done, Fund, Manifest, Order, Piece, Refusal, Side, Status, Stream,
-    Task, Token, Work,
+    AnswerNo, ClaimSummary, Credits, Done, Fund, Manifest, Order, Piece, Refusal, Side, Status,
+    Stream, Task, Token, Work,
 };
 
-use crate::Quote;
 use crate::answer::Answer;
+use crate::audit::{Commission, Undrawn};
 use crate::court::Court;
 use crate::ledger::AccountNo;
+use crate::{Quote, audit_price};
 
 impl Court {
     pub fn claim(&mut self, signer: Option<AccountNo>, piece: &Piece) -> Result<Done, Refusal> {
@@ -25,6 +26,7 @@ impl Court {
             };
         }
         let (now, server) = (self.head.now, self.bonded(signer)?);
+        self.check_may_sell(server)?;
         if now >= order.expires_at {
             return Err(Refusal::Expired);
         }
@@ -34,8 +36,14 @@ impl Court {
 
         let (settings, lengths) = (&self.genesis.settings, claim.lengths());
         let price = order.tariff.price(lengths);
+        let commission = (order.audit || self.head.terms.audit_share_ppm > 0).then(|| Commission {
+            cache_root: claim.cache_root,
+            price: audit_price(self.head.terms, manifest, lengths),
+            is_ordered: order.audit,
+        });
+        let for_audit = commission.filter(|it| it.is_ordered).map_or(Credits::ZERO, |it| it.price);
         let user = self.ledger.find(claim.order.signer);
-        let user = self.ledger.covering(user, Fund::Balance, price)?;
+        let user = self.ledger.covering(user, Fund::Balance, price + for_audit)?;
         let speed = self.ledger[server].clock.speed;
         let collateral =
             Quote::new(settings, self.head.terms, manifest, lengths, speed).collateral(price);
@@ -56,6 +64,7 @@ impl Court {
             price,
             collateral,
             refunded_by: None,
+            audit: None,
             claimed_at: now,
             window_closes_at: now.after(settings.challenge_window_ms),
             settled: Status::Pending,
@@ -67,6 +76,12 @@ impl Court {
         };
         self.add_to_claims_hash(&answer, order);
         self.file(&answer, tokens);
+        if let Some(commission) = commission {
+            charge(Unit::Step, 1);
+            self.ledger.escrow(user, for_audit);
+            let undrawn = Undrawn { commission, window_closes_at: answer.window_closes_at };
+            self.head.undrawn.insert(answer.no, undrawn);
+        }
         Ok(Done::Claimed(Box::new(answer.receipt())))
     }
 

@@ -1,6 +1,6 @@
 //! All of the state but the disputes, so that a move can change one dispute and this at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
@@ -8,6 +8,7 @@ use tollgate_protocol::{
     Work,
 };
 
+use crate::audit::{OpenAudits, Rosters, TenureNo, Undrawn};
 use crate::dispute::Dispute;
 use crate::drafts::Drafts;
 use crate::effort::Effort;
@@ -25,6 +26,8 @@ pub(crate) struct Court {
     pub agenda: BTreeSet<(LogTime, AnswerNo)>,
     /// The sum of [`unclocked`](Self::unclocked) over the disputes, but for one that is being changed.
     pub unclocked_work: Work,
+    pub rosters: Rosters,
+    pub open_audits: OpenAudits,
     pub events: News,
 }
 
@@ -46,12 +49,18 @@ pub(crate) struct Head {
     pub payment_cursor: AnswerNo,
     /// The first answer that has not been looked at since its tokens' retention ran out.
     pub pruning_cursor: AnswerNo,
+    /// The claims that wait for their draw. The leader makes it within a tick or so.
+    pub undrawn: BTreeMap<AnswerNo, Undrawn>,
+    /// That of the latest seat to be taken.
+    pub last_tenure: TenureNo,
+    /// Seats that are gone, and whose audits may still have to be drawn again.
+    pub ended_tenures: BTreeSet<TenureNo>,
     /// Whether the last tick left work undone.
     pub is_behind: bool,
 }
 
 /// A model's place among those registered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ModelNo(u32);
 
 impl Court {
@@ -63,6 +72,10 @@ impl Court {
     pub fn find_model(&self, root: Root) -> Result<ModelNo, Refusal> {
         let place = self.head.models.iter().position(|manifest| manifest.root() == root);
         place.map(|place| ModelNo(place as u32)).ok_or(Refusal::UnknownModel)
+    }
+
+    pub fn models(&self) -> impl Iterator<Item = ModelNo> {
+        (0..self.head.models.len() as u32).map(ModelNo)
     }
 
     pub fn manifest(&self, model: ModelNo) -> &Manifest {

@@ -1,4 +1,4 @@
-//! All the games on one answer.
+//! All the games on one answer. One that is audited has a dispute too, even with no game.
 //!
 //! A game is no more than a challenger's place in the tree of spots, with its own bond and its own
 //! deadline: nothing that one challenger does can move or lose another's game.
@@ -61,6 +61,8 @@ pub(crate) struct Game {
     wager: u16,
     /// Whether it took its challenger past its cap.
     pub is_over_cap: bool,
+    /// Whether it is an auditor's, for which the seat's bond stands. It locks nothing and pays no fees.
+    pub is_backed_by_seat: bool,
     pub fees_paid: u8,
     /// How many games on its answer started before it.
     pub earlier_games: u32,
@@ -97,6 +99,7 @@ impl Game {
             behind: AccountNo::default(),
             wager: 0,
             is_over_cap,
+            is_backed_by_seat: false,
             fees_paid: 1,
             earlier_games,
         }
@@ -158,9 +161,11 @@ impl Dispute {
         }
     }
 
-    /// An open game keeps its answer pending, even past the window.
+    /// An open game or audit keeps its answer pending, even past the window.
     pub fn status(&self, now: LogTime) -> Status {
-        if self.open_games > 0 { Status::Pending } else { self.answer.undisputed_status(now) }
+        let is_open =
+            self.open_games > 0 || self.answer.audit.as_ref().is_some_and(|it| it.is_open());
+        if is_open { Status::Pending } else { self.answer.undisputed_status(now) }
     }
 
     /// No later than any deadline in it.
@@ -168,8 +173,13 @@ impl Dispute {
         self.spots.earliest().min(self.games.earliest())
     }
 
+    /// Whether it holds nothing that the answer's row does not.
     pub fn is_empty(&self) -> bool {
-        self.games.len() == 0
+        !self.was_challenged() && self.answer.audit.is_none()
+    }
+
+    pub fn was_challenged(&self) -> bool {
+        self.games.len() > 0
     }
 
     pub fn is_live(&self) -> bool {
@@ -201,24 +211,45 @@ impl Dispute {
     }
 
     /// Starts a game at the top, with its first fee paid. It stands as a follower until it arrives there.
-    pub fn enter(&mut self, challenger: AccountNo, wager: Wager, is_over_cap: bool) -> Game {
+    pub fn enter(
+        &mut self,
+        challenger: AccountNo,
+        wager: Wager,
+        is_over_cap: bool,
+        is_backed_by_seat: bool,
+    ) -> Game {
         if self.current_wager(wager.terms_version).is_none() {
             self.wagers.push(wager);
         }
         self.open_games += 1;
-        self.fees_advanced += wager.fee;
         let earlier_games = self.games.len() + self.followers.len();
-        Game {
+        let game = Game {
             wager: (self.wagers.len() - 1) as u16,
+            is_backed_by_seat,
             ..Game::following(challenger, earlier_games, is_over_cap)
-        }
+        };
+        self.fees_advanced += self.wager(game).fee;
+        game
     }
 
     /// What a game has at risk. Its reserve is what is left of the fees that were set aside.
     pub fn wager(&self, game: Game) -> Wager {
-        let wager = self.wagers[usize::from(game.wager)];
+        let wager = self.listed_wager(game);
+        if game.is_backed_by_seat {
+            return Wager {
+                bond: Credits::ZERO,
+                fee: Credits::ZERO,
+                reserve: Credits::ZERO,
+                ..wager
+            };
+        }
         let reserve = wager.reserve - wager.fee.times(game.fees_paid.into());
         Wager { reserve, ..wager }
+    }
+
+    /// What any challenge had to put at risk when `game` started.
+    pub fn listed_wager(&self, game: Game) -> Wager {
+        self.wagers[usize::from(game.wager)]
     }
 
     /// What a game has paid in fees.

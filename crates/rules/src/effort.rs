@@ -44,6 +44,14 @@ impl Effort {
         }
     }
 
+    /// That of an auditor's replay, and of its pass or challenge.
+    pub fn of_audit(settings: &Settings, manifest: &Manifest, lengths: Lengths) -> Self {
+        Self {
+            computing: manifest.floor.work(Side::Challenger, lengths, 0),
+            delivery: settings.delivery(FRAMING_BYTES + 2 * size_of::<Root>()),
+        }
+    }
+
     /// No move of `side`'s on an answer of these lengths takes more.
     pub fn worst(settings: &Settings, manifest: &Manifest, lengths: Lengths, side: Side) -> Self {
         let payload_bytes = match side {

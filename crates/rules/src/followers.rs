@@ -99,7 +99,9 @@ impl Followers {
     /// Keeps a new challenger as a follower if it can be one, and says whether it has.
     pub fn enrol(&mut self, game: Game) -> bool {
         let Game { challenger, is_over_cap, .. } = game;
-        let is_open = game.has_first_wager() && !matches!(self.lead, Lead::Called(_));
+        let is_open = game.has_first_wager()
+            && !game.is_backed_by_seat
+            && !matches!(self.lead, Lead::Called(_));
         let Ok(earlier_games @ 1..MOST_FOLLOWERS) = game.earlier_games.try_into() else {
             return false;
         };

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{
-    AnswerNo, Answers, By, Done, Event, FIRST_CHALLENGERS, Fund, Interval, NodeIndex, Refusal,
-    Root, SequenceNo, Side, Status, StepIndex,
+    AnswerNo, Answers, By, Credits, Done, Event, FIRST_CHALLENGERS, Fund, Interval, NodeIndex,
+    Refusal, Root, SequenceNo, Side, Status, StepIndex,
 };
 use tollgate_vm::{entry_root, halted_root};
 
@@ -83,10 +83,12 @@ impl Court {
             return Err(if game.lost().is_some() { Refusal::GameOver } else { Refusal::Repeated });
         }
         let answer = &dispute.answer;
-        if self.head.now >= answer.window_closes_at {
-            return Err(Refusal::Late);
-        }
-        let challenger = self.bonded(signer)?;
+        let audit = signer.and_then(|it| Some((it, self.audit_owed_by(answer, it)?.0)));
+        let challenger = match audit {
+            Some((auditor, debt)) if self.head.now <= debt.deadline => auditor,
+            None if self.head.now < answer.window_closes_at => self.bonded(signer)?,
+            Some(_) | None => return Err(Refusal::Late),
+        };
         let terms_version = self.head.terms_version;
         let wager = dispute.current_wager(terms_version).unwrap_or_else(|| {
             let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
@@ -96,13 +98,12 @@ impl Court {
             Wager { terms_version, bond, fee, reserve }
         });
         let is_over_cap = self.is_over_cap(challenger, answer);
-        let at_risk = wager.bond + wager.reserve;
+        let at_risk = if audit.is_some() { Credits::ZERO } else { wager.bond + wager.reserve };
         self.ledger.covering(signer, Fund::Stake, at_risk)?;
         dispute.spots.page_with(SpotNo::TOP.0)?;
 
         self.ledger.lock(challenger, at_risk);
-        self.ledger.charge_fee(challenger, wager.fee);
-        if dispute.is_empty() {
+        if !dispute.was_challenged() {
             let whole = self.course(answer.model).whole(answer.lengths);
             let ends = (answer.start_root, answer.root);
             self.reach(dispute, None, whole, ends);
@@ -113,7 +114,11 @@ impl Court {
         if refunds {
             self.refund(&mut dispute.answer, challenger);
         }
-        let game = dispute.enter(challenger, wager, is_over_cap);
+        if let Some((auditor, debt)) = audit {
+            self.audit_is_challenged(&mut dispute.answer, auditor, debt);
+        }
+        let game = dispute.enter(challenger, wager, is_over_cap, audit.is_some());
+        self.ledger.charge_fee(challenger, dispute.wager(game).fee);
         self.ledger[challenger].obligations.open(Side::Challenger, &dispute.answer);
         self.head.counts.games += 1;
         self.head.counts.open_games += 1;
@@ -391,7 +396,11 @@ impl Court {
                     stretch,
                     clock.allowance,
                 );
-                game.start_clock(debt.deadline.after(self.unclocked_work.ms()));
+                let mut deadline = debt.deadline.after(self.unclocked_work.ms());
+                if game.is_backed_by_seat {
+                    deadline = deadline.min(self.latest_for_seat(game.challenger));
+                }
+                game.start_clock(deadline);
             }
             SpotState::Upheld => return self.dismiss(dispute, game, By::Step),
         }

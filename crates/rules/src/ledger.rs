@@ -10,6 +10,7 @@ use std::ops::{Index, IndexMut};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Credits, Fund, Funds, LogTime, Offer, PartyKey, Record, Refusal};
 
+use crate::audit::Auditor;
 use crate::blocks::Blocks;
 use crate::clock::Clock;
 use crate::obligations::Obligations;
@@ -36,6 +37,7 @@ pub(crate) struct Account {
     pub offer_expires_at: LogTime,
     pub standby: Option<PartyKey>,
     pub standby_version: u64,
+    pub auditor: Option<Box<Auditor>>,
     #[borsh(skip)]
     is_changed: bool,
 }
@@ -55,6 +57,7 @@ impl Account {
             offer_expires_at: LogTime(0),
             standby: None,
             standby_version: 0,
+            auditor: None,
             is_changed: false,
         }
     }
@@ -138,6 +141,10 @@ impl Ledger {
         let first = (turn % u64::from(len.div_ceil(ACCOUNTS).max(1))) as u32 * ACCOUNTS;
         let accounts = (first..len.min(first + ACCOUNTS)).map(|no| &self.accounts[no]);
         (self.issued, self.burned, accounts.map(|it| (it.key, it.funds)).collect())
+    }
+
+    pub fn numbers(&self) -> impl Iterator<Item = AccountNo> {
+        (0..self.accounts.len()).map(AccountNo)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = PartyKey> {

@@ -5,7 +5,8 @@
 //!
 //! To follow an answer, read `claim` (it is filed), `game` (it is disputed), `followers` (by many), `verdict` (it is
 //! settled), `unwinding` (bonds go back) and `tick` (time passes). `clock` has the deadlines, `quote`,
-//! `tariff` and `ledger` the money, and `standby` what saves a server that is lost.
+//! `tariff` and `ledger` the money, `standby` what saves a server that is lost, and `audit` the
+//! replays that the judge demands.
 //! `paging` keeps all that in a store, and decides nothing. No rule can reach the store: one that
 //! asks for a row which is not in memory is refused, and is run again once the row has been loaded.
 //!
@@ -21,6 +22,7 @@
 
 mod admin;
 mod answer;
+mod audit;
 mod blocks;
 mod claim;
 mod clock;
@@ -49,7 +51,8 @@ mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Act, Batch, ClusterId, Done, Event, Insider, LogTime, PartyKey, Refusal, Signed,
+    Act, AnswerNo, Batch, ClusterId, Done, Entropy, Event, Insider, LogTime, PartyKey, Refusal,
+    Signed,
 };
 
 use crate::court::Court;
@@ -59,7 +62,7 @@ pub use crate::paging::{
     FIRST_TOKENS, FORMAT, MemoryStore, Observer, PREFETCHED_CHECKS, ROW_OVERHEAD_BYTES, Store,
     Table,
 };
-pub use crate::quote::Quote;
+pub use crate::quote::{Quote, audit_price, seat_bond};
 pub use crate::tariff::{default_tariff, least_tariff};
 
 /// What the judge's log is made of.
@@ -76,6 +79,13 @@ pub enum Entry {
         batch: Signed<Batch>,
         /// The places of the acts that were refused before the log, in ascending order.
         skipped: Vec<u16>,
+    },
+    /// See [`Rules::draw`].
+    Draw {
+        /// The leader had seen all earlier claims committed when it made the entropy.
+        before: AnswerNo,
+        /// Its random bytes.
+        entropy: Entropy,
     },
 }
 
@@ -149,6 +159,13 @@ impl<S: Store> Rules<S> {
             Act::Contradict(evidence) => {
                 self.play(evidence.answer, observer, |court, d| court.contradict(d, evidence))
             }
+            Act::Pass { answer, children } => {
+                self.play(*answer, observer, |court, d| court.pass(&mut d.answer, party, children))
+            }
+            Act::Seat { version, model, is_taken } => {
+                self.court.take_or_leave_seat(party, *version, *model, *is_taken)
+            }
+            Act::Permit { to, permit } => self.court.permit(signer, *to, *permit),
             Act::Stake { total } => self.court.stake(party, *total),
             Act::Unstake { total } => self.court.unstake(party, *total),
             Act::Offer { version, offer } => self.court.offer(party, *version, offer.as_deref()),

@@ -37,7 +37,7 @@ impl Entry {
 }
 
 impl Obligations {
-    /// The party has claimed `answer`, or has challenged it.
+    /// The party has claimed `answer`, has challenged it, or owes its audit.
     pub fn open(&mut self, side: Side, answer: &Answer) {
         let place = self.place(answer.model).unwrap_or_else(|| {
             let (model, last_window_closes_at) = (answer.model, answer.window_closes_at);
@@ -50,7 +50,7 @@ impl Obligations {
         entry.last_window_closes_at = entry.last_window_closes_at.max(answer.window_closes_at);
     }
 
-    /// The party's `answer` is settled, or its game on it is over.
+    /// The party's `answer` is settled, or its game or its audit is over.
     pub fn close(&mut self, side: Side, answer: &Answer) {
         let place = self.place(answer.model).expect("only what was opened is closed");
         let entry = &mut self.entries[place];
@@ -59,6 +59,10 @@ impl Obligations {
         if entry.answers + entry.games == 0 {
             self.entries.remove(place);
         }
+    }
+
+    pub fn has_answers(&self) -> bool {
+        self.entries.iter().any(|entry| entry.answers > 0)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -24,6 +24,7 @@ impl<S: Store> Rules<S> {
         match query {
             Query::Overview => Reply::Overview(self.overview()),
             Query::Models => Reply::Models(self.court.head.models.clone()),
+            Query::Staffing => Reply::Staffing(self.court.staffing()),
             Query::Account(key) => Reply::Account(ledger.find(*key).map(|no| self.account(no))),
             Query::Offers { from } => {
                 let sellers = ledger.sellers.range(account_from(*from)..);
@@ -63,6 +64,7 @@ impl<S: Store> Rules<S> {
 
     fn account(&self, no: AccountNo) -> AccountView {
         let account = &self.court.ledger[no];
+        let auditor = account.auditor.as_deref();
         AccountView {
             key: account.key,
             funds: account.funds(),
@@ -81,6 +83,10 @@ impl<S: Store> Rules<S> {
             recent: account.recent.sales(),
             standby: account.standby,
             standby_version: account.standby_version,
+            seats: auditor
+                .map(|it| it.view(|model| self.court.manifest(model).root()))
+                .unwrap_or_default(),
+            permit: auditor.and_then(|auditor| auditor.permit),
         }
     }
 
@@ -100,11 +106,11 @@ impl<S: Store> Rules<S> {
             });
             let games = games.map(|game| (game.challenger.0.into(), game));
             let games = page(games, |game| (1, self.game(dispute, game)));
-            (dispute.status(self.now()), dispute.answer.refunded_by, games)
+            (dispute.status(self.now()), dispute.answer.clone(), games)
         });
         let no_games = Page { items: Vec::new(), next: None };
-        let (status, refunded_by, games) =
-            disputed.unwrap_or((answer.undisputed_status(self.now()), None, no_games));
+        let (status, answer, games) =
+            disputed.unwrap_or((answer.undisputed_status(self.now()), answer, no_games));
         Some(AnswerView {
             receipt: answer.receipt(),
             status,
@@ -113,7 +119,8 @@ impl<S: Store> Rules<S> {
             model: court.manifest(answer.model).root(),
             lengths: answer.lengths,
             collateral: answer.collateral,
-            refunded_by: refunded_by.map(|challenger| court.ledger[challenger].key),
+            refunded_by: answer.refunded_by.map(|challenger| court.ledger[challenger].key),
+            audit: court.audit_view(&answer),
             now: self.now(),
             games,
         })
@@ -224,6 +231,19 @@ impl<S: Store> Rules<S> {
             let is_following = game.standing == Standing::Following && sequence.is_none();
             let duty = duty(&dispute[game.spot], turn, game.deadline(), sequence);
             duties.push(Duty { is_following, ..duty });
+        }
+        let answer = &dispute.answer;
+        if let Some((debt, sequence)) = self.court.audit_owed_by(answer, party) {
+            duties.push(Duty {
+                answer: answer.no,
+                interval: self.court.course(answer.model).whole(answer.lengths),
+                round: 0,
+                turn: Turn::Audit,
+                deadline: Some(debt.deadline),
+                sequence: Some(sequence),
+                is_lodged: false,
+                is_following: false,
+            });
         }
         (passed_over, duties)
     }

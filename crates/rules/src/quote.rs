@@ -4,7 +4,8 @@
 //! fee        = price of one replay + price of the server's time for its worst move
 //! reserve    = fee * most rounds
 //! bond       = base + reserve
-//! collateral = multiple * price + enough to leave two reserves after the burn
+//! collateral = multiple * price + enough to leave two reserves after the burn + a drawn audit
+//! seat bond  = base + multiple * price of the longest replay
 //! ```
 //!
 //! The replay follows from the model and the lengths, and pays for the work that a demand causes. The
@@ -25,6 +26,7 @@ pub struct Quote {
     pub reserve: Credits,
     /// What a challenger loses if it is wrong. One that was past its cap loses its reserve too.
     pub bond: Credits,
+    replay: Credits,
     terms: Terms,
 }
 
@@ -41,17 +43,30 @@ impl Quote {
         let rounds = Course::new(&manifest.graph, settings.arity).round_bound(lengths).into();
         let Effort { computing, delivery } =
             Effort::worst(settings, manifest, lengths, Side::Server);
-        let replay = manifest.worst_move(Side::Challenger, lengths);
+        let replay = audit_price(terms, manifest, lengths);
         let time_ms = speed.time_for(computing).ms().saturating_add(delivery.ms());
-        let fee = replay_price(terms, replay) + terms.fee_per_work_ms.times(time_ms);
+        let fee = replay + terms.fee_per_work_ms.times(time_ms);
         let reserve = fee.times(rounds);
-        Self { fee, reserve, bond: terms.bond + reserve, terms }
+        Self { fee, reserve, bond: terms.bond + reserve, replay, terms }
     }
 
     /// What a server loses if an answer at `price` is overturned. Even for a free answer, what is
     /// left after the burn is twice what a winning game can have paid in fees.
     pub fn collateral(&self, price: Credits) -> Credits {
         let cover = 200u64.div_ceil(100 - u64::from(self.terms.burn_percent));
-        price.times(self.terms.collateral_multiple.into()) + self.reserve.times(cover)
+        let for_audit = if self.terms.audit_share_ppm > 0 { self.replay } else { Credits::ZERO };
+        price.times(self.terms.collateral_multiple.into()) + self.reserve.times(cover) + for_audit
     }
+}
+
+/// The price of one replay of an answer of these lengths. A pass earns it: from the user if the audit was
+/// ordered, and out of the server's collateral if it was drawn.
+pub fn audit_price(terms: Terms, manifest: &Manifest, lengths: Lengths) -> Credits {
+    replay_price(terms, manifest.worst_move(Side::Challenger, lengths))
+}
+
+/// What a seat for this model locks, and loses with a game or a missed audit.
+pub fn seat_bond(terms: Terms, manifest: &Manifest) -> Credits {
+    let longest = Lengths { prompt: 1, output: manifest.context - 1 };
+    terms.bond + audit_price(terms, manifest, longest).times(terms.seat_bond_replays.into())
 }

@@ -1,8 +1,9 @@
 //! What happens because time has passed, in portions of bounded size.
 
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{By, Credits, LogTime, Refusal, Side, Status};
+use tollgate_protocol::{AnswerNo, By, Credits, LogTime, Refusal, Side, Status};
 
+use crate::audit::AuditChore;
 use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::paging::Pager;
@@ -20,6 +21,8 @@ enum Chore {
     Call,
     /// Give a follower that has been called its game.
     Start,
+    /// Move its audit on.
+    Audit(AuditChore),
     /// Pay for the answer, which has become final.
     Pay,
     /// End the game in which this side's move is longest overdue, unless a standby has lodged it.
@@ -33,7 +36,7 @@ pub(crate) struct Budget {
 
 impl Budget {
     /// A chore that reads or writes an answer's row.
-    const ROW: u32 = 16;
+    pub const ROW: u32 = 16;
 
     /// Enough that an ordinary dispute never leaves a chore for later. In a large one, each chore
     /// may have to read three pages of its own, whatever this replica happens to have in memory.
@@ -46,12 +49,17 @@ impl Budget {
         Self { units: 256 }
     }
 
-    fn spend(&mut self, units: u32) {
+    /// A draw must keep up with all the claims that several entries can hold.
+    pub fn for_draw() -> Self {
+        Self { units: 4096 }
+    }
+
+    pub fn spend(&mut self, units: u32) {
         self.units = self.units.saturating_sub(units);
     }
 
     /// Repeats a step of `units` until there is no more of it, and says whether that was reached.
-    fn finish<O: Observer>(
+    pub fn finish<O: Observer>(
         mut self,
         units: u32,
         observer: &mut O,
@@ -70,7 +78,8 @@ impl Budget {
 
 impl<S: Store> Rules<S> {
     /// Moves log time on by `step_ms`, or by the settings' longest tick if that is less, and does
-    /// some of what has fallen due: missed deadlines, payments, pruning.
+    /// some of what has fallen due: missed deadlines, payments, pruning. It stops short of closing the
+    /// window of a claim that still waits for its [`draw`](Self::draw).
     pub fn tick(&mut self, step_ms: u64) {
         self.tick_observed(step_ms, &mut ());
     }
@@ -78,6 +87,8 @@ impl<S: Store> Rules<S> {
     /// As [`tick`](Self::tick), and tells `observer` where each step begins and ends.
     pub fn tick_observed(&mut self, step_ms: u64, observer: &mut impl Observer) {
         let now = self.now().after(step_ms.min(self.court.genesis.settings.max_tick_ms));
+        let undrawn = self.court.head.undrawn.first_key_value();
+        let now = undrawn.map_or(now, |(_, it)| now.min(LogTime(it.window_closes_at.0 - 1)));
         self.court.head.now = now;
         let (budget, row) = (Budget::for_tick, Budget::ROW);
         let finished = [
@@ -86,6 +97,7 @@ impl<S: Store> Rules<S> {
             budget().finish(row / 2, observer, |_, observer| {
                 self.run(observer, Court::prune_next) == Ok(true)
             }),
+            budget().finish(4, observer, |budget, observer| self.requeue_next(budget, observer)),
             budget().finish(row, observer, |_, _| self.court.drafts.lapse_one(now)),
         ];
         self.court.head.is_behind = finished.contains(&false);
@@ -96,13 +108,27 @@ impl<S: Store> Rules<S> {
     /// Whether work is due that a tick of no length would get on with.
     pub fn has_chores(&self) -> bool {
         let is_due = |&(alarm, _): &(LogTime, _)| alarm <= self.now();
-        self.court.head.is_behind || self.court.agenda.first().is_some_and(is_due)
+        self.court.head.is_behind
+            || !self.court.head.ended_tenures.is_empty()
+            || self.court.agenda.first().is_some_and(is_due)
     }
 
     /// Attends to the dispute whose alarm is longest overdue.
     fn ring_next(&mut self, budget: &mut Budget, observer: &mut impl Observer) -> bool {
         let due = self.court.agenda.first().filter(|(alarm, _)| *alarm <= self.now());
-        let Some(&(_, no)) = due else { return false };
+        due.copied().is_some_and(|(_, no)| self.ring(no, budget, observer))
+    }
+
+    /// Attends to the dispute of an audit whose seat is gone.
+    fn requeue_next(&mut self, budget: &mut Budget, observer: &mut impl Observer) -> bool {
+        let Some(&tenure) = self.court.head.ended_tenures.first() else { return false };
+        match self.court.open_audits.first_held(tenure) {
+            Some(no) => self.ring(no, budget, observer),
+            None => self.court.head.ended_tenures.remove(&tenure),
+        }
+    }
+
+    fn ring(&mut self, no: AnswerNo, budget: &mut Budget, observer: &mut impl Observer) -> bool {
         let rung = self.change(no, observer, |pager, court, dispute| {
             court.set_alarm(dispute, None);
             court.attend(dispute, budget, pager);
@@ -111,8 +137,8 @@ impl<S: Store> Rules<S> {
         rung.is_ok()
     }
 
-    /// Windows close in log order, so payment is a cursor. An answer that it passes with a game
-    /// still open is paid when the last one is lost.
+    /// Windows close in log order, so payment is a cursor. An answer that it passes with a game or
+    /// an audit still open is paid when the last of those is over.
     fn pay_next(&mut self, observer: &mut impl Observer) -> bool {
         let (now, no) = (self.now(), self.court.head.payment_cursor);
         let answer = self.run(observer, |court| court.answer(no)).ok();
@@ -166,6 +192,7 @@ impl Court {
                 Some(dispute.earliest().min(calls_at).after(1).max(now))
             }
         };
+        let next = next.into_iter().chain(self.audit_alarm(&dispute.answer)).min();
         // An alarm that rings early does no harm, so most moves leave the agenda alone.
         if next.zip(dispute.alarm).is_none_or(|(next, alarm)| next < alarm) {
             self.set_alarm(dispute, next);
@@ -185,6 +212,8 @@ impl Court {
             Some(Chore::Start)
         } else if dispute.followers.due_at().is_some_and(|due_at| due_at < now) {
             Some(Chore::Call)
+        } else if let Some(chore) = self.audit_chore(&dispute.answer) {
+            Some(Chore::Audit(chore))
         } else if dispute.status(now) == Status::Final {
             Some(Chore::Pay)
         } else if dispute.earliest() < now {
@@ -208,10 +237,14 @@ impl Court {
                     self.prompt(dispute, game);
                 }
             }
+            Chore::Audit(chore) => {
+                self.do_audit_chore(&mut dispute.answer, chore);
+                return Ok(4);
+            }
             Chore::Pay => {
                 self.pay(&mut dispute.answer);
                 self.record(&dispute.answer);
-                self.close(dispute, Credits::ZERO);
+                self.close(dispute, Credits::ZERO, None);
                 return Ok(Budget::ROW);
             }
             Chore::Forfeit(side) => {

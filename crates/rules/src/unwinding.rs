@@ -3,7 +3,7 @@
 //!
 //! The reward first repays the fees of all games in play, since a server chooses where and how it
 //! loses, and that may be far from an honest challenger's game. The rest goes to the *finder*: the
-//! first challenger that is still in play. So the way in which an answer falls steers no credits.
+//! auditor, until it passes or loses, or else the first challenger that is still in play. So the way in which an answer falls steers no credits.
 //!
 //! Fees may take four reserves and half of the rest, and no more. A crowd of accomplices that is
 //! repaid loses nothing, so it could otherwise leave every finder empty-handed for free.
@@ -28,7 +28,9 @@ pub(crate) struct Unwinding {
     for_fees: Credits,
     /// How much has been paid out for fees.
     repaid: Credits,
-    /// The finder among the games released so far, after its number of earlier games.
+    /// The finder, if the answer fell with its audit in a seat's hands.
+    auditor: Option<AccountNo>,
+    /// Otherwise, the finder among the games released so far, after its number of earlier games.
     finder: Option<(u32, AccountNo)>,
     /// How many followers have had their bonds back. They come first.
     followers_done: u32,
@@ -64,14 +66,14 @@ impl Dispute {
 
 impl Court {
     /// Ends every game on a settled answer at a stroke.
-    pub fn close(&mut self, dispute: &mut Dispute, reward: Credits) {
+    pub fn close(&mut self, dispute: &mut Dispute, reward: Credits, auditor: Option<AccountNo>) {
         if dispute.open_games > 0 {
             self.ledger[dispute.answer.server].recent.clear(dispute.answer.no);
         }
         self.head.counts.open_games -= u64::from(std::mem::take(&mut dispute.open_games));
         let four_games = dispute.wagers.first().map_or(Credits::ZERO, |it| it.reserve.times(4));
         let for_fees = reward - (reward - four_games.min(reward)).percent(50);
-        dispute.unwinding = Some(Unwinding { reward, for_fees, ..Unwinding::default() });
+        dispute.unwinding = Some(Unwinding { reward, for_fees, auditor, ..Unwinding::default() });
     }
 
     /// Does the next chore of a dispute that is closing: first its followers, then its games, then its
@@ -139,8 +141,8 @@ impl Court {
         let left = dispute.left();
         if spot == SpotNo::TOP {
             let rest = left.reward - left.repaid;
-            match left.finder {
-                Some((_, finder)) => self.ledger.reward(server, finder, rest),
+            match left.auditor.or(left.finder.map(|(_, finder)| finder)) {
+                Some(finder) => self.ledger.reward(server, finder, rest),
                 None => self.ledger.burn(server, rest),
             }
         }

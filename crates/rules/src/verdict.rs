@@ -21,7 +21,7 @@ impl Court {
         }
     }
 
-    /// The user, who kept the evidence, is rewarded only if no game is in play. Otherwise a cheater
+    /// The user, who kept the evidence, is rewarded only if no game or audit is in play. Otherwise a cheater
     /// could take every finder's reward away by contradicting its lie to a user of its own.
     pub fn contradict(
         &mut self,
@@ -35,12 +35,17 @@ impl Court {
             return Err(Refusal::NoContradiction);
         }
 
+        let auditor = self.fail_audit(answer);
         let mut reward = self.overturn(answer, By::Contradiction);
         if dispute.open_games == 0 {
-            self.ledger.award(answer.server, answer.user, std::mem::take(&mut reward));
+            let reward = std::mem::take(&mut reward);
+            match auditor {
+                Some(auditor) => self.ledger.reward(answer.server, auditor, reward),
+                None => self.ledger.award(answer.server, answer.user, reward),
+            }
         }
         if !dispute.is_empty() {
-            self.close(dispute, reward);
+            self.close(dispute, reward, auditor);
         }
         Ok(())
     }
@@ -63,6 +68,12 @@ impl Court {
         self.ledger.burn(challenger, burned);
         self.ledger.award(challenger, server, lost - burned);
         self.ledger.unlock(challenger, bond + reserve - lost);
+        if self.auditor_of(&dispute.answer) == Some(challenger) {
+            // The server is owed what any other lost game would have brought it.
+            let listed = dispute.listed_wager(game).bond - bond;
+            let damages = listed - listed.percent(self.head.terms.burn_percent);
+            self.forfeit_seat(challenger, &dispute.answer, damages);
+        }
         let fees = dispute.fees_of(game);
         self.ledger[challenger].write_off_fees(fees);
         dispute.fees_advanced -= fees;
@@ -82,8 +93,9 @@ impl Court {
 
     /// The server loses a game, and with that every game on the answer.
     pub fn defeat(&mut self, dispute: &mut Dispute, by: By) {
+        let auditor = self.fail_audit(&mut dispute.answer);
         let reward = self.overturn(&mut dispute.answer, by);
-        self.close(dispute, reward);
+        self.close(dispute, reward, auditor);
     }
 
     /// The answer is final: the server gets the price, and its collateral back.

@@ -63,6 +63,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
         task: Task { prompt_len, prompt_root, sampling, stop: vec![], max_tokens },
         tariff: Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO },
         expires_at: LogTime(0),
+        audit: false,
     };
     let mut answers = 0;
     while Instant::now() < end {

@@ -43,6 +43,7 @@ fn order(user: &Identity) -> Signed<Order> {
         task: Task { prompt_len: 1, prompt_root, sampling, stop: vec![], max_tokens: 1 },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
+        audit: false,
     };
     user.sign(ClusterId([0; 32]), order)
 }

@@ -28,6 +28,7 @@ async fn is_dialled(reach: Reach, endpoint: &str, accept: impl Future) -> bool {
         task: Task { prompt_len: 0, prompt_root: root, sampling, stop: vec![], max_tokens: 0 },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
+        audit: false,
     };
     let sale =
         Connections::new(reach).at(endpoint).sell(user.sign(ClusterId([0; 32]), order), vec![]);

@@ -79,6 +79,7 @@ impl Storm {
                 task: task.clone(),
                 tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
                 expires_at: LogTime(1),
+                audit: false,
             };
             let order = user.sign(CLUSTER, order);
             let claim = Claim::new(order, &manifest.image, &output, Root::from([0; 32]));

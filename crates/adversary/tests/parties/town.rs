@@ -72,6 +72,7 @@ impl Town {
             task: task.clone(),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: LogTime(u64::MAX),
+            audit: false,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let answer = (self.cheat.forge(order.id(self.client.cluster()), task, prompt))

@@ -227,6 +227,7 @@ pub fn piece(server: &Party) -> Act {
         task: Task { prompt_len: 1, prompt_root: root, sampling, stop: vec![], max_tokens: 1 },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: LogTime(0),
+        audit: false,
     };
     let order = server.identity().sign(CLUSTER, order);
     let claim = Claim { order, output_len: 1, output_root: root, cache_root: root, root };

@@ -14,7 +14,7 @@ use crate::monitor::Lists;
 pub async fn totals(explorer: State) -> Json<Value> {
     let (monitor, now) = (&explorer.monitor, Instant::now());
     let sample = |&(at, counts): &(Instant, Counts)| {
-        let Counts { claimed, paid, overturned, games, open_games } = counts;
+        let Counts { claimed, paid, overturned, games, open_games, .. } = counts;
         [(now - at).as_millis() as u64, claimed, paid, overturned, games, open_games]
     };
     let samples: Vec<_> = monitor.samples.lock().iter().map(sample).collect();

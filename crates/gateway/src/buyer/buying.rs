@@ -203,6 +203,7 @@ impl<'a, R: Route> Buying<'a, R> {
             task: self.task.clone(),
             tariff,
             expires_at: self.buyer.client.now().after(lifetime_ms),
+            audit: false,
         }
     }
 

@@ -32,6 +32,7 @@ impl Buyer {
             task,
             tariff: listing.tariff,
             expires_at: LogTime(0),
+            audit: false,
         };
         let order = Identity::from_secret([0; 32]).sign(self.client.cluster(), order);
         let mut deliveries = self.sellers.at(&listing.endpoint).sell(order, prompt);

@@ -27,6 +27,8 @@ fn server(number: usize, price: u64, stake: u64) -> AccountView {
     let (name, endpoint) = (number.to_string(), String::new());
     AccountView {
         standby: None,
+        seats: vec![],
+        permit: None,
         standby_version: 0,
         key: key(number),
         funds: Funds { stake: Credits(stake), ..Funds::default() },

@@ -153,6 +153,7 @@ impl Square {
             task: task(),
             tariff: listing.tariff,
             expires_at: self.client.now().after(600_000),
+            audit: false,
         };
         adapt(&mut order);
         user.sign(self.client.cluster(), order)

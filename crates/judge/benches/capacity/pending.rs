@@ -153,6 +153,7 @@ impl Shop {
             task,
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: LogTime(u64::MAX),
+            audit: false,
         };
         let signer = party(SERVERS + random.random_range(0..USERS));
         let order = Signed { body, signer, signature: [0; 64] };

@@ -36,6 +36,8 @@ pub struct Host {
     pub consensus: Handle,
     /// Drawn at random for each run.
     pub boot: Boot,
+    /// Likewise, and never shown to anyone. The entropy of this replica's audit draws follows from it.
+    pub draw_secret: [u8; 32],
 }
 
 /// Reaches the other replicas.

@@ -16,6 +16,7 @@
 
 mod checked;
 mod credit;
+mod draws;
 mod forward;
 mod guarantee;
 mod metrics;

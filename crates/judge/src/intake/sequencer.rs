@@ -14,6 +14,7 @@ use tollgate_protocol::{Batch, LogTime, encode};
 use tollgate_rules::Entry;
 
 use super::checked::{Applied, Checked, Fate};
+use super::draws::Draws;
 use super::guarantee::{Guarantees, Hold};
 use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
 use super::queue::{FairQueue, Flow};
@@ -128,6 +129,7 @@ impl Sequencer {
     ) {
         let ticker = Ticker::new(self.0.machine.genesis.settings.max_tick_ms);
         let mut proposer = Proposer {
+            draws: Draws::new(self.0.machine.draw_secret()),
             shared: self.0,
             raft,
             pings,
@@ -173,6 +175,7 @@ struct Proposer {
     raft: Raft,
     pings: Arc<Pings>,
     ticker: Ticker,
+    draws: Draws,
     flights: VecDeque<Flight>,
     proposed_at: Instant,
     /// When Raft last refused an entry.
@@ -193,6 +196,7 @@ struct Flight {
     /// The log time that its tick leads to, if it has one.
     ticks_to: Option<LogTime>,
     chore_ticks: u64,
+    has_draw: bool,
 }
 
 async fn landing(flights: &mut VecDeque<Flight>) -> Option<Landed> {
@@ -245,6 +249,16 @@ impl Proposer {
         self.shared.guarantees.arrears(self.log_time())
     }
 
+    /// A draw, if the claims that have been applied need one. It rides in an entry that goes anyway,
+    /// unless the clock is standing still and there has been none for a tick.
+    fn draw(&mut self, has_ride: bool) -> Option<Entry> {
+        let before = self.shared.machine.progress().borrow().awaits_draw?;
+        let tick = Duration::from_millis(self.shared.machine.genesis.settings.max_tick_ms);
+        let is_due = (has_ride || self.proposed_at.elapsed() > tick)
+            && !self.flights.iter().any(|flight| flight.has_draw);
+        is_due.then(|| self.draws.next(before))
+    }
+
     async fn propose_entry(&mut self, term: u64) -> bool {
         for (flow, _) in self.arrears() {
             self.shared.signatures.expedite(flow);
@@ -283,6 +297,9 @@ impl Proposer {
         {
             commands.extend(encode(&Command::WallClock { unix_ms }));
         }
+        let draw = self.draw(!commands.is_empty());
+        let has_draw = draw.is_some();
+        commands.extend(draw.into_iter().flat_map(|draw| encode(&Command::Rules(draw))));
         if step_ms.is_some() {
             self.shared.signatures.rescue(OVERDUE, RESCUED_COST);
             self.shared.queue.rescue(OVERDUE, RESCUED_COST);
@@ -292,7 +309,7 @@ impl Proposer {
         }
         let (responder, landing) = Responder::new();
         let ticks_to = step_ms.map(|step_ms| self.log_time().after(step_ms));
-        self.flights.push_back(Flight { landing, fates, weight, ticks_to, chore_ticks });
+        self.flights.push_back(Flight { landing, fates, weight, ticks_to, chore_ticks, has_draw });
         self.proposed_at = now;
         self.ticked_at = ticks_to.map(|_| now).or(self.ticked_at);
         // The cache keeps what it is given, spare capacity included.

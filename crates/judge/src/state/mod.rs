@@ -19,7 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 use tollgate_protocol::{
-    Done, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
+    AnswerNo, Done, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
 };
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
@@ -63,6 +63,8 @@ pub(crate) struct Progress {
     pub applied: Position,
     pub now: LogTime,
     pub has_chores: bool,
+    /// See [`Rules::awaits_draw`].
+    pub awaits_draw: Option<AnswerNo>,
 }
 
 pub(crate) struct Machine {
@@ -189,6 +191,11 @@ impl Machine {
         self.halt.check().map(|()| reply)
     }
 
+    /// See [`Host::draw_secret`].
+    pub fn draw_secret(&self) -> [u8; 32] {
+        self.host.draw_secret
+    }
+
     /// Applies entries. Returns the effects of each one's commands, and the checkpoints now due.
     pub async fn apply(
         self: &Arc<Self>,
@@ -248,6 +255,12 @@ impl Machine {
                 *time += stopwatch.total();
                 vec![]
             }
+            Entry::Draw { before, entropy } => {
+                let mut stopwatch = self.stopwatch("a step of a draw");
+                rules.draw_observed(*before, *entropy, &mut stopwatch);
+                *time += stopwatch.total();
+                vec![]
+            }
             Entry::Acts { batch, skipped } => {
                 let signer = &batch.signer;
                 let runs = || batch.body.without(skipped);
@@ -281,6 +294,11 @@ fn open_rules(genesis: &Genesis, host: &Host, halt: &Halt) -> Result<Rules<Buffe
 
 impl Progress {
     fn of(rules: &Rules<Buffer>, applied: Position) -> Self {
-        Self { applied, now: rules.now(), has_chores: rules.has_chores() }
+        Self {
+            applied,
+            now: rules.now(),
+            has_chores: rules.has_chores(),
+            awaits_draw: rules.awaits_draw(),
+        }
     }
 }

@@ -61,7 +61,11 @@ pub fn subject(act: &Act) -> &'static str {
         | Act::Declare { .. }
         | Act::Offer { .. }
         | Act::NameStandby { .. } => "a change to an account",
-        Act::Issue { .. } | Act::Register(_) | Act::Amend { .. } => "an act of the operator's",
+        Act::Pass { .. } => "a pass",
+        Act::Seat { .. } => "a change of seat",
+        Act::Issue { .. } | Act::Register(_) | Act::Amend { .. } | Act::Permit { .. } => {
+            "an act of the operator's"
+        }
     }
 }
 

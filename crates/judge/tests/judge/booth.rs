@@ -130,6 +130,7 @@ impl Booth {
             task: task.clone(),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: LogTime(u64::MAX),
+            audit: false,
         };
         let (output_len, output_root) = (output.len() as u32, tokens_root(output));
         let cache_root = made_up(nonce, 0);

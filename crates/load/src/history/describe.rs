@@ -87,6 +87,9 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
         | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)
+        | Act::Pass { .. }
+        | Act::Seat { .. }
+        | Act::Permit { .. }
         | Act::Amend { .. } => json!({ "act": "other" }),
     };
     merge(fields, json!({ "bytes": encoded_len(act) }))
@@ -127,6 +130,9 @@ fn refusal(refusal: &Refusal) -> Value {
         Refusal::GameOver => "game_over",
         Refusal::OutOfTurn => "out_of_turn",
         Refusal::BadProof => "bad_proof",
+        Refusal::BadPass => "bad_pass",
+        Refusal::NoSeat => "no_seat",
+        Refusal::SellerAndAuditor => "seller_and_auditor",
         Refusal::NoContradiction => "no_contradiction",
         Refusal::Underpriced { .. } => "underpriced",
         Refusal::OverCap { .. } => "over_cap",
@@ -241,6 +247,9 @@ fn event(event: &Event) -> Value {
         Event::Refunded { answer, challenger, .. } => {
             json!({ "event": "refunded", "answer": answer, "challenger": challenger })
         }
+        Event::Audit { answer, audit, .. } => json!({
+            "event": "audit", "answer": answer, "status": audit.status.to_string(), "auditor": audit.auditor,
+        }),
         Event::Called { answer, .. } => json!({ "event": "called", "answer": answer }),
         Event::Cleared { answer, .. } => json!({ "event": "cleared", "answer": answer }),
         Event::Settled { answer, status: it, .. } => {

@@ -89,6 +89,7 @@ impl Docket for Standby {
             Event::Claimed(_)
             | Event::Called { .. }
             | Event::Refunded { .. }
+            | Event::Audit { .. }
             | Event::Dismissed { .. } => {}
         }
     }

@@ -125,7 +125,7 @@ impl<S: Store> Rules<S> {
         pager.run(&mut self.court, &mut (), |court, ()| rule(court))
     }
 
-    /// Works on the dispute over answer `no`, which is empty if there has been no challenge. It is
+    /// Works on the dispute over answer `no`, which is empty if there has been no challenge or audit. It is
     /// refused if the answer is unknown, or is settled and has nothing left to undo.
     pub(crate) fn change<O: Observer, T>(
         &mut self,
@@ -137,7 +137,7 @@ impl<S: Store> Rules<S> {
         self.shelf.change(&mut pager, &mut self.court, no, change)
     }
 
-    /// Whether answer `no` has ever been challenged.
+    /// Whether answer `no` has ever been challenged, or drawn for an audit.
     pub(crate) fn is_disputed(&self, no: AnswerNo, observer: &mut impl Observer) -> bool {
         let is_disputed = self.shelf.read(&self.store, no, |_| ()).is_some();
         observer.loaded();

@@ -6,13 +6,14 @@ use tollgate_protocol::{Genesis, Work, encode};
 
 use super::store::{FIRST_TOKENS, Rows, Store, Table};
 use super::{Resident, Shelf};
+use crate::audit::{OpenAudits, Rosters};
 use crate::court::{Court, Head};
 use crate::ledger::Ledger;
 use crate::news::News;
 use crate::{ForeignStore, Rules};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 24;
+pub const FORMAT: u32 = 26;
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;
@@ -36,6 +37,8 @@ impl<S: Store> Rules<S> {
             rows: Resident::default(),
             genesis: genesis.clone(),
             head: store.read(Table::Singles, b"head").unwrap_or_else(first),
+            rosters: Rosters::new(&ledger),
+            open_audits: OpenAudits::default(),
             ledger,
             drafts: store.read(Table::Singles, b"drafts").unwrap_or_default(),
             agenda: BTreeSet::new(),

@@ -23,7 +23,7 @@ use crate::game::pending;
 
 #[derive(Default)]
 pub(crate) struct Shelf {
-    /// The disputes that have an alarm: a game is open, or chores are left. Others cost no memory.
+    /// The disputes that have an alarm: a game or an audit is open, or chores are left. Others cost no memory.
     live: BTreeSet<AnswerNo>,
     held: ByAnswer<Held>,
     unsaved: BTreeSet<AnswerNo>,
@@ -62,7 +62,11 @@ impl Dispute {
     fn row_bytes(&self) -> usize {
         let lists = size_of_val(&self.wagers[..]) + size_of_val(&self.stirred[..]);
         let rolls: usize = self.rolls().iter().map(|roll| roll.row_bytes()).sum();
-        size_of::<Self>() + lists + rolls + self.followers.bytes()
+        size_of::<Self>() + lists + rolls + self.boxed_bytes()
+    }
+
+    fn boxed_bytes(&self) -> usize {
+        self.followers.bytes() + self.answer.audit.as_deref().map_or(0, size_of_val)
     }
 }
 
@@ -83,7 +87,7 @@ impl Held {
 
     /// Brings its part of `total` up to date.
     fn weigh(&self, total: &Cell<Weight>) {
-        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES + self.dispute.followers.bytes();
+        let held_bytes = size_of::<Self>() + ROW_OVERHEAD_BYTES + self.dispute.boxed_bytes();
         let own =
             Weight { held_bytes, unsaved_bytes: if self.is_unsaved { held_bytes } else { 0 } };
         let own = own + self.dispute.dissections.weight();
@@ -98,6 +102,7 @@ impl Shelf {
         store.each(Table::Disputes, |dispute: Dispute| {
             court.agenda.extend(dispute.alarm.map(|alarm| (alarm, dispute.answer.no)));
             court.unclocked_work.0 += court.unclocked(&dispute).0;
+            court.open_audits.insert(&dispute.answer);
             live.insert(dispute.answer.no);
         });
         Self { live, ..Self::default() }
@@ -122,7 +127,7 @@ impl Shelf {
         Some(&held.dispute)
     }
 
-    /// Reads the dispute over answer `no`, if that has ever been challenged.
+    /// Reads the dispute over answer `no`, if that has ever been challenged or drawn.
     pub fn read<T>(
         &self,
         store: &impl Store,

@@ -163,6 +163,7 @@ impl<S: Store> Courtroom<S> {
             task,
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(4) },
             expires_at: self.rules.now().after(200_000),
+            audit: false,
         }
     }
 
@@ -196,6 +197,7 @@ impl<S: Store> Courtroom<S> {
                 let segment = posted.iter().zip(&*own).take_while(|(a, b)| a == b).count() as u8;
                 Act::Pick { answer, round, segment }
             }
+            Turn::Audit => panic!("an audit is no move in a game"),
             Turn::Prove => {
                 let (node, step) = interval.lone_step().unwrap();
                 Act::Prove { answer, node, step, proof: run.prove(node, step) }

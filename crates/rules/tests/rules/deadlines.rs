@@ -62,7 +62,7 @@ fn every_move_of_a_game_is_given_a_window_a_stretch_twice_its_computing_and_the_
             Turn::Dissect => (SERVER_MS + stepping_ms, 32 * roots),
             Turn::Pick(_) => (CHALLENGER_MS + stepping_ms, 0),
             Turn::Prove => (CHALLENGER_MS + stepping_ms, MAX_PROOF_BYTES),
-            Turn::Wait => panic!("somebody owes a move"),
+            Turn::Wait | Turn::Audit => panic!("somebody owes a move"),
         };
         let expected = work(computing_ms, payload_bytes);
         assert_eq!(room.account(party).owed_work, expected, "{duty:?}");

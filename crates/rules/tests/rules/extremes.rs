@@ -31,6 +31,7 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
                 collateral_multiple: d as u32,
                 burn_percent: (d as u8).clamp(1, 99),
                 offer_lifetime_ms: d.max(1000),
+                ..Terms::default()
             };
             return room.amend(|current| *current = terms);
         }

@@ -74,13 +74,15 @@ impl Actor {
             Some(machine) => WeakProcessor::new(world, *node, machine),
             None => Processor::new(world, *node),
         };
+        let boot = Boot(world.luck.number());
         let host = Host {
             log: drive.clone(),
             state: drive,
             network: Arc::new(self.interface()),
             cpu,
             consensus: Handle::current(),
-            boot: Boot(world.luck.number()),
+            boot,
+            draw_secret: blake3::hash(&boot.0.to_le_bytes()).into(),
         };
         let id = node.index() as u64;
         let config = Config {

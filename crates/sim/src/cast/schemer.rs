@@ -116,6 +116,7 @@ impl Schemer {
             task,
             tariff: TARIFF,
             expires_at: self.client.ready().await.after(60_000),
+            audit: false,
         };
         let order = self.user.identity().sign(self.client.cluster(), order);
         let claim = Claim::new(order, &manifest.image, &output, self.made_up_root());

@@ -55,6 +55,7 @@ impl History {
         let dissection = known.dissections.get(&duty.interval);
         let was_made = match duty.turn {
             Turn::Dissect | Turn::Wait => dissection.map(|(_, learned)| learned),
+            Turn::Audit => None,
             Turn::Pick(_) | Turn::Prove => known.moves.get(&(party, duty.round + 1)),
         };
         let is_stale = was_made.is_some_and(|learned| *learned <= asked);

@@ -167,6 +167,9 @@ impl History {
             | Act::NameStandby { .. }
             | Act::Issue { .. }
             | Act::Register(_)
+            | Act::Pass { .. }
+            | Act::Seat { .. }
+            | Act::Permit { .. }
             | Act::Amend { .. } => true,
         };
         let (party, story) = (self.hosts[&by], &mut self.story);

@@ -87,6 +87,7 @@ impl Hand {
             task: task(output.len()),
             tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
             expires_at: client.now().after(600_000),
+            audit: false,
         };
         let order =
             read_key(&Layout::key_path(local.dir, "user")).unwrap().sign(client.cluster(), order);

@@ -35,6 +35,7 @@ async fn dispute_on_another_model(dir: &Path) {
         task: Task { prompt_len: 2, prompt_root, sampling, stop: vec![], max_tokens: 2 },
         tariff: Tariff { prompt_token: Credits(1), output_token: Credits(1) },
         expires_at: client.now().after(600_000),
+        audit: false,
     };
     let order = read_key(&Layout::key_path(dir, "user")).unwrap().sign(client.cluster(), order);
     watcher.stake(Credits(5_000_000)).await.unwrap();

@@ -9,7 +9,7 @@ use crate::proto::event::Kind;
 use crate::{Pulse, proto};
 
 messages! {
-    Topics => Topics { claims, games, challengers, settlements, overturnings, refunds, servers, dissections, resting }
+    Topics => Topics { claims, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, dissections, resting }
     Transcript => Transcript {
         answer, id, server, model, task, prompt, output, root, window_closes_at
     }
@@ -59,6 +59,7 @@ events! {
     Called { answer, sequence }
     Refunded { answer, id, challenger }
     Dismissed { answer, challenger, by }
+    Audit { answer, id, audit }
     Cleared { answer, server }
     Settled { answer, id, server, status }
 }

@@ -80,6 +80,16 @@ impl<P, T: Convert<P>> Convert<Vec<P>> for Vec<T> {
     }
 }
 
+impl Convert<Option<crate::proto::AuditView>> for Box<tollgate_protocol::AuditView> {
+    fn to_proto(&self) -> Option<crate::proto::AuditView> {
+        (**self).to_proto()
+    }
+
+    fn from_proto(proto: Option<crate::proto::AuditView>) -> Converted<Self> {
+        get(proto).map(Self::new)
+    }
+}
+
 /// Shorthand for [`Convert::from_proto`], where the type is plain from the field.
 fn get<P, T: Convert<P>>(proto: P) -> Converted<T> {
     T::from_proto(proto)

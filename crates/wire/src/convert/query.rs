@@ -1,9 +1,10 @@
 //! Queries and replies.
 
 use tollgate_protocol::{
-    AccountView, AnswerRef, AnswerView, Counts, Duty, FloorSpeed, Funds, GameView, Lengths,
-    Manifest, Obligation, Offer, Overview, Page, PurchaseView, Query, Receipt, RecentSales, Record,
-    Reply, Scope, Settings, Story, StoryRound, Tariff, Terms, Transcript, Turn, Verdict,
+    AccountView, AnswerRef, AnswerView, AuditView, Counts, Duty, FloorSpeed, Funds, GameView,
+    Lengths, Manifest, Obligation, Offer, Overview, Page, Permit, PurchaseView, Query, Receipt,
+    RecentSales, Record, Reply, Scope, SeatView, Settings, Staffing, Story, StoryRound, Tariff,
+    Terms, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -18,9 +19,11 @@ messages! {
     }
     Terms => Terms {
         min_stake, bond, collateral_multiple, replay_per_work_s, fee_per_work_ms, burn_percent,
-        offer_lifetime_ms
+        offer_lifetime_ms, audit_share_ppm, seat_ration, seat_bond_replays, audit_wait_ms
     }
-    Counts => Counts { claimed, paid, overturned, games, open_games }
+    Counts => Counts {
+        claimed, paid, overturned, games, open_games, audits, audits_passed, unaudited, seats_lost
+    }
 
     Manifest => Manifest { name, image, graph, vocabulary, context, floor }
     Image => Image { root, depths }
@@ -33,17 +36,19 @@ messages! {
     AccountView => AccountView {
         key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, speed, speed_version, load,
         obligations, offer_version, offer,
-        offer_expires_at, recent, standby, standby_version
+        offer_expires_at, recent, standby, standby_version, seats, permit
     }
     Obligation => Obligation { model, answers, games, last_window_closes_at }
     RecentSales => RecentSales { sold, challenged }
     Funds => Funds { balance, escrowed, stake, locked, total_issued, total_staked, total_unstaked }
-    Record => Record { claimed, paid, overturned, challenges_won, challenges_lost }
+    Record => Record {
+        claimed, paid, overturned, challenges_won, challenges_lost, audits_passed, seats_lost
+    }
     Offer => Offer { name, endpoint, model, tariff }
     Tariff => Tariff { prompt_token, output_token }
 
     AnswerView => AnswerView {
-        receipt, status, user, server, model, lengths, collateral, refunded_by, now, games
+        receipt, status, user, server, model, lengths, collateral, refunded_by, audit, now, games
     }
     Receipt => Receipt {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at
@@ -55,6 +60,11 @@ messages! {
     Story => Story { game, rounds, proof }
     StoryRound => StoryRound { interval, agreed, disputed }
     Duty => Duty { answer, interval, round, turn, deadline, sequence, is_lodged, is_following }
+
+    AuditView => AuditView { status, is_ordered, price, auditor, deadline, sequence }
+    Staffing => Staffing { model, seats, waiting, seat_bond }
+    SeatView => SeatView { model, version, is_taken, bond, audits }
+    Permit => Permit { version, is_granted }
 
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }
@@ -68,6 +78,7 @@ impl Convert<proto::Query> for Query {
         let kind = match self {
             Self::Overview => Kind::Overview(Nothing {}),
             Self::Models => Kind::Models(Nothing {}),
+            Self::Staffing => Kind::Staffing(Nothing {}),
             Self::Account(party) => Kind::Account(party.to_proto()),
             Self::Offers { from } => Kind::Offers(*from),
             &Self::Answer { answer, games_from } => {
@@ -94,6 +105,7 @@ impl Convert<proto::Query> for Query {
         Ok(match query.kind.ok_or(UNKNOWN_CASE)? {
             Kind::Overview(_) => Self::Overview,
             Kind::Models(_) => Self::Models,
+            Kind::Staffing(_) => Self::Staffing,
             Kind::Account(party) => Self::Account(get(party)?),
             Kind::Offers(from) => Self::Offers { from },
             Kind::Answer(proto::AnswerQuery { answer, games_from }) => {
@@ -119,6 +131,9 @@ impl Convert<proto::Reply> for Reply {
         let kind = match self {
             Self::Overview(overview) => Kind::Overview(overview.to_proto()),
             Self::Models(models) => Kind::Models(proto::Models { models: models.to_proto() }),
+            Self::Staffing(models) => {
+                Kind::Staffing(proto::StaffingReply { models: models.to_proto() })
+            }
             Self::Account(view) => Kind::Account(proto::AccountReply { account: view.to_proto() }),
             Self::Offers(page) => Kind::Offers(page.to_proto()),
             Self::Answer(view) => Kind::Answer(proto::AnswerReply { answer: view.to_proto() }),
@@ -135,6 +150,7 @@ impl Convert<proto::Reply> for Reply {
         Ok(match reply.kind.ok_or(UNKNOWN_CASE)? {
             Kind::Overview(overview) => Self::Overview(get(overview)?),
             Kind::Models(reply) => Self::Models(get(reply.models)?),
+            Kind::Staffing(reply) => Self::Staffing(get(reply.models)?),
             Kind::Account(reply) => Self::Account(get(reply.account)?),
             Kind::Offers(page) => Self::Offers(get(page)?),
             Kind::Answer(reply) => Self::Answer(get(reply.answer)?),
@@ -186,6 +202,7 @@ impl Convert<Option<duty::Turn>> for Turn {
             Self::Dissect => duty::Turn::Dissect(Nothing {}),
             Self::Wait => duty::Turn::Wait(Nothing {}),
             Self::Pick(roots) => duty::Turn::Pick(roots.to_proto()),
+            Self::Audit => duty::Turn::Audit(Nothing {}),
             Self::Prove => duty::Turn::Prove(Nothing {}),
         })
     }
@@ -195,6 +212,7 @@ impl Convert<Option<duty::Turn>> for Turn {
             duty::Turn::Dissect(_) => Self::Dissect,
             duty::Turn::Wait(_) => Self::Wait,
             duty::Turn::Pick(roots) => Self::Pick(get(roots)?),
+            duty::Turn::Audit(_) => Self::Audit,
             duty::Turn::Prove(_) => Self::Prove,
         })
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, By, Credits, Fund, Interval, LogTime, NodeIndex, PartyKey, Root,
-    SequenceNo, Side, Speed, Status, StepIndex, Work,
+    AnswerId, AnswerNo, AuditStatus, By, Credits, Fund, Interval, LogTime, NodeIndex, PartyKey,
+    Root, SequenceNo, Side, Speed, Status, StepIndex, Work,
 };
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
@@ -76,6 +76,15 @@ macro_rules! enumerations {
 
 enumerations! {
     By { Step => Step, Timeout => Timeout, Contradiction => Contradiction }
+    AuditStatus {
+        Undrawn => Undrawn,
+        Waiting => Waiting,
+        Owed => Owed,
+        Challenged => Challenged,
+        Passed => Passed,
+        Failed => Failed,
+        Unaudited => Unaudited
+    }
     Fund { Balance => Balance, Stake => Stake }
     Side { Server => Server, Challenger => Challenger }
     Status {

@@ -87,6 +87,7 @@ async fn boot_at(
     let (log, cpu) = (Arc::new(log), Arc::new(Processor::default()));
     let is_mute = Arc::<AtomicBool>::default();
     let host = Host {
+        draw_secret: [7; 32],
         log: log.clone(),
         state: state.clone(),
         network: Arc::new(Cable { switch: switch.clone(), id, is_mute: is_mute.clone(), delays }),

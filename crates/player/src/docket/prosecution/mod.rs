@@ -174,7 +174,7 @@ impl Docket for Prosecution {
             Event::Demanded { answer, interval, .. } => {
                 self.disputes.entry(answer).and_modify(|dispute| dispute.demanded = Some(interval));
             }
-            Event::Claimed(_) | Event::Refunded { .. } => {}
+            Event::Claimed(_) | Event::Refunded { .. } | Event::Audit { .. } => {}
         }
     }
 

@@ -1,0 +1,143 @@
+//! Audits: replays that the judge demands of a bonded third party, and that finality waits for.
+//!
+//! A key that sells nothing may take a *seat* for a model. After a claim is in the log, the leader's
+//! random bytes decide whether it is audited, and by which seat. The auditor then owes a move: it
+//! [passes](crate::Act::Pass) the answer or challenges it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_merkle::Domain;
+
+use crate::{AnswerNo, Credits, LogTime, PartyKey, Root, SequenceNo};
+
+/// A week: the longest that an audit waits for a seat, and the most time that a seat is given for a
+/// move beside its allowance.
+pub const LONGEST_AUDIT_WAIT_MS: u64 = 7 * 24 * 3_600_000;
+
+/// The most seats that one model can have.
+pub const MOST_SEATS: u32 = 4096;
+
+/// The whole, in parts per million.
+pub const MILLION: u32 = 1_000_000;
+
+/// Random bytes from the leader. Each decision that they make can be worked out again from the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entropy(pub [u8; 32]);
+
+impl Entropy {
+    /// Whether `answer` is among the share of answers that are audited.
+    pub fn draws(self, answer: AnswerNo, share_ppm: u32) -> bool {
+        self.below(Domain::new("tollgate draw"), answer, MILLION.into()) < share_ppm.into()
+    }
+
+    /// Which of so many seats audits `answer`.
+    pub fn seat(self, answer: AnswerNo, seats: usize) -> usize {
+        self.below(Domain::new("tollgate seat"), answer, seats as u64) as usize
+    }
+
+    fn below(self, domain: Domain, answer: AnswerNo, bound: u64) -> u64 {
+        let mut input = [0; 40];
+        input[..32].copy_from_slice(&self.0);
+        input[32..].copy_from_slice(&answer.0.to_le_bytes());
+        let hash = domain.hash(&input);
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a root has 32 bytes")) % bound
+    }
+}
+
+/// Where an audit stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum AuditStatus {
+    /// The claim is only a moment old, and its draw has not been made. Unless the audit was ordered,
+    /// there will probably be none.
+    Undrawn,
+    /// It has no auditor: the model has no seat, or the last auditor has lost its own.
+    Waiting,
+    /// The auditor must pass the answer or challenge it.
+    Owed,
+    /// The auditor has a game on the answer.
+    Challenged,
+    /// The auditor has shown that it reached the claimed state.
+    Passed,
+    /// The answer was overturned first.
+    Failed,
+    /// No seat could take it in time. The answer becomes final as if it had not been drawn.
+    Unaudited,
+}
+
+impl AuditStatus {
+    /// Whether it keeps the answer pending.
+    pub fn is_open(self) -> bool {
+        match self {
+            Self::Undrawn | Self::Waiting | Self::Owed | Self::Challenged => true,
+            Self::Passed | Self::Failed | Self::Unaudited => false,
+        }
+    }
+}
+
+/// One answer's audit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AuditView {
+    /// Where it stands.
+    pub status: AuditStatus,
+    /// Whether the order asked for it. The user then pays for a pass, and otherwise the server does.
+    pub is_ordered: bool,
+    /// What a pass earns.
+    pub price: Credits,
+    /// The last party to which it was given. A waiting audit is no longer that party's.
+    pub auditor: Option<PartyKey>,
+    /// The last moment for the auditor's move, while that is owed.
+    pub deadline: Option<LogTime>,
+    /// Where that move stands among those that are owed.
+    pub sequence: Option<SequenceNo>,
+}
+
+/// How one model's audits are staffed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Staffing {
+    /// The model's root.
+    pub model: Root,
+    /// The seats that audits are drawn among. With none, drawn and ordered audits wait.
+    pub seats: u32,
+    /// The audits that have no auditor.
+    pub waiting: u64,
+    /// What taking a seat would lock now.
+    pub seat_bond: Credits,
+}
+
+/// One party's seat for one model, held now or earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SeatView {
+    /// The model's root.
+    pub model: Root,
+    /// That of the party's last [`Seat`](crate::Act::Seat) act for this model.
+    pub version: u64,
+    /// Whether new audits may be drawn for it.
+    pub is_taken: bool,
+    /// What it has locked. A seat that has been left keeps its bond until its audits are over.
+    pub bond: Credits,
+    /// The audits that it owes or has challenged.
+    pub audits: u64,
+}
+
+/// What the operator has decided about one party's seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Permit {
+    /// Higher than that of the party's last permit.
+    pub version: u64,
+    /// If so, the party may take seats beyond the [ration](crate::Terms::seat_ration). If not, it may take
+    /// none, and is put out of those that it has: its bonds go back, and its audits are drawn again.
+    pub is_granted: bool,
+}
+
+impl std::fmt::Display for AuditStatus {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Self::Undrawn => "undrawn",
+            Self::Waiting => "waiting",
+            Self::Owed => "owed",
+            Self::Challenged => "challenged",
+            Self::Passed => "passed",
+            Self::Failed => "failed",
+            Self::Unaudited => "unaudited",
+        })
+    }
+}

@@ -1,0 +1,141 @@
+//! Which answers are audited, and by whom.
+//!
+//! The leader makes its random bytes after it has seen a claim committed, so no server can know its
+//! draw or take its claim back. Nothing else enters a draw but the share and the list of seats:
+//!
+//! - No claim is refused because an auditor is busy, since filing it again would be a new draw.
+//! - No seat is skipped because it is busy, since a flood could then steer audits to accomplices.
+//!
+//! A busy seat is given more time, and its answers stay pending for longer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_meter::{Unit, charge};
+use tollgate_protocol::{AnswerNo, Entropy, LogTime, Refusal, Side};
+
+use super::{Commission, Stage};
+use crate::clock::Debt;
+use crate::court::Court;
+use crate::dispute::Dispute;
+use crate::effort::Effort;
+use crate::tick::Budget;
+use crate::{Observer, Rules, Store};
+
+/// A claim whose draw has not been made.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Undrawn {
+    pub commission: Commission,
+    /// Log time stops short of this, so no answer becomes final without its draw.
+    pub window_closes_at: LogTime,
+}
+
+impl<S: Store> Rules<S> {
+    /// Makes the draws of claims before `before`, and gives seats to audits that wait. What one call
+    /// cannot get through is left to the next, and to its entropy.
+    pub fn draw(&mut self, before: AnswerNo, entropy: Entropy) {
+        self.draw_observed(before, entropy, &mut ());
+    }
+
+    /// As [`draw`](Self::draw), and tells `observer` where each step begins and ends.
+    pub fn draw_observed(
+        &mut self,
+        before: AnswerNo,
+        entropy: Entropy,
+        observer: &mut impl Observer,
+    ) {
+        Budget::for_draw().finish(1, observer, |budget, observer| {
+            let first = self.court.head.undrawn.first_entry().filter(|first| *first.key() < before);
+            let Some((no, Undrawn { commission, .. })) = first.map(|first| first.remove_entry())
+            else {
+                return false;
+            };
+            charge(Unit::Step, 1);
+            if commission.is_ordered || entropy.draws(no, self.court.head.terms.audit_share_ppm) {
+                budget.spend(Budget::ROW);
+                return self.assign(no, Some(commission), entropy, observer);
+            }
+            true
+        });
+        Budget::for_draw().finish(Budget::ROW, observer, |_, observer| {
+            self.court.next_waiting().is_some_and(|no| self.assign(no, None, entropy, observer))
+        });
+        observer.checked();
+    }
+
+    /// If a [`draw`](Self::draw) has anything to do, the number of the next claim.
+    pub fn awaits_draw(&self) -> Option<AnswerNo> {
+        let is_due = !self.court.head.undrawn.is_empty() || self.court.next_waiting().is_some();
+        is_due.then_some(AnswerNo(self.court.head.counts.claimed))
+    }
+
+    /// Gives the audit of answer `no` to a seat. It is a new audit if it comes with its `commission`.
+    fn assign(
+        &mut self,
+        no: AnswerNo,
+        commission: Option<Commission>,
+        entropy: Entropy,
+        observer: &mut impl Observer,
+    ) -> bool {
+        let assigned = self.change(no, observer, |pager, court, dispute| {
+            pager
+                .run(court, dispute, |court, dispute| court.assign(dispute, commission, entropy))?;
+            court.attend(dispute, &mut Budget::for_act(dispute), pager);
+            Ok(())
+        });
+        assigned.is_ok()
+    }
+}
+
+impl Court {
+    /// The oldest audit that waits and could be given a seat.
+    fn next_waiting(&self) -> Option<AnswerNo> {
+        let by_model = self.open_audits.waiting.iter();
+        let staffed = by_model.filter(|(model, _)| !self.rosters.of(**model).is_empty());
+        staffed.filter_map(|(_, waiting)| waiting.first().copied()).min()
+    }
+
+    fn assign(
+        &mut self,
+        dispute: &mut Dispute,
+        commission: Option<Commission>,
+        entropy: Entropy,
+    ) -> Result<(), Refusal> {
+        charge(Unit::Step, 2);
+        let roster = self.rosters.of(dispute.answer.model);
+        let drawn =
+            (!roster.is_empty()).then(|| roster[entropy.seat(dispute.answer.no, roster.len())]);
+        let game = drawn.map(|auditor| dispute.find_game(auditor)).transpose()?.flatten();
+
+        let (answer, settings, now) = (&mut dispute.answer, self.genesis.settings, self.head.now);
+        if let Some(commission) = commission {
+            self.open_audit(answer, commission);
+        }
+        let stage = match drawn {
+            None => Stage::Waiting,
+            // It gets no second game, so it could do nothing about a lie.
+            Some(_) if game.is_some_and(|game| game.lost().is_some()) => {
+                Stage::Deferred(now.after(settings.response_window_ms))
+            }
+            Some(auditor) => {
+                answer.audit.as_mut().expect("it is open").auditor = Some(auditor);
+                let tenure = self.burden_seat(auditor, answer.model);
+                if game.is_some() {
+                    Stage::Challenged { tenure }
+                } else {
+                    let effort =
+                        Effort::of_audit(&settings, self.manifest(answer.model), answer.lengths);
+                    let stretch = self.stretch(answer.model);
+                    let account = &mut self.ledger[auditor];
+                    account.obligations.open(Side::Challenger, answer);
+                    let debt =
+                        account.clock.owe(&settings, now, effort, stretch, account.clock.allowance);
+                    let deadline = debt.deadline.after(self.unclocked_work.ms());
+                    let debt =
+                        Debt { deadline: deadline.min(self.latest_for_seat(auditor)), effort };
+                    Stage::Owed { tenure, debt, sequence: self.next_sequence() }
+                }
+            }
+        };
+        self.advance_audit(answer, stage);
+        Ok(())
+    }
+}

@@ -1,0 +1,249 @@
+//! Seats: who can be drawn for a model's audits.
+//!
+//! A seat has one bond, which backs all its audits and the games that come of them. They lock nothing
+//! more and pay no fees, so no number of stalled lies can drain an auditor.
+//!
+//! A seat that is left is drawn no more, but must finish the audits that it has. A seat that is lost ends
+//! at a stroke: its audits name its *tenure*, which then no longer exists. Ticks have them drawn again.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_meter::{Unit, charge};
+use tollgate_protocol::{
+    Credits, Fund, MOST_SEATS, PartyKey, Permit, Refusal, Root, SeatView, Staffing,
+};
+
+use crate::answer::Answer;
+use crate::court::{Court, ModelNo};
+use crate::ledger::{AccountNo, Ledger};
+use crate::quote::seat_bond;
+
+/// Tells one holding of a seat from all others, also by the same party.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct TenureNo(u64);
+
+/// The part of an account that only auditors have.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Auditor {
+    pub permit: Option<Permit>,
+    /// A seat that has ended stays, so that a replayed act cannot take it again.
+    seats: BTreeMap<ModelNo, Seat>,
+}
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Seat {
+    version: u64,
+    tenure: Option<Tenure>,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Tenure {
+    no: TenureNo,
+    bond: Credits,
+    /// Those that it owes or has challenged.
+    audits: u64,
+    is_leaving: bool,
+}
+
+impl Seat {
+    fn is_taken(&self) -> bool {
+        self.tenure.is_some_and(|tenure| !tenure.is_leaving)
+    }
+}
+
+impl Auditor {
+    /// Whether it has a seat's bond locked, for any model.
+    pub fn is_seated(&self) -> bool {
+        self.seats.values().any(|seat| seat.tenure.is_some())
+    }
+
+    pub fn view(&self, root_of: impl Fn(ModelNo) -> Root) -> Vec<SeatView> {
+        let view = |(&model, seat): (_, &Seat)| SeatView {
+            model: root_of(model),
+            version: seat.version,
+            is_taken: seat.is_taken(),
+            bond: seat.tenure.map_or(Credits::ZERO, |tenure| tenure.bond),
+            audits: seat.tenure.map_or(0, |tenure| tenure.audits),
+        };
+        self.seats.iter().map(view).collect()
+    }
+}
+
+/// The parties that each model's audits are drawn among, in order of account. It mirrors their seats,
+/// and is not saved.
+#[derive(Default)]
+pub(crate) struct Rosters(BTreeMap<ModelNo, Vec<AccountNo>>);
+
+impl Rosters {
+    pub fn new(ledger: &Ledger) -> Self {
+        let mut rosters = Self::default();
+        for party in ledger.numbers() {
+            let seats = ledger[party].auditor.iter().flat_map(|auditor| &auditor.seats);
+            for (&model, _) in seats.filter(|(_, seat)| seat.is_taken()) {
+                rosters.set(model, party, true);
+            }
+        }
+        rosters
+    }
+
+    pub fn of(&self, model: ModelNo) -> &[AccountNo] {
+        self.0.get(&model).map_or(&[], Vec::as_slice)
+    }
+
+    fn set(&mut self, model: ModelNo, party: AccountNo, is_listed: bool) {
+        let roster = self.0.entry(model).or_default();
+        charge(Unit::CopiedByte, size_of_val(&roster[..]));
+        match (roster.binary_search(&party), is_listed) {
+            (Err(place), true) => roster.insert(place, party),
+            (Ok(place), false) => _ = roster.remove(place),
+            (Ok(_), true) | (Err(_), false) => {}
+        }
+    }
+}
+
+impl Court {
+    pub fn take_or_leave_seat(
+        &mut self,
+        signer: Option<AccountNo>,
+        version: u64,
+        model: Root,
+        is_taken: bool,
+    ) -> Result<(), Refusal> {
+        let party = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        let model = self.find_model(model)?;
+        let mut seat = self.seat(party, model);
+        if version <= seat.version {
+            return Err(Refusal::Repeated);
+        }
+        if is_taken && !seat.is_taken() {
+            self.check_may_sit(party, model)?;
+        }
+        if is_taken && seat.tenure.is_none() {
+            let bond = seat_bond(self.head.terms, self.manifest(model));
+            self.ledger.covering(signer, Fund::Stake, bond)?;
+            self.ledger.lock(party, bond);
+            self.head.last_tenure.0 += 1;
+            let no = self.head.last_tenure;
+            seat.tenure = Some(Tenure { no, bond, audits: 0, is_leaving: false });
+        }
+        let tenure = seat.tenure.map(|tenure| Tenure { is_leaving: !is_taken, ..tenure });
+        self.set_seat(party, model, Seat { version, tenure });
+        Ok(())
+    }
+
+    fn check_may_sit(&self, party: AccountNo, model: ModelNo) -> Result<(), Refusal> {
+        let account = &self.ledger[self.bonded(Some(party))?];
+        if account.offer.is_some() || account.obligations.has_answers() {
+            return Err(Refusal::SellerAndAuditor);
+        }
+        let ration = match account.auditor.as_ref().and_then(|auditor| auditor.permit) {
+            Some(Permit { is_granted: true, .. }) => MOST_SEATS,
+            Some(Permit { is_granted: false, .. }) => 0,
+            None => self.head.terms.seat_ration,
+        };
+        if self.rosters.of(model).len() < ration as usize { Ok(()) } else { Err(Refusal::NoSeat) }
+    }
+
+    /// Refuses a party that would sell while it has a seat, since it could be drawn for its own answers.
+    pub fn check_may_sell(&self, party: AccountNo) -> Result<(), Refusal> {
+        let is_seated = self.ledger[party].auditor.as_ref().is_some_and(|it| it.is_seated());
+        if is_seated { Err(Refusal::SellerAndAuditor) } else { Ok(()) }
+    }
+
+    pub fn permit(
+        &mut self,
+        signer: PartyKey,
+        to: PartyKey,
+        permit: Permit,
+    ) -> Result<(), Refusal> {
+        self.require_operator(signer)?;
+        let unknown = || Refusal::malformed("this key has no account; issue it credits first");
+        let party = self.ledger.find(to).ok_or_else(unknown)?;
+        let last = self.ledger[party].auditor.as_ref().and_then(|auditor| auditor.permit);
+        if permit.version <= last.map_or(0, |last| last.version) {
+            return Err(Refusal::Repeated);
+        }
+        let auditor = self.ledger[party].auditor.get_or_insert_default();
+        auditor.permit = Some(permit);
+        if !permit.is_granted {
+            for model in Vec::from_iter(auditor.seats.keys().copied()) {
+                charge(Unit::Step, 1);
+                let bond = self.end_tenure(party, model);
+                self.ledger.unlock(party, bond);
+            }
+        }
+        Ok(())
+    }
+
+    /// The auditor of `answer` has lost its game or missed its audit. The server gets `damages` out of
+    /// the bond, and the rest is burned: a greater prize would pay for attacks on auditors.
+    pub fn forfeit_seat(&mut self, auditor: AccountNo, answer: &Answer, damages: Credits) {
+        let bond = self.end_tenure(auditor, answer.model);
+        let damages = damages.min(bond - bond.percent(self.head.terms.burn_percent));
+        self.ledger.award(auditor, answer.server, damages);
+        self.ledger.burn(auditor, bond - damages);
+        self.ledger[auditor].record.seats_lost += 1;
+        self.head.counts.seats_lost += 1;
+    }
+
+    pub fn staffing(&self) -> Vec<Staffing> {
+        let staffing = |model| Staffing {
+            model: self.manifest(model).root(),
+            seats: self.rosters.of(model).len() as u32,
+            waiting: self.open_audits.count_waiting(model),
+            seat_bond: seat_bond(self.head.terms, self.manifest(model)),
+        };
+        self.models().map(staffing).collect()
+    }
+
+    pub(super) fn tenure_of(&self, party: AccountNo, model: ModelNo) -> Option<TenureNo> {
+        self.seat(party, model).tenure.map(|tenure| tenure.no)
+    }
+
+    /// Counts a new audit on a seat.
+    pub(super) fn burden_seat(&mut self, party: AccountNo, model: ModelNo) -> TenureNo {
+        let tenure = self.tenure_mut(party, model);
+        tenure.audits += 1;
+        tenure.no
+    }
+
+    /// One of a seat's audits is over.
+    pub(super) fn relieve_seat(&mut self, party: AccountNo, model: ModelNo) {
+        let tenure = self.tenure_mut(party, model);
+        tenure.audits -= 1;
+        if tenure.is_leaving {
+            self.set_seat(party, model, self.seat(party, model));
+        }
+    }
+
+    /// Ends a seat whatever it holds, and gives its bond, which is still locked.
+    fn end_tenure(&mut self, party: AccountNo, model: ModelNo) -> Credits {
+        let seat = self.seat(party, model);
+        let Some(tenure) = seat.tenure else { return Credits::ZERO };
+        self.head.ended_tenures.insert(tenure.no);
+        self.set_seat(party, model, Seat { tenure: None, ..seat });
+        tenure.bond
+    }
+
+    fn seat(&self, party: AccountNo, model: ModelNo) -> Seat {
+        let auditor = self.ledger[party].auditor.as_ref();
+        auditor.and_then(|auditor| auditor.seats.get(&model).copied()).unwrap_or_default()
+    }
+
+    /// Also gives its bond back to a seat that has been left and has no audits.
+    fn set_seat(&mut self, party: AccountNo, model: ModelNo, mut seat: Seat) {
+        if let Some(done) = seat.tenure.take_if(|tenure| tenure.is_leaving && tenure.audits == 0) {
+            self.ledger.unlock(party, done.bond);
+        }
+        self.rosters.set(model, party, seat.is_taken());
+        self.ledger[party].auditor.get_or_insert_default().seats.insert(model, seat);
+    }
+
+    fn tenure_mut(&mut self, party: AccountNo, model: ModelNo) -> &mut Tenure {
+        let seat = self.ledger[party].auditor.as_mut().and_then(|it| it.seats.get_mut(&model));
+        seat.and_then(|seat| seat.tenure.as_mut()).expect("only a seat that is held has audits")
+    }
+}
