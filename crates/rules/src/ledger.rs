@@ -40,6 +40,8 @@ pub(crate) struct Account {
     pub auditor: Option<Box<Auditor>>,
     #[borsh(skip)]
     is_changed: bool,
+    #[borsh(skip)]
+    is_reported: bool,
 }
 
 impl Account {
@@ -59,6 +61,7 @@ impl Account {
             standby_version: 0,
             auditor: None,
             is_changed: false,
+            is_reported: false,
         }
     }
 
@@ -103,6 +106,9 @@ pub(crate) struct Ledger {
     /// A tree, since a vector would now and then have one act move a megabyte.
     changed: BTreeSet<AccountNo>,
     changes: u64,
+    /// The accounts that have changed since they were reported to a mirror's archive. A replica
+    /// reports none, so it finds them all here already and pays nothing for each change.
+    unreported: BTreeSet<AccountNo>,
     /// The accounts that have an offer, listed or not.
     pub sellers: BTreeSet<AccountNo>,
     pub issued: Credits,
@@ -145,6 +151,12 @@ impl Ledger {
 
     pub fn numbers(&self) -> impl Iterator<Item = AccountNo> {
         (0..self.accounts.len()).map(AccountNo)
+    }
+
+    pub fn take_unreported(&mut self) -> Option<AccountNo> {
+        let no = self.unreported.pop_first()?;
+        self.accounts[no.0].is_reported = true;
+        Some(no)
     }
 
     pub fn keys(&self) -> impl Iterator<Item = PartyKey> {
@@ -277,6 +289,7 @@ impl Ledger {
             self.sellers.insert(no);
         }
         self.accounts.push(account);
+        self.unreported.insert(no);
         no
     }
 }
@@ -295,6 +308,9 @@ impl IndexMut<AccountNo> for Ledger {
         let account = &mut self.accounts[no.0];
         if !std::mem::replace(&mut account.is_changed, true) {
             self.changed.insert(no);
+        }
+        if std::mem::take(&mut account.is_reported) {
+            self.unreported.insert(no);
         }
         self.changes += 1;
         account

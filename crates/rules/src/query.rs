@@ -47,6 +47,13 @@ impl<S: Store> Rules<S> {
         }
     }
 
+    /// Up to `most` of the accounts that have changed since this last gave them. After
+    /// [`open`](Self::open) that is all of them. It changes nothing that the rules can see.
+    pub fn changed_accounts(&mut self, most: usize) -> Vec<AccountView> {
+        let changed = iter::from_fn(|| self.court.ledger.take_unreported());
+        Vec::from_iter(changed.take(most)).into_iter().map(|no| self.account(no)).collect()
+    }
+
     fn overview(&self) -> Overview {
         let (head, ledger) = (&self.court.head, &self.court.ledger);
         Overview {

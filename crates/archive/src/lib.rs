@@ -1,0 +1,47 @@
+//! A mirror's history of the market, in one SQLite file.
+//!
+//! The archive repeats none of the rules. An entry only marks the answers and accounts that it has
+//! touched, and their rows are then copied from the rules' state. Only what that state forgets is taken
+//! from the entry itself: tokens, challenges, dissections, picks and step proofs.
+//!
+//! A [`Recorder`] gathers those changes on the thread that verifies the log, and another thread writes
+//! them. Each transaction also holds the index of its last entry. Entries up to that index are
+//! ignored when they come again, so a kill at any point loses nothing and repeats nothing.
+//!
+//! An [`Archive`] reads the file, from any process. Each of its methods does bounded work.
+
+mod read;
+mod records;
+mod schema;
+mod write;
+
+pub use crate::read::{Answers, Archive, Found, Parties};
+pub use crate::records::{
+    Account, Answer, Audit, Game, Gap, Head, Party, Pick, Round, Seats, Signature, Story, Tokens,
+};
+pub use crate::write::{Batch, Flush, Recorder, State};
+
+/// Why the archive cannot be written or read.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// SQLite has failed.
+    #[error("the archive has failed: {0}")]
+    Database(#[from] rusqlite::Error),
+    /// Its directory or its thread could not be made.
+    #[error("the archive has failed: {0}")]
+    Io(#[from] std::io::Error),
+    /// No mirror has written to the directory.
+    #[error("there is no archive yet; start a mirror with this data directory")]
+    Absent,
+    /// It was written for another cluster, or in another format.
+    #[error(
+        "the archive belongs to another cluster or version; give the mirror an empty directory"
+    )]
+    Foreign,
+    /// An earlier write has failed, for this reason.
+    #[error("{0}")]
+    Stopped(String),
+}
+
+/// What a use of the archive comes to.
+pub type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,112 @@
+-- Times that end in `_at` are log times, in milliseconds. Intervals, tasks and other compound values
+-- are in Borsh. A party is a row of `accounts`.
+
+-- The genesis, and the head: how far the archive has come.
+CREATE TABLE singles (name TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+
+CREATE TABLE models (id INTEGER PRIMARY KEY, manifest BLOB NOT NULL);
+
+-- A row for each time that the judge's wall clock has moved against log time.
+CREATE TABLE clock (at INTEGER PRIMARY KEY, unix_ms INTEGER NOT NULL);
+
+-- The market's running totals, a few times a second while they change.
+CREATE TABLE totals (unix_ms INTEGER PRIMARY KEY, counts BLOB NOT NULL);
+
+-- Stretches of the log that the mirror did not see, because it took a snapshot.
+CREATE TABLE gaps (
+    last_entry INTEGER PRIMARY KEY,
+    first_entry INTEGER NOT NULL,
+    began_at INTEGER NOT NULL,
+    ended_at INTEGER NOT NULL
+);
+
+-- `sales` is null unless it is a server, and `wins` unless it is a watcher.
+CREATE TABLE accounts (
+    id INTEGER PRIMARY KEY,
+    key BLOB NOT NULL UNIQUE,
+    name TEXT,
+    folded_name BLOB,
+    sales INTEGER,
+    wins INTEGER,
+    account BLOB
+);
+CREATE INDEX accounts_by_name ON accounts (folded_name) WHERE folded_name NOT NULL;
+CREATE INDEX servers ON accounts (sales) WHERE sales NOT NULL;
+CREATE INDEX watchers ON accounts (wins) WHERE wins NOT NULL;
+
+-- `status` is 0 for pending, 1 for final, and 2 for overturned. `decided_by` is then 0 for a step, 1 for
+-- a timeout, and 2 for a contradiction. `settled_at` is null if that happened in a gap.
+CREATE TABLE answers (
+    number INTEGER PRIMARY KEY,
+    id BLOB NOT NULL,
+    server INTEGER NOT NULL,
+    user INTEGER NOT NULL,
+    model INTEGER NOT NULL,
+    prompt_tokens INTEGER NOT NULL,
+    output_tokens INTEGER NOT NULL,
+    root BLOB NOT NULL,
+    output_root BLOB NOT NULL,
+    price INTEGER NOT NULL,
+    collateral INTEGER NOT NULL,
+    claimed_at INTEGER NOT NULL,
+    window_closes_at INTEGER NOT NULL,
+    status INTEGER NOT NULL,
+    decided_by INTEGER,
+    settled_at INTEGER,
+    refunded_by INTEGER,
+    -- Null if it has none. 0 to 6 are undrawn, waiting, owed, challenged, passed, failed and unaudited.
+    audit INTEGER,
+    audit_is_ordered INTEGER,
+    audit_price INTEGER,
+    auditor INTEGER,
+    games INTEGER NOT NULL DEFAULT 0,
+    lost_games INTEGER NOT NULL DEFAULT 0,
+    -- Whether the judge had pruned its games when it was copied from a snapshot.
+    was_pruned INTEGER NOT NULL DEFAULT 0
+);
+-- The judge accepts one answer for each first 8 bytes of an id.
+CREATE INDEX answers_by_id ON answers (substr(id, 1, 8));
+CREATE INDEX answers_by_status ON answers (status);
+CREATE INDEX answers_by_user ON answers (user);
+CREATE INDEX answers_by_server ON answers (server);
+CREATE INDEX overturned_by_server ON answers (server) WHERE status = 2;
+CREATE INDEX challenged ON answers (number) WHERE games > 0;
+CREATE INDEX open_audits ON answers (number) WHERE audit < 4;
+CREATE INDEX answers_by_audit ON answers (audit) WHERE audit NOT NULL;
+CREATE INDEX answers_by_auditor ON answers (auditor) WHERE auditor NOT NULL;
+
+CREATE TABLE tokens (answer INTEGER PRIMARY KEY, task BLOB NOT NULL, prompt BLOB NOT NULL, output BLOB NOT NULL);
+
+-- `lost_by` is as `decided_by`, and null unless the challenger has lost.
+CREATE TABLE games (
+    answer INTEGER NOT NULL,
+    challenger INTEGER NOT NULL,
+    started_at INTEGER,
+    rounds INTEGER NOT NULL DEFAULT 0,
+    lost_by INTEGER,
+    PRIMARY KEY (answer, challenger)
+) WITHOUT ROWID;
+CREATE INDEX games_by_challenger ON games (challenger, answer);
+CREATE INDEX leading_games ON games (answer, rounds) WHERE rounds > 0 AND lost_by IS NULL;
+
+CREATE TABLE picks (
+    answer INTEGER NOT NULL,
+    challenger INTEGER NOT NULL,
+    round INTEGER NOT NULL,
+    segment INTEGER NOT NULL,
+    at INTEGER,
+    PRIMARY KEY (answer, challenger, round)
+) WITHOUT ROWID;
+
+-- What is known of each interval that a game has reached: the server's dissection, or the step proof.
+-- `ends` has the roots at its two ends. It is set only if they were copied from a snapshot, since
+-- they otherwise follow from the dissections.
+CREATE TABLE intervals (
+    answer INTEGER NOT NULL,
+    interval BLOB NOT NULL,
+    at INTEGER,
+    ends BLOB,
+    roots BLOB,
+    proof BLOB,
+    UNIQUE (answer, interval)
+);

@@ -1,0 +1,215 @@
+//! Gathering what verified entries bring about, for another thread to write.
+
+mod changes;
+mod copying;
+mod state;
+mod tables;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use tollgate_protocol::{
+    Act, AnswerNo, Done, Event, Genesis, LogTime, Manifest, PartyKey, Refusal,
+};
+
+use self::changes::{Changes, Fact};
+pub use self::state::State;
+pub use self::writer::Flush;
+use self::writer::Writer;
+use crate::{Account, Archive, Gap, Head, Result, Signature, schema};
+
+/// Changes are handed over this often, by log time and by the clock. A storm is over in a second,
+/// and should still have a shape on a chart.
+const FLUSH_INTERVAL_MS: u64 = 250;
+/// They are handed over sooner if they come to this much.
+const FLUSH_BYTES: usize = 4 << 20;
+/// The most accounts in one flush. After a start every account counts as changed.
+const FLUSH_ACCOUNTS: usize = 8192;
+/// The most answers and facts that one flush copies from a snapshot, unless one answer has more.
+const FLUSH_COPIES: usize = 8192;
+/// The wall clock is noted when it has moved this far against log time.
+const CLOCK_TOLERANCE_MS: u64 = 200;
+
+/// A signer's acts, and what became of each.
+pub type Batch<'a> = (PartyKey, &'a [Act], &'a [std::result::Result<Done, Refusal>]);
+
+/// Writes an archive. Its caller waits only if the disk has fallen far behind.
+pub struct Recorder {
+    directory: PathBuf,
+    arity: u8,
+    writer: Writer,
+    head: Head,
+    /// Whether the state is as of [`Head::last_entry`]. After a restart it is older for a while.
+    is_current: bool,
+    models: Vec<Manifest>,
+    /// The answers that may have changed since the last flush, and when each was settled.
+    touched: BTreeMap<AnswerNo, Option<LogTime>>,
+    facts: Vec<(Option<LogTime>, Fact)>,
+    fact_bytes: usize,
+    flushed_at: (LogTime, Instant),
+}
+
+impl Recorder {
+    /// Opens the archive in `directory`, or makes one. [`resume`](Self::resume) must come next.
+    pub fn open(directory: &Path, genesis: &Genesis) -> Result<Self> {
+        let db = schema::open_to_write(directory, genesis)?;
+        let head: Head = schema::single(&db, "head")?;
+        Ok(Self {
+            directory: directory.to_owned(),
+            arity: genesis.settings.arity,
+            writer: Writer::start(db)?,
+            flushed_at: (head.now, Instant::now()),
+            head,
+            is_current: false,
+            models: Vec::new(),
+            touched: BTreeMap::new(),
+            facts: Vec::new(),
+            fact_bytes: 0,
+        })
+    }
+
+    /// The index of the last entry that it has been given.
+    pub fn last_index(&self) -> u64 {
+        self.head.last_entry
+    }
+
+    /// Says that `state` is as of entry `index`, because it has been opened or taken from a snapshot.
+    /// If the archive ends before that, it has a [`Gap`], and later flushes copy what the state has.
+    pub fn resume(&mut self, index: u64, state: &mut dyn State) -> Result<()> {
+        self.is_current = index >= self.head.last_entry;
+        if index > self.head.last_entry {
+            // What is touched but not yet written is read from the new state, like the rest.
+            self.writer.latest().wait()?;
+            let first_pending = Archive::open(&self.directory)?.first_pending()?;
+            let Head { last_entry, now, counts, uncopied, .. } = &self.head;
+            let starts = [first_pending, (!uncopied.is_empty()).then_some(uncopied.start)];
+            let start = starts.into_iter().flatten().fold(counts.claimed, u64::min);
+            let gap = Gap {
+                first_entry: last_entry + 1,
+                last_entry: index,
+                began_at: *now,
+                ended_at: state.now(),
+            };
+            self.facts.push((None, Fact::Gap(gap)));
+            self.head.uncopied = start..state::overview(state).counts.claimed;
+            self.head.last_entry = index;
+        }
+        self.flush(state).map(drop)
+    }
+
+    /// Takes the next entry: its `batches`, its `events` and the `state` after it. An entry that the
+    /// archive has already is ignored.
+    pub fn record(
+        &mut self,
+        index: u64,
+        batches: &[Batch],
+        events: &[Event],
+        state: &mut dyn State,
+    ) -> Result<()> {
+        self.is_current = index >= self.head.last_entry;
+        let now = state.now();
+        if index > self.head.last_entry {
+            self.head.last_entry = index;
+            self.head.now = now;
+            self.head.deviation = None;
+            self.gather(now, batches, events);
+        }
+        let (log_time, instant) = self.flushed_at;
+        let is_due = now.since(log_time) >= FLUSH_INTERVAL_MS
+            || self.fact_bytes >= FLUSH_BYTES
+            || instant.elapsed() >= Duration::from_millis(FLUSH_INTERVAL_MS);
+        if is_due { self.flush(state).map(drop) } else { Ok(()) }
+    }
+
+    fn gather(&mut self, now: LogTime, batches: &[Batch], events: &[Event]) {
+        let mut note = |fact: Fact| {
+            self.fact_bytes += fact.bytes();
+            self.facts.push((Some(now), fact));
+        };
+        for &(signer, acts, outcomes) in batches {
+            for (act, outcome) in acts.iter().zip(outcomes) {
+                Fact::of_act(signer, act, outcome, &mut note);
+            }
+        }
+        events.iter().filter_map(Fact::of_event).for_each(note);
+        for event in events {
+            match event {
+                Event::Demanded { .. } | Event::Dissected { .. } | Event::Called { .. } => {}
+                Event::Settled { answer, .. } => _ = self.touched.insert(*answer, Some(now)),
+                _ => _ = self.touched.entry(event.answer()).or_default(),
+            }
+        }
+    }
+
+    /// Says that the judge's wall clock read `unix_ms` at log time `at`.
+    pub fn clock(&mut self, at: LogTime, unix_ms: u64) {
+        let offset_ms = schema::integer(unix_ms) - schema::integer(at.0);
+        let has_moved = |known: i64| known.abs_diff(offset_ms) > CLOCK_TOLERANCE_MS;
+        if self.is_current && self.head.clock_offset_ms.is_none_or(has_moved) {
+            self.head.clock_offset_ms = Some(offset_ms);
+            self.facts.push((None, Fact::Clock { at, unix_ms }));
+        }
+    }
+
+    /// Says that `replica` has signed the log up to entry `index`.
+    pub fn signed(&mut self, replica: usize, index: u64) {
+        if let Some(signature) = self.head.signatures.get_mut(replica) {
+            *signature = Some(Signature { entry: index, heard_unix_ms: unix_ms() });
+        }
+    }
+
+    /// Says how the judge has broken its rules. It stands until another entry is recorded. It is
+    /// written at once, without what has been gathered since the last flush, so flush first.
+    pub fn deviation(&mut self, what: String) -> Result<Flush> {
+        self.head.deviation = Some(what.clone());
+        self.writer.send_deviation(what)
+    }
+
+    /// Hands all that has been recorded to the writing thread. `state` must be the one that was last
+    /// given. It must not become durable before the flush has, or a kill would leave a gap.
+    pub fn flush(&mut self, state: &mut dyn State) -> Result<Flush> {
+        let mut changes = Changes::default();
+        if self.is_current {
+            self.read(state, &mut changes);
+        }
+        self.flushed_at = (state.now(), Instant::now());
+        self.head.written_unix_ms = unix_ms();
+        changes.head = self.head.clone();
+        self.writer.send(changes)
+    }
+
+    fn read(&mut self, state: &mut dyn State, changes: &mut Changes) {
+        let overview = state::overview(state);
+        changes.totals_have_changed = overview.counts != self.head.counts;
+        self.head.counts = overview.counts;
+        self.head.now = overview.now;
+        self.head.seats = state::seats(state);
+        let models = state::models(state);
+        if models.len() > self.models.len() {
+            changes.models.clone_from(&models);
+            self.models = models;
+        }
+        let accounts = state.changed_accounts(FLUSH_ACCOUNTS);
+        changes.accounts = accounts.into_iter().map(Account::from).collect();
+        for (answer, settled_at) in std::mem::take(&mut self.touched) {
+            changes.answers.extend(state::answer(state, answer, u64::MAX).zip(Some(settled_at)));
+        }
+        changes.facts = std::mem::take(&mut self.facts);
+        self.fact_bytes = 0;
+
+        // The newest go first, and none while the disk has other work waiting.
+        let size = |changes: &Changes| changes.copies.len() + changes.facts.len();
+        let most = if self.writer.is_idle() { size(changes) + FLUSH_COPIES } else { 0 };
+        while size(changes) < most
+            && let Some(answer) = self.head.uncopied.next_back()
+        {
+            copying::copy(state, (&self.models, self.arity), AnswerNo(answer), changes);
+        }
+    }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

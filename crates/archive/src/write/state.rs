@@ -1,0 +1,66 @@
+//! What the archive reads of the rules.
+
+use tollgate_protocol::{
+    AccountView, AnswerNo, AnswerRef, AnswerView, LogTime, Manifest, Overview, PartyKey, Query,
+    Reply, Scope, Staffing, Story, Transcript,
+};
+use tollgate_rules::{Rules, Store};
+
+use crate::Seats;
+
+/// The rules' state, between two entries. Each method is that of [`Rules`].
+#[expect(missing_docs, reason = "each is described in Rules")]
+pub trait State {
+    fn now(&self) -> LogTime;
+    fn query(&self, query: &Query) -> Reply;
+    fn changed_accounts(&mut self, most: usize) -> Vec<AccountView>;
+}
+
+impl<S: Store> State for Rules<S> {
+    fn now(&self) -> LogTime {
+        self.now()
+    }
+
+    fn query(&self, query: &Query) -> Reply {
+        self.query(query)
+    }
+
+    fn changed_accounts(&mut self, most: usize) -> Vec<AccountView> {
+        self.changed_accounts(most)
+    }
+}
+
+macro_rules! ask {
+    ($state:expr, $kind:ident $($query:tt)?) => {
+        match $state.query(&Query::$kind $($query)?) {
+            Reply::$kind(reply) => reply,
+            _ => unreachable!("a reply is of its query's kind"),
+        }
+    };
+}
+
+pub fn overview(state: &dyn State) -> Overview {
+    ask!(state, Overview)
+}
+
+pub fn seats(state: &dyn State) -> Vec<Seats> {
+    let seats = |it: Staffing| Seats { taken: it.seats, waiting_audits: it.waiting };
+    ask!(state, Staffing).into_iter().map(seats).collect()
+}
+
+pub fn models(state: &dyn State) -> Vec<Manifest> {
+    ask!(state, Models)
+}
+
+/// With `u64::MAX` for `games_from`, it has no games.
+pub fn answer(state: &dyn State, answer: AnswerNo, games_from: u64) -> Option<AnswerView> {
+    ask!(state, Answer { answer: AnswerRef::No(answer), games_from })
+}
+
+pub fn transcript(state: &dyn State, answer: AnswerNo) -> Option<Transcript> {
+    ask!(state, Transcripts(Scope::Only(vec![answer]))).items.pop()
+}
+
+pub fn story(state: &dyn State, answer: AnswerNo, challenger: PartyKey) -> Option<Story> {
+    ask!(state, Story { answer, challenger })
+}

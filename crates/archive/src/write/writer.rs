@@ -1,0 +1,133 @@
+//! The thread that writes, and the queue in front of it.
+
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::thread::{self, JoinHandle};
+
+use rusqlite::Connection;
+
+use super::changes::Changes;
+use super::tables::Tables;
+use crate::{Error, Result};
+
+/// How many flushes may wait. That is room for a whole storm, in 128 MiB or so at the worst.
+const QUEUED: usize = 32;
+/// The write-ahead log is moved into the file when it has this many pages.
+const CHECKPOINT_PAGES: u32 = 16_384;
+
+enum Job {
+    Changes(Box<Changes>),
+    Deviation(String),
+}
+
+pub struct Writer {
+    queue: Option<SyncSender<Job>>,
+    thread: Option<JoinHandle<()>>,
+    sent: u64,
+    progress: Arc<Progress>,
+}
+
+/// How many jobs are durable, or why no more will be.
+struct Progress(Mutex<std::result::Result<u64, String>>, Condvar);
+
+/// Changes that are on their way to the disk.
+pub struct Flush {
+    number: u64,
+    progress: Arc<Progress>,
+}
+
+impl Flush {
+    /// Blocks until they are durable.
+    pub fn wait(self) -> Result<()> {
+        let Progress(done, changed) = &*self.progress;
+        let done = done.lock().unwrap_or_else(PoisonError::into_inner);
+        let done = changed.wait_while(done, |done| done.as_ref().is_ok_and(|&it| it < self.number));
+        done.unwrap_or_else(PoisonError::into_inner).clone().map(drop).map_err(Error::Stopped)
+    }
+}
+
+impl Progress {
+    fn set(&self, done: std::result::Result<u64, String>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = done;
+        self.1.notify_all();
+    }
+}
+
+impl Writer {
+    pub fn start(db: Connection) -> Result<Self> {
+        let (queue, jobs) = sync_channel(QUEUED);
+        let progress = Arc::new(Progress(Mutex::new(Ok(0)), Condvar::new()));
+        let told = progress.clone();
+        let thread = thread::Builder::new().name("archive".into()).spawn(move || {
+            let run = std::panic::AssertUnwindSafe(|| write(&db, &jobs, &told));
+            match std::panic::catch_unwind(run) {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => told.set(Err(error.to_string())),
+                Err(_) => told.set(Err("the archive's thread has panicked".into())),
+            }
+        })?;
+        Ok(Self { queue: Some(queue), thread: Some(thread), sent: 0, progress })
+    }
+
+    pub fn send(&mut self, changes: Changes) -> Result<Flush> {
+        self.send_job(Job::Changes(changes.into()))
+    }
+
+    pub fn send_deviation(&mut self, what: String) -> Result<Flush> {
+        self.send_job(Job::Deviation(what))
+    }
+
+    /// All that has been sent.
+    pub fn latest(&self) -> Flush {
+        Flush { number: self.sent, progress: self.progress.clone() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.progress.0.lock().is_ok_and(|done| *done == Ok(self.sent))
+    }
+
+    fn send_job(&mut self, job: Job) -> Result<Flush> {
+        self.sent += 1;
+        if self.queue.as_ref().is_none_or(|queue| queue.send(job).is_err()) {
+            self.latest().wait()?;
+        }
+        Ok(self.latest())
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.queue = None;
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// All the jobs that are waiting go into one transaction, so a writer that falls behind gets cheaper.
+fn write(db: &Connection, jobs: &Receiver<Job>, progress: &Progress) -> Result<()> {
+    let mut tables = Tables::open(db)?;
+    let mut done = 0;
+    while let Ok(first) = jobs.recv() {
+        let transaction = db.unchecked_transaction()?;
+        for job in std::iter::once(first).chain(jobs.try_iter().take(QUEUED)) {
+            match job {
+                Job::Changes(changes) => tables.write(&changes)?,
+                Job::Deviation(what) => tables.write_deviation(what)?,
+            }
+            done += 1;
+        }
+        transaction.commit()?;
+        progress.set(Ok(done));
+        checkpoint_if_due(db)?;
+    }
+    Ok(())
+}
+
+/// SQLite's own checkpoints give way to readers, so one who always reads would make the log grow
+/// without end. This one waits for those who are reading, which is never long.
+fn checkpoint_if_due(db: &Connection) -> Result<()> {
+    let pages: i64 = db.query_row("PRAGMA wal_checkpoint(NOOP)", [], |row| row.get(1))?;
+    if pages >= CHECKPOINT_PAGES.into() {
+        db.query_row("PRAGMA wal_checkpoint(RESTART)", [], |_| Ok(()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,76 @@
+//! What the archive keeps of a log that it has read from the start.
+
+use tollgate_archive::{Archive, Error, Recorder, Tokens};
+use tollgate_protocol::{AnswerRef, By, ClusterId, Genesis, LogTime, Status};
+
+use crate::courtroom::WATCHER;
+use crate::script::{CAUGHT, Mirror, QUIET, Script};
+use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+
+#[test]
+fn after_every_entry_it_says_what_the_rules_say() {
+    let script = Script::new();
+    let mut mirror = Mirror::new(&script);
+    for end in 0..=script.entries.len() {
+        mirror.run_to(end);
+        mirror.assert_agrees();
+    }
+}
+
+#[test]
+fn it_keeps_the_tokens_and_dissections_that_the_rules_have_dropped() {
+    let script = Script::new();
+    let archive = Mirror::new(&script).finish();
+    let tokens = Tokens { task: task(), prompt: PROMPT.into(), output: OUTPUT.into() };
+    assert_eq!(archive.tokens(QUIET).unwrap(), Some(tokens));
+
+    let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap().unwrap();
+    assert_eq!(
+        (answer.status, answer.settled_at),
+        (Status::Overturned(By::Step), Some(LogTime(0)))
+    );
+    let story = archive.story(&answer, &TOY.manifest, WATCHER.key()).unwrap().unwrap();
+    let course =
+        tollgate_protocol::Course::new(&TOY.manifest.graph, archive.genesis.settings.arity);
+    let (_, dissected) = story.rounds.split_last().unwrap();
+    assert!(story.proof.is_some() && !dissected.is_empty());
+    for round in dissected {
+        assert_eq!(round.roots.as_deref(), Some(&*Run::lying(9, 20).roots(course, round.interval)));
+    }
+    assert_eq!(archive.leading_game(CAUGHT).unwrap(), Some(story.game));
+}
+
+#[test]
+fn the_wall_clock_goes_on_while_log_time_stands_still() {
+    let script = Script::new();
+    let mut mirror = Mirror::new(&script);
+    assert_eq!(mirror.archive().unix_ms(LogTime(0)).unwrap(), None);
+    for (at, unix_ms) in [(1000, 51_000), (2000, 52_050), (3000, 90_000)] {
+        mirror.recorder.clock(LogTime(at), unix_ms);
+    }
+    let archive = mirror.archive();
+    let read = [0, 2500, 3000, 9000].map(|at| archive.unix_ms(LogTime(at)).unwrap().unwrap());
+    assert_eq!(read, [50_000, 52_500, 90_000, 96_000]);
+}
+
+#[test]
+fn a_deviation_outlives_a_restart_and_ends_only_with_a_new_entry() {
+    let script = Script::new();
+    let mut mirror = Mirror::new(&script);
+    mirror.run_to(3);
+    mirror.archive();
+    mirror.recorder.deviation("a wrong verdict".into()).unwrap().wait().unwrap();
+    let mut mirror = mirror.restart(1);
+    mirror.run_to(3);
+    assert_eq!(mirror.archive().head.deviation.as_deref(), Some("a wrong verdict"));
+    assert_eq!(mirror.finish().head.deviation, None);
+}
+
+#[test]
+fn another_clusters_archive_is_refused() {
+    let (script, directory) = (Script::new(), tempfile::tempdir().unwrap());
+    assert!(matches!(Archive::open(directory.path()), Err(Error::Absent)));
+    drop(Recorder::open(directory.path(), &script.genesis).unwrap());
+    let other = Genesis { cluster: ClusterId([2; 32]), ..script.genesis };
+    assert!(matches!(Recorder::open(directory.path(), &other), Err(Error::Foreign)));
+}

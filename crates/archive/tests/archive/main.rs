@@ -1,0 +1,12 @@
+//! The archive, fed by the real rules.
+
+#[path = "../../../rules/tests/rules/courtroom.rs"]
+#[expect(dead_code, unused_imports, reason = "the rules' tests use the rest")]
+mod courtroom;
+#[path = "../../../rules/tests/rules/toy.rs"]
+mod toy;
+
+mod history;
+mod lists;
+mod restarts;
+mod script;
