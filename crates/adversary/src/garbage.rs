@@ -54,6 +54,7 @@ fn botched(due: &Act) -> Act {
         | Act::Pass { .. }
         | Act::Seat { .. }
         | Act::Permit { .. }
+        | Act::Prune { .. }
         | Act::Amend { .. } => {}
     }
     act

@@ -99,6 +99,7 @@ fn holds_up(duty: &Duty, act: &Act) -> bool {
         | Act::Pass { .. }
         | Act::Seat { .. }
         | Act::Permit { .. }
+        | Act::Prune { .. }
         | Act::Amend { .. } => false,
     }
 }

@@ -17,6 +17,8 @@ use crate::{Reading, Replica, Role, Status};
 
 /// The most games listed with an answer. `more_games` says whether some were left out.
 const MAX_GAMES: usize = 10_000;
+/// What stands in for the games of an answer that has been pruned.
+const PRUNED: &str = "any games that it had have been pruned; a mirror's explorer keeps them";
 /// Turns to gather an answer's games, which can come to megabytes.
 static GATHERING: Semaphore = Semaphore::const_new(16);
 
@@ -157,6 +159,7 @@ fn describe_answer(view: &AnswerView) -> Value {
         "window_closes_at_ms": view.receipt.window_closes_at,
         "log_time_ms": view.now,
         "games": Vec::from_iter(view.games.items.iter().map(describe_game)),
+        "pruned": view.is_pruned.then_some(PRUNED),
         "more_games": view.games.next.is_some(),
     })
 }

@@ -146,6 +146,13 @@ pub enum Act {
         /// What is decided.
         permit: Permit,
     },
+    /// The operator has the judge forget the games and step proofs of old answers. Their ids, roots and
+    /// verdicts stay.
+    Prune {
+        /// The first answer to keep. It may be [`prunable_before`](crate::Overview::prunable_before)
+        /// at most.
+        before: AnswerNo,
+    },
 }
 
 /// As Borsh would, but in one copy and not one for each root: they are most of a storm's bytes.
@@ -232,6 +239,7 @@ impl Act {
             | Self::Register(_)
             | Self::Seat { .. }
             | Self::Permit { .. }
+            | Self::Prune { .. }
             | Self::Amend { .. } => Lane::Other,
         }
     }
@@ -255,6 +263,7 @@ impl Act {
             | Self::Pass { .. }
             | Self::Seat { .. }
             | Self::Permit { .. }
+            | Self::Prune { .. }
             | Self::Amend { .. } => 0,
         }
     }
@@ -290,6 +299,7 @@ impl Act {
             | Self::Register(_)
             | Self::Seat { .. }
             | Self::Permit { .. }
+            | Self::Prune { .. }
             | Self::Amend { .. } => None,
         }
     }
@@ -326,6 +336,7 @@ impl Act {
             | Self::Pass { .. }
             | Self::Seat { .. }
             | Self::Permit { .. }
+            | Self::Prune { .. }
             | Self::Issue { .. } => Ok(()),
         }
     }

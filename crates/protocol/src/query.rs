@@ -146,6 +146,10 @@ pub struct Overview {
     pub counts: Counts,
     /// Every answer before this one is past its window.
     pub first_open: AnswerNo,
+    /// The games and step proofs of every answer before this one have been [pruned](crate::Act::Prune).
+    pub pruned_before: AnswerNo,
+    /// Those before this one may be. None of them is in dispute, or can ever be again.
+    pub prunable_before: AnswerNo,
     /// All credits ever issued: those in accounts, and those burned.
     pub issued: Credits,
     /// All credits ever burned.
@@ -305,6 +309,8 @@ pub struct AnswerView {
     pub now: LogTime,
     /// Its games.
     pub games: Page<GameView>,
+    /// Whether any games that it had have been [pruned](crate::Act::Prune). A mirror keeps them.
+    pub is_pruned: bool,
 }
 
 impl AnswerView {

@@ -49,6 +49,8 @@ pub(crate) struct Head {
     pub payment_cursor: AnswerNo,
     /// The first answer that has not been looked at since its tokens' retention ran out.
     pub pruning_cursor: AnswerNo,
+    /// The first answer whose games the operator has not had [pruned](crate::pruning).
+    pub pruned_before: AnswerNo,
     /// The claims that wait for their draw. The leader makes it within a tick or so.
     pub undrawn: BTreeMap<AnswerNo, Undrawn>,
     /// That of the latest seat to be taken.

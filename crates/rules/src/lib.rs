@@ -39,6 +39,7 @@ mod obligations;
 mod outlook;
 mod packed;
 mod paging;
+mod pruning;
 mod query;
 mod quote;
 mod recent;
@@ -59,8 +60,8 @@ use crate::court::Court;
 pub use crate::outlook::Outlook;
 use crate::paging::Shelf;
 pub use crate::paging::{
-    FIRST_TOKENS, FORMAT, MemoryStore, Observer, PREFETCHED_CHECKS, ROW_OVERHEAD_BYTES, Store,
-    Table,
+    FIRST_GAMES, FIRST_TOKENS, FORMAT, MemoryStore, Observer, PREFETCHED_CHECKS,
+    ROW_OVERHEAD_BYTES, Store, Table,
 };
 pub use crate::quote::{Quote, audit_price, seat_bond};
 pub use crate::tariff::{default_tariff, least_tariff};
@@ -166,6 +167,7 @@ impl<S: Store> Rules<S> {
                 self.court.take_or_leave_seat(party, *version, *model, *is_taken)
             }
             Act::Permit { to, permit } => self.court.permit(signer, *to, *permit),
+            Act::Prune { before } => self.prune(signer, *before),
             Act::Stake { total } => self.court.stake(party, *total),
             Act::Unstake { total } => self.court.unstake(party, *total),
             Act::Offer { version, offer } => self.court.offer(party, *version, offer.as_deref()),

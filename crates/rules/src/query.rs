@@ -63,6 +63,8 @@ impl<S: Store> Rules<S> {
             terms_version: head.terms_version,
             counts: head.counts,
             first_open: head.payment_cursor,
+            pruned_before: head.pruned_before,
+            prunable_before: self.prunable_before(),
             issued: ledger.issued,
             burned: ledger.burned,
             claims_hash: head.claims_hash,
@@ -105,7 +107,7 @@ impl<S: Store> Rules<S> {
             }
             AnswerRef::No(no) => self.read(&(), || court.answer(no))?,
         };
-        let disputed = self.shelf.read(&self.store, answer.no, |dispute| {
+        let disputed = self.unpruned(answer.no, |dispute| {
             let from = account_from(games_from);
             let games = dispute.games.iter_from(&self.store, from.0).copied();
             let games = games.merge_by(dispute.followers.iter_from(from), |game, follower| {
@@ -130,6 +132,7 @@ impl<S: Store> Rules<S> {
             audit: court.audit_view(&answer),
             now: self.now(),
             games,
+            is_pruned: self.is_pruned(answer.no),
         })
     }
 
@@ -147,7 +150,7 @@ impl<S: Store> Rules<S> {
 
     fn story(&self, no: AnswerNo, challenger: PartyKey) -> Option<Story> {
         let challenger = self.court.ledger.find(challenger)?;
-        self.shelf.read(&self.store, no, |dispute| {
+        self.unpruned(no, |dispute| {
             let game = self.read(dispute, || dispute.game(challenger))?;
             let round = |&Spot { interval, agreed, disputed, .. }| StoryRound {
                 interval,

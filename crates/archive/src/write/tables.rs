@@ -47,6 +47,10 @@ impl<'a> Tables<'a> {
         }
         // An answer that was not copied yet had no row in which to count its new games.
         for view in copies {
+            if view.is_pruned {
+                let update = "UPDATE answers SET was_pruned = true WHERE number = ?";
+                self.run(update, [integer(view.receipt.answer.0)])?;
+            }
             self.run(
                 "UPDATE answers SET (games, lost_games) =
                  (SELECT count(*), count(lost_by) FROM games WHERE answer = ?1)

@@ -4,7 +4,7 @@ use tollgate_archive::{Archive, Error, Recorder, Tokens};
 use tollgate_protocol::{AnswerRef, By, ClusterId, Genesis, LogTime, Status};
 
 use crate::courtroom::WATCHER;
-use crate::script::{CAUGHT, Mirror, QUIET, Script};
+use crate::script::{CAUGHT, Mirror, QUIET, Script, contents};
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 #[test]
@@ -38,6 +38,21 @@ fn it_keeps_the_tokens_and_dissections_that_the_rules_have_dropped() {
         assert_eq!(round.roots.as_deref(), Some(&*Run::lying(9, 20).roots(course, round.interval)));
     }
     assert_eq!(archive.leading_game(CAUGHT).unwrap(), Some(story.game));
+}
+
+#[test]
+fn it_keeps_the_games_that_are_pruned_and_says_if_they_were_gone_before_it_came() {
+    let (script, pruned) = (Script::new(), Script::with_pruning());
+    let whole = contents(&Mirror::new(&script).finish());
+    assert_eq!(contents(&Mirror::new(&pruned).finish()), whole);
+
+    let archive =
+        Mirror::open(&pruned, tempfile::tempdir().unwrap(), pruned.entries.len()).finish();
+    let answer = archive.answer(AnswerRef::No(CAUGHT)).unwrap().unwrap();
+    assert_eq!(
+        (answer.status, answer.games, answer.was_pruned),
+        (Status::Overturned(By::Step), 0, true)
+    );
 }
 
 #[test]

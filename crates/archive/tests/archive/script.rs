@@ -5,7 +5,7 @@ use tollgate_archive::{Answers, Archive, Parties, Recorder};
 use tollgate_protocol::{Act, AnswerNo, AnswerRef, Credits, Genesis, Offer, Query, Reply, Tariff};
 use tollgate_rules::{MemoryStore, Rules};
 
-use crate::courtroom::{Courtroom, Party, RIVAL, SERVER, SETTINGS, WATCHER, claim};
+use crate::courtroom::{Courtroom, OPERATOR, Party, RIVAL, SERVER, SETTINGS, WATCHER, claim};
 use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 pub const FOLLOWER: Party = Party(5);
@@ -55,6 +55,14 @@ impl Script {
         script.sell(&lie);
         script.act(WATCHER, Act::challenge(OPEN));
         script.round(OPEN, &lie, (WATCHER, &honest));
+        script
+    }
+
+    /// The same, and then the operator prunes all but the last answer.
+    pub fn with_pruning() -> Self {
+        let mut script = Self::new();
+        script.act(OPERATOR, Act::Prune { before: OPEN });
+        assert!(script.room.answer(CAUGHT).is_pruned);
         script
     }
 

@@ -10,7 +10,7 @@ use std::{io, thread};
 use fjall::{AbstractTree, Database, Keyspace, PersistMode, SeqNo};
 use lsm_tree::Guard;
 use parking_lot::Mutex;
-use tollgate_rules::{FIRST_TOKENS, Table};
+use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
 
 use super::tuning::{open_database, options};
 use super::warming::warm;
@@ -21,6 +21,8 @@ pub const CHOSEN: &str = "chosen";
 const POSITION: &str = "position";
 /// Looking for files of pruned tokens takes several flushes, so it waits for this many answers.
 const FORGOTTEN_AT_ONCE: u64 = 1 << 14;
+/// A key after every answer's, in each table of games. It is no part of the state.
+const FILLER: &[u8] = &[0xff; 8];
 const FLUSH_POLL: Duration = Duration::from_millis(5);
 
 pub struct Generation {
@@ -29,8 +31,10 @@ pub struct Generation {
     database: Database,
     /// Keeps an export from starting in the middle of a checkpoint.
     writing: Mutex<()>,
-    /// What `first_tokens` was when files were last deleted.
+    /// What [`FIRST_TOKENS`] was when files were last deleted.
     forgotten: AtomicU64,
+    /// The same for [`FIRST_GAMES`].
+    forgotten_games: AtomicU64,
     /// Last, so that the database has closed before its files go.
     directory: Directory,
 }
@@ -45,8 +49,8 @@ impl Generation {
             Table::ALL.map(|table| keyspace(&format!("table-{}", table as TableNo), table));
         let tables = tables.into_iter().collect::<io::Result<_>>()?;
         let position = keyspace(POSITION, Table::Singles)?;
-        let (writing, forgotten) = Default::default();
-        Ok(Self { tables, position, database, writing, forgotten, directory })
+        let (writing, forgotten, forgotten_games) = Default::default();
+        Ok(Self { tables, position, database, writing, forgotten, forgotten_games, directory })
     }
 
     /// Has the kernel load the rows that checks read. Tokens and proofs are large, and mostly for queries.
@@ -64,11 +68,16 @@ impl Generation {
     pub fn export(self: Arc<Self>) -> io::Result<Export> {
         let writing = self.writing.lock();
         let position = self.position()?;
-        // Which pruned tokens are still in a file differs between replicas, and their hashes must not.
-        let first_tokens = self.first_tokens().map_err(explain)?.to_be_bytes();
+        // Which pruned rows are still in a file differs between replicas, and their hashes must not.
+        let first_tokens = self.first_kept(FIRST_TOKENS).map_err(explain)?.to_be_bytes();
+        let first_games = self.first_kept(FIRST_GAMES).map_err(explain)?.to_be_bytes();
         let trees = Table::ALL.map(|table| {
+            let tree = &self.tables[table as usize].tree;
+            if Table::GAMES.contains(&table) {
+                return tree.range(&first_games[..]..FILLER, self.now(), None);
+            }
             let from = if table == Table::Tokens { &first_tokens[..] } else { &[] };
-            self.tables[table as usize].tree.range(from.., self.now(), None)
+            tree.range(from.., self.now(), None)
         });
         drop(writing);
         let rows = (0..).zip(trees).flat_map(|(table, rows)| rows.map(move |row| (table, row)));
@@ -120,20 +129,38 @@ impl Generation {
         batch.commit().map_err(explain)
     }
 
-    fn first_tokens(&self) -> fjall::Result<u64> {
-        let key = self.tables[Table::Singles as usize].get(FIRST_TOKENS)?;
+    fn first_kept(&self, name: &[u8]) -> fjall::Result<u64> {
+        let key = self.tables[Table::Singles as usize].get(name)?;
         Ok(key.and_then(|key| key[..].try_into().ok()).map_or(0, u64::from_be_bytes))
     }
 
     /// Deletes the files that hold only pruned tokens. The newest stays even so, since `fjall` tells
     /// by it how much of its journal has been flushed.
     pub fn forget_tokens(&self) -> fjall::Result<()> {
-        let (first, tokens) = (self.first_tokens()?, &self.tables[Table::Tokens as usize]);
+        let (first, tokens) =
+            (self.first_kept(FIRST_TOKENS)?, &self.tables[Table::Tokens as usize]);
         if first >= self.forgotten.load(Ordering::Relaxed) + FORGOTTEN_AT_ONCE
             && let Some(last) = tokens.last_key_value()
         {
             self.forgotten.store(first, Ordering::Relaxed);
             tokens.tree.drop_range(..last.key()?.min(first.to_be_bytes().into()))?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the files that hold only pruned games. Answers are not settled in order, so the newest
+    /// file may be any of them. A newer one is made first, which holds only the [`FILLER`].
+    pub fn forget_games(&self) -> fjall::Result<()> {
+        let first = self.first_kept(FIRST_GAMES)?;
+        if self.forgotten_games.swap(first, Ordering::Relaxed) < first {
+            let flush = |table: &Keyspace| table.rotate_memtable().and_then(|_| self.make_room());
+            for table in Table::GAMES.map(|table| &self.tables[table as usize]) {
+                flush(table)?;
+                table.insert(FILLER, [])?;
+                flush(table)?;
+                table.tree.drop_range(..first.to_be_bytes())?;
+            }
+            self.make_room()?;
         }
         Ok(())
     }

@@ -74,6 +74,7 @@ impl StateDisk for FileState {
         let generation = self.current();
         generation.checkpoint(changes, position)?;
         generation.make_room().map_err(explain)?;
+        generation.forget_games().map_err(explain)?;
         generation.forget_tokens().map_err(explain)
     }
 

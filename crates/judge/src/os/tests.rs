@@ -4,7 +4,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proptest::prelude::*;
 use tempfile::TempDir;
-use tollgate_rules::{FIRST_TOKENS, MemoryStore, Store, Table};
+use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, MemoryStore, Store, Table};
 
 use super::{FileLog, FileState};
 use crate::Position;
@@ -121,6 +121,25 @@ fn pruned_tokens_leave_every_export_at_once_and_the_disk_a_file_at_a_time() {
     };
     assert_eq!(prune(3), (vec![key(3), key(4), key(5)], vec![2, 3, 4, 5]));
     assert_eq!(prune(6), (vec![], vec![4, 5]));
+}
+
+#[test]
+fn pruned_games_leave_every_export_and_the_disk_even_from_the_newest_file() {
+    let directory = TempDir::new().unwrap();
+    let key = |answer: u64| Bytes::copy_from_slice(&answer.to_be_bytes());
+    // Each time that the mark moves, what has been written so far becomes a file.
+    let write_and_prune = |answer, first| {
+        let state = Arc::new(FileState::open(directory.path()).unwrap());
+        let mut buffer = Buffer::new(state.clone(), Halt::default());
+        Table::GAMES.iter().for_each(|&table| buffer.put(table, &key(answer), "row".into()));
+        buffer.put(Table::Singles, FIRST_GAMES, key(first));
+        state.checkpoint(&buffer.freeze(), at(first)).unwrap();
+        let exported = contents(&state).1.into_iter().filter(|row| row.table > 0);
+        let is_stored = |table: &Table| state.get(*table as u8, &key(answer)).unwrap().is_some();
+        (Vec::from_iter(exported.map(|row| row.key)), Table::GAMES.iter().any(is_stored))
+    };
+    assert_eq!(write_and_prune(2, 3), (vec![], false));
+    assert_eq!(write_and_prune(9, 4), (vec![key(9); Table::GAMES.len()], true));
 }
 
 #[derive(Clone, Debug)]

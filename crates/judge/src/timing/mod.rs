@@ -63,9 +63,11 @@ pub fn subject(act: &Act) -> &'static str {
         | Act::NameStandby { .. } => "a change to an account",
         Act::Pass { .. } => "a pass",
         Act::Seat { .. } => "a change of seat",
-        Act::Issue { .. } | Act::Register(_) | Act::Amend { .. } | Act::Permit { .. } => {
-            "an act of the operator's"
-        }
+        Act::Issue { .. }
+        | Act::Register(_)
+        | Act::Amend { .. }
+        | Act::Permit { .. }
+        | Act::Prune { .. } => "an act of the operator's",
     }
 }
 

@@ -90,6 +90,7 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
         | Act::Pass { .. }
         | Act::Seat { .. }
         | Act::Permit { .. }
+        | Act::Prune { .. }
         | Act::Amend { .. } => json!({ "act": "other" }),
     };
     merge(fields, json!({ "bytes": encoded_len(act) }))

@@ -27,7 +27,7 @@ pub(crate) use self::resident::Resident;
 pub(crate) use self::roll::{Item, Roll};
 pub use self::saving::FORMAT;
 pub(crate) use self::shelf::Shelf;
-pub use self::store::{FIRST_TOKENS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
+pub use self::store::{FIRST_GAMES, FIRST_TOKENS, MemoryStore, ROW_OVERHEAD_BYTES, Store, Table};
 use crate::Rules;
 use crate::court::Court;
 use crate::dispute::Dispute;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tollgate_protocol::{Genesis, Work, encode};
 
-use super::store::{FIRST_TOKENS, Rows, Store, Table};
+use super::store::{FIRST_GAMES, FIRST_TOKENS, Rows, Store, Table};
 use super::{Resident, Shelf};
 use crate::audit::{OpenAudits, Rosters};
 use crate::court::{Court, Head};
@@ -13,7 +13,7 @@ use crate::news::News;
 use crate::{ForeignStore, Rules};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 26;
+pub const FORMAT: u32 = 27;
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;
@@ -55,6 +55,7 @@ impl<S: Store> Rules<S> {
         let Court { head, drafts, ledger, .. } = &self.court;
         self.store.write(Table::Singles, b"head", head);
         self.store.write(Table::Singles, FIRST_TOKENS, &head.pruning_cursor.0.to_be_bytes());
+        self.store.write(Table::Singles, FIRST_GAMES, &head.pruned_before.0.to_be_bytes());
         self.store.write(Table::Singles, b"drafts", drafts);
         self.store.write(Table::Singles, b"supply", &(ledger.issued, ledger.burned));
     }

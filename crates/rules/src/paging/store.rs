@@ -15,6 +15,10 @@ pub const ROW_OVERHEAD_BYTES: usize = 128;
 /// would only add to its files.
 pub const FIRST_TOKENS: &[u8] = b"first tokens";
 
+/// The same for the [tables of games](Table::GAMES), whose keys all begin with an answer's number. The
+/// rules may still write a row below it, if a dispute that has been pruned was waiting to be saved.
+pub const FIRST_GAMES: &[u8] = b"first games";
+
 /// A set of rows, ordered by key. Numbers in keys are big-endian, so that most tables are written
 /// in ascending order.
 #[derive(
@@ -46,6 +50,9 @@ pub enum Table {
 }
 
 impl Table {
+    /// Those that hold a settled answer's games: see [`FIRST_GAMES`].
+    pub const GAMES: [Self; 4] = [Self::Stories, Self::Pages, Self::Dissections, Self::Proofs];
+
     /// Every table, in order.
     pub const ALL: [Self; 11] = [
         Self::Singles,

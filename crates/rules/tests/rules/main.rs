@@ -24,6 +24,7 @@ mod offers;
 mod operator;
 mod portions;
 mod properties;
+mod pruning;
 mod reference;
 mod refunds;
 mod rows;

@@ -170,6 +170,7 @@ impl History {
             | Act::Pass { .. }
             | Act::Seat { .. }
             | Act::Permit { .. }
+            | Act::Prune { .. }
             | Act::Amend { .. } => true,
         };
         let (party, story) = (self.hosts[&by], &mut self.story);

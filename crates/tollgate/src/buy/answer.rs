@@ -8,7 +8,8 @@ use serde::Serialize;
 use tollgate_catalog::Catalog;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, By, Credits, GameView, LogTime, Manifest, PartyKey, Side, Status, Story, Token,
+    AnswerId, AnswerNo, AnswerRef, By, Credits, GameView, LogTime, Manifest, PartyKey, Side,
+    Status, Story, Token,
 };
 use tollgate_story::{Legend, SavedStep, precedence, settlement};
 
@@ -18,13 +19,15 @@ use crate::patience::patiently;
 
 /// An answer may have thousands of games, and nearly all take the same course.
 const STORIES: usize = 8;
+const PRUNED: &str = "The judge has pruned any games that it had. A mirror's explorer keeps them.";
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     place: Place,
-    /// The answer's id, which is the `id` of its completion
-    id: AnswerId,
+    /// The answer's id, which is the `id` of its completion, or its number
+    #[arg(value_name = "ID", value_parser = id_or_number)]
+    answer: AnswerRef,
     /// Save the step proof of the first game listed that has one, for `tollgate verify FILE`
     #[arg(long, value_name = "FILE")]
     save_proof: Option<PathBuf>,
@@ -52,6 +55,8 @@ pub struct Report {
     prompt: Option<String>,
     output: Option<String>,
     pub games: Vec<Game>,
+    /// Whether the judge has forgotten any games that it had.
+    pruned: bool,
 }
 
 #[derive(Serialize)]
@@ -71,8 +76,10 @@ pub struct Game {
 }
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
-    let report = args.place.visit(async |client| Report::of(client, &args.place, args.id).await)?;
+    let report =
+        args.place.visit(async |client| Report::of(client, &args.place, args.answer).await)?;
     if let Some(path) = &args.save_proof {
+        anyhow::ensure!(!report.pruned, PRUNED);
         let step = report.games.iter().find_map(|game| game.step.as_ref());
         let step = step.context("no step has been proven in the games on this answer")?;
         evidence::save(path, &step.to_json())?;
@@ -80,9 +87,20 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     output.print(&report)
 }
 
+/// A number may be written as the explorer shows it, such as `#1,024`.
+fn id_or_number(text: &str) -> Result<AnswerRef, &'static str> {
+    let number =
+        |_| text.trim_start_matches('#').replace(',', "").parse().map(AnswerNo).map(AnswerRef::No);
+    text.parse()
+        .map(AnswerRef::Id)
+        .or_else(number)
+        .or(Err("give 64 hexadecimal digits, or a number"))
+}
+
 impl Report {
-    pub async fn of(client: &Client, place: &Place, id: AnswerId) -> anyhow::Result<Self> {
-        let (view, manifest) = look_up(client, id).await?;
+    pub async fn of(client: &Client, place: &Place, answer: AnswerRef) -> anyhow::Result<Self> {
+        let (view, manifest) = look_up(client, answer).await?;
+        let id = view.receipt.id;
         let (receipt, catalog, name) = (&view.receipt, Catalog::from_env(), place.model(&manifest));
         let transcript = patiently(client.transcripts_of(vec![receipt.answer])).await?.pop();
         let tokenizer = catalog.tokenizer(&name).ok();
@@ -117,6 +135,7 @@ impl Report {
             prompt: transcript.as_ref().and_then(|transcript| text(&transcript.prompt)),
             output: transcript.as_ref().and_then(|transcript| text(&transcript.output)),
             games,
+            pruned: view.is_pruned,
         })
     }
 
@@ -171,6 +190,9 @@ impl fmt::Display for Report {
         self.games.iter().take(STORIES).try_for_each(|game| writeln!(f, "\n{game}"))?;
         if self.games.len() > STORIES {
             writeln!(f, "\nIt has {} more games; --json lists them.", self.games.len() - STORIES)?;
+        }
+        if self.pruned {
+            writeln!(f, "\n{PRUNED}")?;
         }
         write!(f, "\n{}", self.verdict())
     }

@@ -14,7 +14,7 @@ use anyhow::Context;
 use tollgate_catalog::ModelName;
 use tollgate_client::Client;
 use tollgate_cluster::Layout;
-use tollgate_protocol::{AnswerId, AnswerRef, AnswerView, Identity, Manifest};
+use tollgate_protocol::{AnswerRef, AnswerView, Identity, Manifest};
 use tollgate_wire::{Founding, read_key};
 
 use crate::link;
@@ -64,9 +64,9 @@ impl Place {
 }
 
 /// An answer with all its games, and the manifest of its model.
-async fn look_up(client: &Client, id: AnswerId) -> anyhow::Result<(AnswerView, Manifest)> {
-    let view = patiently(client.answer_in_full(AnswerRef::Id(id))).await?;
-    let view = view.context("no claim with this id was acknowledged, so nobody has paid for it")?;
+async fn look_up(client: &Client, answer: AnswerRef) -> anyhow::Result<(AnswerView, Manifest)> {
+    let view = patiently(client.answer_in_full(answer)).await?;
+    let view = view.context("no such claim was acknowledged, so nobody has paid for it")?;
     let manifest = patiently(client.models()).await?.into_iter().find(|it| it.root() == view.model);
     Ok((view, manifest.context("the judge has lost this answer's model")?))
 }

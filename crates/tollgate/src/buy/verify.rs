@@ -10,7 +10,7 @@ use serde::Serialize;
 use tollgate_catalog::{Catalog, ModelName};
 use tollgate_client::Client;
 use tollgate_model::{Engine, Replay};
-use tollgate_protocol::{AnswerId, Status, Transcript};
+use tollgate_protocol::{AnswerId, AnswerRef, Status, Transcript};
 
 use super::challenge::challenge;
 use super::{Place, evidence, look_up};
@@ -66,7 +66,7 @@ async fn verify(
     args: &Args,
     output: Output,
 ) -> anyhow::Result<Report> {
-    let (view, manifest) = look_up(client, id).await?;
+    let (view, manifest) = look_up(client, AnswerRef::Id(id)).await?;
     let transcript = patiently(client.transcripts_of(vec![view.receipt.answer])).await?.pop();
     let transcript =
         transcript.context("it was settled so long ago that the judge has dropped its tokens")?;

@@ -5,6 +5,7 @@ mod hand_over;
 mod hashes;
 mod init;
 mod issue;
+mod prune;
 mod register;
 mod replace;
 mod restore;
@@ -51,6 +52,7 @@ enum Command {
     Vouch(vouch::Args),
     Issue(issue::Args),
     Register(register::Args),
+    Prune(prune::Args),
 }
 
 pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()> {
@@ -68,6 +70,7 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::Replace(args) => replace::execute(args, &open()?, output),
             Command::Vouch(args) => vouch::execute(args, &open()?, output).await,
             Command::Issue(args) => issue::execute(args, &open()?, output).await,
+            Command::Prune(args) => prune::execute(args, &open()?, output).await,
             Command::Register(args) => register::execute(args, &open()?, output).await,
         }
     })

@@ -12,7 +12,10 @@ use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::{self, Nothing, answer_query, duty, query, reply};
 
 messages! {
-    Overview => Overview { now, settings, terms, terms_version, counts, first_open, issued, burned, claims_hash }
+    Overview => Overview {
+        now, settings, terms, terms_version, counts, first_open, pruned_before, prunable_before, issued,
+        burned, claims_hash
+    }
     Settings => Settings {
         arity, challenge_window_ms, response_window_ms, allowance_ms, max_tick_ms, retention_ms,
         horizon_ms
@@ -48,7 +51,8 @@ messages! {
     Tariff => Tariff { prompt_token, output_token }
 
     AnswerView => AnswerView {
-        receipt, status, user, server, model, lengths, collateral, refunded_by, audit, now, games
+        receipt, status, user, server, model, lengths, collateral, refunded_by, audit, now, games,
+        is_pruned
     }
     Receipt => Receipt {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at

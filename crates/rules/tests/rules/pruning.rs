@@ -1,0 +1,118 @@
+//! The operator has old games and proofs forgotten.
+
+use bytes::Bytes;
+use tollgate_protocol::{Act, AnswerNo, AnswerView, By, Page, Query, Refusal, Reply, Status};
+use tollgate_rules::{FIRST_GAMES, MemoryStore, Rules, Store, Table};
+
+use crate::courtroom::*;
+use crate::toy::{OUTPUT, PROMPT, Run, task};
+
+const CAUGHT: AnswerNo = AnswerNo(0);
+const UPHELD: AnswerNo = AnswerNo(1);
+const PRUNE: Act = Act::Prune { before: AnswerNo(2) };
+
+/// A store that may forget every row below the mark, and so lets none of them be read.
+struct Forgetful(MemoryStore);
+
+impl Store for Forgetful {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Bytes> {
+        let mark = self.0.get(Table::Singles, FIRST_GAMES).unwrap_or_default();
+        assert!(!Table::GAMES.contains(&table) || key >= &mark[..], "{table:?} is read");
+        self.0.get(table, key)
+    }
+
+    fn put(&mut self, table: Table, key: &[u8], value: Bytes) {
+        self.0.put(table, key, value);
+    }
+
+    fn delete(&mut self, table: Table, key: &[u8]) {
+        self.0.delete(table, key);
+    }
+
+    fn scan(&self, table: Table, visit: impl FnMut(&[u8])) {
+        assert!(!Table::GAMES.contains(&table));
+        self.0.scan(table, visit);
+    }
+}
+
+/// One answer that has fallen and one that has stood, both past their windows, and every act that led there.
+fn settled() -> (Courtroom, Vec<(Party, Act)>) {
+    let (mut room, mut acts) = (Courtroom::new(), Vec::new());
+    room.must(OPERATOR, Act::Issue { to: WATCHER.key(), total: STAKE.times(2) });
+    let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+    for (answer, server, challenger) in [(CAUGHT, &lie, &honest), (UPHELD, &honest, &lie)] {
+        let piece = claim(room.order(task()), &OUTPUT, server).pieces(&PROMPT, &OUTPUT).remove(0);
+        let mut next = vec![(WATCHER, Act::Challenge { answer, refunds: true }), (SERVER, piece)];
+        while let Some((party, act)) = next.pop() {
+            room.must(party, act.clone());
+            acts.push((party, act));
+            let players = [(SERVER, server), (WATCHER, challenger)].into_iter();
+            next.extend(
+                players.filter_map(|(by, run)| Some((by, room.next_move(by, answer, run)?))),
+            );
+        }
+    }
+    room.wait(SETTINGS.challenge_window_ms);
+    (room, acts)
+}
+
+#[test]
+fn a_pruned_answer_loses_its_games_and_nothing_else() {
+    let (mut room, _) = settled();
+    let before = [CAUGHT, UPHELD].map(|answer| room.answer(answer));
+    assert_eq!([before[0].status, before[1].status], [Status::Overturned(By::Step), Status::Final]);
+    assert!(before.iter().all(|it| it.refunded_by.is_some() && it.games.items.len() == 1));
+
+    room.must(OPERATOR, Act::Prune { before: UPHELD });
+    assert_eq!(room.answer(UPHELD), before[1]);
+    room.must(OPERATOR, PRUNE);
+    for view in before {
+        let (answer, games) = (view.receipt.answer, Page { items: vec![], next: None });
+        assert_eq!(room.answer(answer), AnswerView { games, is_pruned: true, ..view });
+        assert_eq!(ask!(room, Story { answer, challenger: WATCHER.key() }), None);
+    }
+}
+
+#[test]
+fn every_act_has_the_same_outcome_after_pruning_and_changes_nothing() {
+    let (mut room, acts) = settled();
+    let outcomes = Vec::from_iter(acts.iter().map(|(party, act)| room.act(*party, act)));
+    room.must(OPERATOR, PRUNE);
+    let rows = room.rows();
+    let mut rules = Rules::open(Forgetful(rows.clone()), &room.genesis).unwrap();
+    for ((party, act), outcome) in acts.iter().zip(outcomes) {
+        assert_eq!(rules.act(party.key(), act), outcome, "{act:?}");
+    }
+    assert_eq!(
+        rules.act(RIVAL.key(), &Act::challenge(UPHELD)),
+        Err(Refusal::Settled(Status::Final))
+    );
+    assert_eq!(rules.act(OPERATOR.key(), &PRUNE), Err(Refusal::Repeated));
+    rules.query(&Query::Story { answer: CAUGHT, challenger: WATCHER.key() });
+    rules.tick(0);
+    rules.save();
+    assert!(rules.store().0 == rows && rules.events().is_empty());
+}
+
+#[test]
+fn only_the_operator_prunes_and_only_what_can_never_be_disputed_again() {
+    let mut room = Courtroom::new();
+    let [quiet, disputed] = [(); 2].map(|()| room.sell(&Run::honest()));
+    let is_early = |room: &mut Courtroom, before| {
+        matches!(room.refusal(OPERATOR, &Act::Prune { before }), Refusal::Malformed(_))
+    };
+    assert!(is_early(&mut room, quiet.next()));
+
+    room.wait(SETTINGS.challenge_window_ms - 1000);
+    room.challenge(WATCHER, disputed);
+    room.wait(2000);
+    assert_eq!(room.overview().prunable_before, disputed);
+    assert!(is_early(&mut room, disputed.next()) && is_early(&mut room, AnswerNo(u64::MAX)));
+    assert_eq!(room.refusal(SERVER, &Act::Prune { before: disputed }), Refusal::NotOperator);
+    room.must(OPERATOR, Act::Prune { before: disputed });
+
+    room.wait_until(room.deadline(SERVER, disputed).after(1));
+    room.must(OPERATOR, Act::Prune { before: disputed.next() });
+    assert_eq!(room.refusal(OPERATOR, &Act::Prune { before: disputed }), Refusal::Repeated);
+    room.assert_at_rest();
+}
