@@ -274,3 +274,29 @@ fn a_latecomer_runs_down_the_dissections_that_it_has_overheard_without_asking() 
     assert_overturned_with_no_forfeit(&world, 1, &late);
     assert_eq!(late.rereads, 1);
 }
+
+#[test]
+fn a_game_that_is_astray_is_looked_up_though_another_keeps_its_line_moving() {
+    // The next dissection must come between the acknowledgement and the next review.
+    for idle_ticks in 0..3 {
+        let mut world = World::with_arity(2, 0, 1, 0);
+        let (mut server, mut watchers) = (world.defence(), watchers(&mut world, 2));
+        // A docket that starts looks for its games twice anyway.
+        while watchers.rereads < 4 {
+            step(&mut world, &mut server, &mut [&mut watchers]);
+        }
+        (0..idle_ticks).for_each(|_| step(&mut world, &mut server, &mut [&mut watchers]));
+        watchers.challenge(&world.transcripts);
+        step(&mut world, &mut server, &mut [&mut watchers]);
+        // The first pick is answered as a repeat, which does not say what is owed next.
+        watchers.weather.replay_percent = 100;
+        while server.sent.len() < 2 {
+            step(&mut world, &mut server, &mut [&mut watchers]);
+        }
+        watchers.weather.replay_percent = 0;
+        // No round is long enough to be looked into, and together they outlast a deadline.
+        server.weather.delay_ms = WINDOW_MS as u32 / 10;
+        play_out(&mut world, &mut server, &mut [&mut watchers]);
+        assert_overturned_with_no_forfeit(&world, 1, &watchers);
+    }
+}

@@ -193,6 +193,11 @@ impl Dispute {
         self.games[index].is_follower = false;
     }
 
+    /// Whether there is something that only the judge can say, however well the line moves on.
+    pub fn needs_review(&self) -> bool {
+        self.is_in_doubt || self.games.iter().any(|game| game.state == GameState::Astray)
+    }
+
     /// Whose duties would show whatever the dispute has missed: each game that is astray, and one of
     /// those at each interval whose dissection has not come, or whose move may be needless. If the feed
     /// `is_stale`, a follower's move may be owed by now.

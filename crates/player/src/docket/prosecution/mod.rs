@@ -155,7 +155,10 @@ impl Docket for Prosecution {
                     && self.planner.dissected(dispute, interval, &dissection)
                 {
                     dispute.is_catching_up = false;
-                    dispute.review_at = self.planner.now.after(self.planner.patience_ms());
+                    // The line moves on without a game that is astray, whose deadline runs meanwhile.
+                    if !dispute.needs_review() {
+                        dispute.review_at = self.planner.now.after(self.planner.patience_ms());
+                    }
                 } else {
                     self.planner.overheard.insert(answer, interval, dissection);
                 }
