@@ -96,7 +96,8 @@ impl Drop for Hold {
         // But service beyond the guarantee runs up no debt.
         let from =
             account.paid_until.clamp(LogTime(now.0.saturating_sub(settings.max_tick_ms)), *now);
-        account.paid_until = from.after(self.paid_ms);
+        // Nor does it cancel what has been paid, or a lone pick would buy another full batch.
+        account.paid_until = account.paid_until.max(from.after(self.paid_ms));
     }
 }
 
@@ -144,6 +145,17 @@ mod tests {
         let [first, _second] = [(); 2].map(|()| guarantees.hold(FLOW, Batch::GUARANTEED_COST));
         drop(first);
         assert_eq!(guarantees.arrears(LogTime(1000)), []);
+    }
+
+    #[test]
+    fn a_small_batch_does_not_undo_what_a_large_one_has_paid_for() {
+        let guarantees = Guarantees::new(Settings::default());
+        drop(guarantees.hold(FLOW, 10 * Batch::GUARANTEED_COST));
+        drop(guarantees.hold(FLOW, Batch::SIGNATURE_COST));
+        let _waiting = guarantees.hold(FLOW, Batch::GUARANTEED_COST);
+        let paid_ms = 10 * Settings::default().max_tick_ms;
+        assert_eq!(guarantees.arrears(LogTime(paid_ms - 1)), []);
+        assert_eq!(guarantees.arrears(LogTime(paid_ms)).len(), 1);
     }
 
     #[test]

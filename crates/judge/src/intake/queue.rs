@@ -10,7 +10,7 @@
 //! The queue refuses nothing. [Credit](super::credit) bounds what each session has in it, and an
 //! item leaves as soon as nobody waits for its result.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,8 +57,8 @@ struct State<T> {
     classes: [Class<T>; WEIGHTS.len()],
     /// The weighted service of the class that was served last.
     served: u64,
-    /// These go first, in this order. Each is a class and a key in it.
-    rescued: VecDeque<(usize, Key)>,
+    /// The class and the key of an item that goes first.
+    rescued: Option<(usize, Key)>,
     pushed: u64,
     cost: u64,
 }
@@ -126,25 +126,14 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Puts the moves and challenges that have waited longest ahead of everything, if that is over
-    /// `overdue`. It takes them until they come to `cost`, and replaces the last call's choice.
-    pub fn rescue(&self, overdue: Duration, mut cost: u64) {
+    /// Puts the move or challenge that has waited longest ahead of everything, if that is over `overdue`.
+    pub fn rescue(&self, overdue: Duration) {
         let state = &mut *self.0.lock();
-        let Some(cutoff) = Instant::now().checked_sub(overdue) else { return };
-        let mut late = vec![];
-        for (at, class) in state.classes.iter().enumerate() {
-            let items =
-                class.items.iter().filter(|(_, it)| it.flow.is_timed() && it.queued_at < cutoff);
-            late.extend(items.map(|(&key, item)| (key, at, item.cost)));
-        }
-        late.sort_unstable_by_key(|(key, ..)| key.number);
-        let is_within = |&(.., taken): &(_, _, u64)| {
-            let left = cost;
-            cost = left.saturating_sub(taken);
-            left > 0
-        };
-        state.rescued =
-            late.into_iter().take_while(is_within).map(|(key, at, _)| (at, key)).collect();
+        let now = Instant::now();
+        let is_overdue = |item: &Item<T>| item.flow.is_timed() && now - item.queued_at > overdue;
+        let items = state.classes.iter().flat_map(|class| &class.items);
+        let oldest = items.filter(|(_, item)| is_overdue(item)).min_by_key(|(key, _)| key.number);
+        state.rescued = oldest.map(|(&key, item)| (item.flow.class(), key));
     }
 
     /// The item whose turn it is.
@@ -156,10 +145,9 @@ impl<T> FairQueue<T> {
     /// yet to be served, and whenever the clock `is_late`.
     pub fn pop_for(&self, is_late: bool) -> Option<T> {
         let state = &mut *self.0.lock();
-        while let Some((class, key)) = state.rescued.pop_front() {
-            if let Some(value) = state.remove(class, key) {
-                return Some(value);
-            }
+        if let Some(value) = state.rescued.take().and_then(|(class, key)| state.remove(class, key))
+        {
+            return Some(value);
         }
         let is_urgent = is_late || state.classes.iter().any(|class| !class.expedited.is_empty());
         let head = |(at, (class, weight)): (usize, (&mut Class<T>, u64))| {
@@ -233,14 +221,8 @@ impl<T> Default for FairQueue<T> {
             served: 0,
         };
         Self(Arc::new(
-            State {
-                classes: WEIGHTS.map(class),
-                served: 0,
-                rescued: [].into(),
-                pushed: 0,
-                cost: 0,
-            }
-            .into(),
+            State { classes: WEIGHTS.map(class), served: 0, rescued: None, pushed: 0, cost: 0 }
+                .into(),
         ))
     }
 }
@@ -295,15 +277,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_bounded_part_of_what_is_overdue_goes_ahead_of_what_is_expedited() {
+    async fn one_item_that_is_overdue_goes_ahead_of_what_is_expedited() {
         let (overdue, owed) = (party(0, Lane::Moves), party(1, Lane::Moves));
         let queue = FairQueue::default();
         let _old = [fill(&queue, Flow::Stranger(0), FULL, 1), fill(&queue, overdue, FULL, 5)];
         tokio::time::advance(Duration::from_secs(3)).await;
         let _new = fill(&queue, owed, LONE, 1);
         queue.expedite(owed);
-        queue.rescue(Duration::from_secs(2), 2 * FULL);
-        assert_eq!(serve(&queue, 3), [overdue, overdue, owed]);
+        queue.rescue(Duration::from_secs(2));
+        assert_eq!(serve(&queue, 2), [overdue, owed]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use openraft::type_config::alias::CommittedLeaderIdOf;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
-use tollgate_protocol::{Batch, LogTime, encode};
+use tollgate_protocol::{LogTime, encode};
 use tollgate_rules::Entry;
 
 use super::checked::{Applied, Checked, Fate};
@@ -37,10 +37,8 @@ const CHORE_WEIGHT: u64 = ENTRY_WEIGHT / 8;
 /// The longest that batches wait for a late tick. The clock may be standing still for other reasons.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Log time may crawl, and a party that has been served ahead of its guarantee waits for log time. So
-/// after each tick, some of what has waited this long in real time goes first.
+/// after each tick, one batch that has waited this long in real time goes first.
 const OVERDUE: Duration = Duration::from_secs(2);
-/// How much: what one more bonded party would be owed, which bounds the cost to the clock.
-const RESCUED_COST: u64 = Batch::GUARANTEED_COST;
 
 #[derive(Clone)]
 pub struct Sequencer(Arc<Shared>);
@@ -301,8 +299,8 @@ impl Proposer {
         let has_draw = draw.is_some();
         commands.extend(draw.into_iter().flat_map(|draw| encode(&Command::Rules(draw))));
         if step_ms.is_some() {
-            self.shared.signatures.rescue(OVERDUE, RESCUED_COST);
-            self.shared.queue.rescue(OVERDUE, RESCUED_COST);
+            self.shared.signatures.rescue(OVERDUE);
+            self.shared.queue.rescue(OVERDUE);
         }
         if commands.is_empty() {
             return false;
