@@ -228,3 +228,21 @@ fn a_reply_that_a_verdict_has_overtaken_brings_no_work_on_either_side() {
     let mut all = iter::chain(requests(&world, &mut watcher), requests(&world, &mut server));
     assert!(!all.any(|request| matches!(request, Request::Respond(..))));
 }
+
+#[test]
+fn games_that_are_found_on_the_clock_after_a_restart_do_not_wait_for_each_other() {
+    let mut world = World::new(0, 1, 0);
+    let mut before = watchers(&mut world, 4);
+    before.docket.challenge(&world.transcripts[0], &[PartyNo(0)]);
+    before.step(&mut world, &[]);
+    world.stop_following();
+    before.challenge(&world.transcripts);
+    before.step(&mut world, &[]);
+    dissect(&mut world, 0);
+    world.tick();
+
+    let mut restarted = watchers(&mut world, 4);
+    (0..3).for_each(|_| restarted.step(&mut world, &[]));
+    let rounds = Vec::from_iter(world.view(0).games.items.iter().map(|game| game.rounds));
+    assert_eq!(rounds, [1; 4]);
+}

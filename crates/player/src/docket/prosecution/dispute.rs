@@ -89,6 +89,8 @@ pub(super) struct Game {
     pub state: GameState,
     /// Whether the judge holds it as a follower, which owes nothing until it moves or is called.
     pub is_follower: bool,
+    /// Its clock was running before we knew of it, so it may have no time left for letting others go first.
+    pub is_pressed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -191,6 +193,7 @@ impl Dispute {
         }
         self.games[index].state = GameState::Moving(place);
         self.games[index].is_follower = false;
+        self.games[index].is_pressed = false;
     }
 
     /// Whether there is something that only the judge can say, however well the line moves on.

@@ -5,6 +5,7 @@
 //!
 //! A follower has no deadline until it is called, which the feed would say. A game has one. When two
 //! fifths of a response window have gone by since its clock can have started, either makes one pick.
+//! A game that is found with its clock running, after a restart, makes one at once.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -46,7 +47,7 @@ impl Followers {
         let held_ms = if is_held { self.window_ms / 10 } else { 0 };
         let stalls_at = dispute.decided_at.after(held_ms + stagger_ms);
         let owed_since = if game.is_follower { since.max(self.heard_at) } else { since };
-        let limit = owed_since.after(self.window_ms / 5 * 2);
+        let limit = if game.is_pressed { now } else { owed_since.after(self.window_ms / 5 * 2) };
         if now < stalls_at.min(limit) {
             Advice::Stay(stalls_at.min(limit))
         } else if stalls_at <= now && (stagger_ms == 0 || dispute.awaits_challengers(game.place)) {

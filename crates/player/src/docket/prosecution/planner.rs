@@ -98,7 +98,8 @@ impl Planner {
     ) -> bool {
         let Err(index) = dispute.game_of(party) else { return false };
         let place = self.reach(dispute, self.strategy.line(key, dispute.answer), interval, round);
-        dispute.games.insert(index, Game { party, place, ahead: 0, state, is_follower: false });
+        let game = Game { party, place, ahead: 0, state, is_follower: false, is_pressed: false };
+        dispute.games.insert(index, game);
         true
     }
 

@@ -61,12 +61,13 @@ impl Prosecution {
     }
 
     fn handle_duty(&mut self, party: PartyNo, duty: Duty) {
-        let Duty { answer, interval, round, turn, sequence, is_following, .. } = duty;
+        let Duty { answer, interval, round, turn, deadline, sequence, is_following, .. } = duty;
         let planner = &mut self.planner;
         let dispute = self.disputes.entry(answer).or_insert_with(|| planner.open(answer));
         let challenger = (party, self.keys[party.index()]);
-        planner.admit(dispute, challenger, interval, round, GameState::Astray);
+        let is_new = planner.admit(dispute, challenger, interval, round, GameState::Astray);
         let Ok(index) = dispute.game_of(party) else { return };
+        dispute.games[index].is_pressed |= is_new && deadline.is_some();
         let game = dispute.games[index];
         let line = dispute[game.place].line;
 
