@@ -4,15 +4,16 @@
 //! retry timeouts and 5xx on their own and send no key, so the gateway also remembers purchases
 //! whose result never reached their client, and gives each to the next request that is the same.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{Identity, encode};
+use tollgate_protocol::{Identity, PartyKey, encode};
 
-/// How many unfinished purchases are remembered. The oldest are forgotten first.
+/// How many unfinished purchases are remembered. Beyond that, the user who has the most loses its
+/// oldest, so that one user's failures cannot make another pay twice.
 const REMEMBERED: usize = 16_384;
 /// After this long, the same request is no retry but a new question.
 const RETRIED_WITHIN: Duration = Duration::from_secs(300);
@@ -27,7 +28,40 @@ pub struct Nonces(Arc<Mutex<State>>);
 #[derive(Debug)]
 struct State {
     fresh: blake3::OutputReader,
-    unfinished: VecDeque<(Fingerprint, Nonce, Instant)>,
+    /// The oldest first.
+    unfinished: VecDeque<Unfinished>,
+    /// How many of those each user has, if any.
+    counts: BTreeMap<PartyKey, usize>,
+}
+
+#[derive(Debug)]
+struct Unfinished {
+    user: PartyKey,
+    fingerprint: Fingerprint,
+    nonce: Nonce,
+    left_at: Instant,
+}
+
+impl State {
+    fn remember(&mut self, purchase: Unfinished) {
+        *self.counts.entry(purchase.user).or_default() += 1;
+        self.unfinished.push_back(purchase);
+        if self.unfinished.len() > REMEMBERED {
+            let most = self.counts.iter().max_by_key(|(_, count)| **count).map(|(user, _)| *user);
+            self.take(|it| Some(it.user) == most);
+        }
+    }
+
+    /// Forgets the oldest purchase that is `wanted`, and gives its nonce.
+    fn take(&mut self, wanted: impl Fn(&Unfinished) -> bool) -> Option<Nonce> {
+        let place = self.unfinished.iter().position(wanted)?;
+        let Unfinished { user, nonce, .. } = self.unfinished.remove(place)?;
+        match self.counts.get_mut(&user)? {
+            1 => drop(self.counts.remove(&user)),
+            count => *count -= 1,
+        }
+        Some(nonce)
+    }
 }
 
 /// One request's hold on a purchase. If it is dropped unfinished, a retry can take it up.
@@ -36,14 +70,15 @@ pub struct Ticket {
     pub nonce: Nonce,
     /// Whether the purchase may have been claimed already.
     pub is_retry: bool,
-    unfinished: Option<(Fingerprint, Arc<Mutex<State>>)>,
+    unfinished: Option<(PartyKey, Fingerprint, Arc<Mutex<State>>)>,
 }
 
 impl Nonces {
     /// `seed` must be random, and new each time the gateway starts.
     pub fn new(seed: [u8; 32]) -> Self {
         let fresh = blake3::Hasher::new_keyed(&seed).finalize_xof();
-        Self(Arc::new(Mutex::new(State { fresh, unfinished: VecDeque::new() })))
+        let (unfinished, counts) = Default::default();
+        Self(Arc::new(Mutex::new(State { fresh, unfinished, counts })))
     }
 
     pub fn ticket(&self, user: &Identity, idempotency_key: Option<&[u8]>, body: &[u8]) -> Ticket {
@@ -53,15 +88,16 @@ impl Nonces {
         }
         let fingerprint = secret_hash(user, "request", body);
         let mut state = self.0.lock();
-        while state.unfinished.pop_front_if(|(.., at)| at.elapsed() > RETRIED_WITHIN).is_some() {}
-        let place = state.unfinished.iter().position(|(other, ..)| *other == fingerprint);
-        let earlier = place.and_then(|place| state.unfinished.remove(place));
+        while state.unfinished.front().is_some_and(|it| it.left_at.elapsed() > RETRIED_WITHIN) {
+            state.take(|_| true);
+        }
+        let earlier = state.take(|it| it.fingerprint == fingerprint);
         let mut nonce = Nonce::default();
         state.fresh.fill(&mut nonce);
         Ticket {
-            nonce: earlier.map_or(nonce, |(_, nonce, _)| nonce),
+            nonce: earlier.unwrap_or(nonce),
             is_retry: earlier.is_some(),
-            unfinished: Some((fingerprint, self.0.clone())),
+            unfinished: Some((user.key(), fingerprint, self.0.clone())),
         }
     }
 }
@@ -80,12 +116,9 @@ impl Ticket {
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        if let Some((fingerprint, state)) = self.unfinished.take() {
-            let unfinished = &mut state.lock().unfinished;
-            if unfinished.len() == REMEMBERED {
-                unfinished.pop_front();
-            }
-            unfinished.push_back((fingerprint, self.nonce, Instant::now()));
+        if let Some((user, fingerprint, state)) = self.unfinished.take() {
+            let (nonce, left_at) = (self.nonce, Instant::now());
+            state.lock().remember(Unfinished { user, fingerprint, nonce, left_at });
         }
     }
 }
@@ -120,6 +153,16 @@ mod tests {
         retry.finish();
         drop(retry);
         assert_ne!(nonces.ticket(&ann, None, b"hi").nonce, abandoned);
+    }
+
+    #[test]
+    fn no_number_of_one_users_failures_makes_another_pay_twice() {
+        let (ann, bob) = (Identity::from_secret([1; 32]), Identity::from_secret([2; 32]));
+        let nonces = Nonces::new([0; 32]);
+        let abandoned = nonces.ticket(&ann, None, b"hi").nonce;
+        (0..=REMEMBERED).for_each(|no| drop(nonces.ticket(&bob, None, &no.to_le_bytes())));
+        assert_eq!(nonces.0.lock().unfinished.len(), REMEMBERED);
+        assert_eq!(nonces.ticket(&ann, None, b"hi").nonce, abandoned);
     }
 
     #[test]
