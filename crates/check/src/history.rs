@@ -48,6 +48,8 @@ pub struct Log {
     pub contests: BTreeMap<Name, Contest>,
     pub faults: Vec<Fault>,
     pub heals: Vec<Fault>,
+    /// How many purchases each user began.
+    pub wishes: BTreeMap<Name, u64>,
     pub purchases: Vec<Purchase>,
     pub batches: Vec<Batch>,
     pub reads: Vec<Read>,
@@ -111,6 +113,7 @@ impl Log {
             Line::Fault(fault) => self.faults.push(fault),
             Line::Heal(heal) => self.heals.push(heal),
             Line::End { at_us } => self.end_us = Some(at_us),
+            Line::Wish { user } => *self.wishes.entry(user).or_default() += 1,
             Line::Purchase(purchase) => self.purchases.push(purchase),
             Line::Batch(batch) => self.batches.push(batch),
             Line::Read(read) => self.reads.push(read),

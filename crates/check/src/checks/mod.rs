@@ -15,7 +15,7 @@ use crate::report::Finding;
 
 type Check = fn(&Evidence, &mut Finding);
 
-pub const ALL: [(&str, Check); 27] = [
+pub const ALL: [(&str, Check); 28] = [
     ("receipts-agree", durability::receipts_agree),
     ("claims-survive", durability::claims_survive),
     ("moves-survive", durability::moves_survive),
@@ -43,4 +43,5 @@ pub const ALL: [(&str, Check); 27] = [
     ("conservation", money::conservation),
     ("collateral", money::collateral),
     ("refunds", money::refunds),
+    ("pays-once", money::pays_once),
 ];

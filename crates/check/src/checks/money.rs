@@ -133,6 +133,31 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
+/// No user has more answers than it began purchases. A gateway that takes a retry for a new purchase
+/// breaks this, and not [`refunds`], since each of the two answers is rightly charged.
+pub fn pays_once(evidence: &Evidence, finding: &mut Finding) {
+    let log = &evidence.log;
+    let surge = evidence.attempts().filter(|it| it.batch.client.starts_with("surge-"));
+    let surged = BTreeSet::from_iter(surge.filter_map(|it| match &it.act.deed {
+        Deed::Claim { id, .. } => Some(**id),
+        _ => None,
+    }));
+    let (mut answers, mut ended) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+    for (_, dossier) in evidence.answers.range(evidence.history.run.workload.backlog..) {
+        if let Some((_, view)) = dossier.views.first()
+            && !surged.contains(&view.receipt.id)
+        {
+            *answers.entry(view.user).or_default() += 1;
+        }
+    }
+    log.purchases.iter().for_each(|purchase| *ended.entry(purchase.user).or_default() += 1);
+    for (user, answers) in answers {
+        let begun = log.wishes.get(&user).max(ended.get(&user)).copied().unwrap_or(0);
+        let holds = answers <= begun;
+        require!(finding, holds, "user {user} has {answers} answers for {begun} purchases");
+    }
+}
+
 /// Only a challenger that offered to refund the user has done so. A watcher always can, so once its
 /// offer is in, somebody has.
 fn early_refund(evidence: &Evidence, dossier: &Dossier, last: &View, finding: &mut Finding) {

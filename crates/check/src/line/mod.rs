@@ -65,6 +65,9 @@ pub enum Line {
     End {
         at_us: Micros,
     },
+    Wish {
+        user: Name,
+    },
     Purchase(Purchase),
     Batch(Batch),
     Read(Read),

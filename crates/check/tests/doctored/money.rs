@@ -1,6 +1,6 @@
 //! What users get, and what they pay.
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::doctor::*;
 
@@ -15,6 +15,22 @@ fn a_missing_credit_or_refund_is_caught() {
     let balance = field(user.clone(), "/balance").as_u64().unwrap();
     change(user.clone(), json!({ "balance": balance - 1 })).breaks("conservation");
     change(user, json!({ "balance": balance - 1 })).breaks("refunds");
+}
+
+#[test]
+fn an_answer_that_no_purchase_asked_for_is_caught_unless_one_was_under_way() {
+    let (id, user) = (field(kind("purchase"), "/id"), field(kind("purchase"), "/user"));
+    let unasked = || History::real().without(json!({ "kind": "purchase", "id": id }));
+    unasked().breaks("pays-once");
+    let is_theirs = |line: &&Value| line["kind"] == "purchase" && line["user"] == user;
+    let begun = History::real().0.iter().filter(is_theirs).count();
+    let with_wishes = |count| {
+        let mut history = unasked();
+        history.0.extend(vec![json!({ "kind": "wish", "user": user }); count]);
+        history
+    };
+    assert!(with_wishes(begun).keeps("pays-once"));
+    with_wishes(begun - 1).breaks("pays-once");
 }
 
 #[test]

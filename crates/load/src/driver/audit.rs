@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, AnswerRef, AnswerView, By, Course, GameView, PartyKey, Side, Status,
+    AnswerId, AnswerNo, AnswerRef, AnswerView, By, Course, GameView, PartyKey, Side, Status,
 };
 
 use super::Run;
@@ -84,12 +84,26 @@ impl Run {
         // The history accounts for all but the sample by their prices, so it must not see them read.
         let untapped = Client::connect(&self.tap.cluster());
         let census = Census::take(&backlog.answers, |query| untapped.query(query));
-        let rest = async { tokio::join!(census, self.record_ledger(backlog)).0 };
+        let ledger = async {
+            self.read_unacknowledged().await;
+            self.record_ledger(backlog).await;
+        };
+        let rest = async { tokio::join!(census, ledger).0 };
         match timeout(BULK_PATIENCE, rest).await {
             Ok(census) => self.record_census(census),
             Err(_) => silent(),
         }
         findings
+    }
+
+    /// A claim can take effect though its receipt reaches nobody, as when a run ends during an
+    /// election. Its user has paid for it, so the history must have it.
+    async fn read_unacknowledged(&self) {
+        let known = BTreeSet::from_iter(self.tally.lock().stubs.values().map(|stub| stub.answer));
+        let numbers = self.plan.workload.backlog..self.client.overview().await.counts.claimed;
+        let unknown = numbers.map(AnswerNo).filter(|answer| !known.contains(answer));
+        let read = async |answer| drop(self.client.answer_in_full(AnswerRef::No(answer)).await);
+        stream::iter(unknown).for_each_concurrent(READS_AT_ONCE, read).await;
     }
 
     fn record_census(&self, Census { pruned, lost }: Census) {

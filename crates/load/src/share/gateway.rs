@@ -107,6 +107,7 @@ impl Gateway {
         // SDKs send no key. One is needed only to foresee the id, or to change the server.
         let is_named = wish.is_contested() || servers.len() > 1;
         let _place = self.places.acquire().await;
+        self.stage.begin_purchase(wish).await;
         for listing in servers.iter().cycle() {
             match self.ask(wish, listing.server, is_named).await {
                 Ok(Reply::Break(result)) => return result,

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use serde_json::json;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tollgate_adversary::{Cheat, Plot};
@@ -33,7 +34,7 @@ pub use self::solo::Solo;
 use crate::clock::{Clock, Moment};
 use crate::control::{Briefing, Phase};
 use crate::history::Scribe;
-use crate::plan::{Contest, Member, Plan, Share};
+use crate::plan::{Contest, Member, Plan, Share, Wish};
 
 /// Which part to play, and where.
 #[derive(Clone, Debug)]
@@ -164,6 +165,16 @@ impl Stage {
             // The driver has gone, and `play` is about to return.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// Puts a purchase in the history before anything is sent, since it may never end. Once the run
+    /// is over, no more begin.
+    async fn begin_purchase(&self, wish: &Wish) {
+        if self.phase.borrow().is_over {
+            std::future::pending::<()>().await;
+        }
+        let (cast, user) = (self.briefing.cast, Member::User(wish.user));
+        self.scribe.record(move || json!({ "kind": "wish", "user": cast.identity(user).key() }));
     }
 
     fn is_capped(&self) -> bool {

@@ -167,6 +167,7 @@ impl Users {
 
     /// A buyer gives up on a judge that is away for long, but a workload's users never do.
     async fn buy_directly(&self, buyer: &Buyer, wish: &Wish) -> Result<Bought, Failed> {
+        self.stage.begin_purchase(wish).await;
         let user = self.stage.briefing.cast.identity(Member::User(wish.user));
         let purchase = Purchase {
             nonce: wish.ticket.nonce_of(&user),
