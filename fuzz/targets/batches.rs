@@ -65,7 +65,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let mut scripts = Vec::from(others.map(|other| [&won[..5], &[other], &won[5..7]].concat()));
     scripts.extend([won, lost]);
     let line = |(party, act): (Party, Act)| {
-        let batch = party.identity().sign(CLUSTER, Batch { acts: vec![act] });
+        let batch = party.identity().sign_batch(CLUSTER, Batch { acts: vec![act] });
         encode(&(party.0 as u8, 0u8, encode(&batch)))
     };
     scripts.into_iter().map(|script| script.into_iter().flat_map(line).collect()).collect()

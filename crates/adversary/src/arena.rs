@@ -5,8 +5,8 @@ use std::time::Duration;
 use tollgate_advocate::thread_time;
 use tollgate_protocol::{
     Act, AnswerNo, Batch, Claim, ClusterId, Credits, Done, Duty, Genesis, Identity, LogTime,
-    Manifest, Order, PartyKey, Query, Refusal, Reply, Scope, Settings, Signed, Story, Tariff, Task,
-    Terms, Token, Transcript, encode, encoded_len,
+    Manifest, Order, PartyKey, Query, Refusal, Reply, Scope, Settings, Signed, SignedBatch, Story,
+    Tariff, Task, Terms, Token, Transcript, encode, encoded_len,
 };
 use tollgate_rules::{MemoryStore, Rules};
 
@@ -112,14 +112,14 @@ impl Arena {
 
     /// Signs one act and submits it.
     pub fn act(&mut self, party: &Identity, act: Act) -> Result<Done, Refusal> {
-        let batch = party.sign(self.genesis.cluster, Batch { acts: vec![act] });
+        let batch = party.sign_batch(self.genesis.cluster, Batch { acts: vec![act] });
         self.submit(&encode(&batch))?.remove(0)
     }
 
     /// Takes bytes off the wire.
     pub fn submit(&mut self, bytes: &[u8]) -> Result<Vec<Result<Done, Refusal>>, Refusal> {
         let (cluster, start) = (self.genesis.cluster, thread_time());
-        let Signed { body: Batch { acts }, signer, .. } = Batch::open(cluster, bytes)?;
+        let SignedBatch { body: Batch { acts }, signer, .. } = Batch::open(cluster, bytes)?;
         let check =
             |act: &Act| act.check(cluster, signer).and_then(|()| self.rules.act(signer, act));
         let outcomes = acts.iter().map(check).collect();

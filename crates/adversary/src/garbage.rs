@@ -11,7 +11,7 @@ use crate::Dice;
 pub(crate) fn garbage(sender: &Identity, cluster: ClusterId, due: &Act) -> [Vec<u8>; 10] {
     let answer = due.answer().unwrap_or_default();
     let mut dice = Dice::new(answer.0, &[b"garbage", &sender.key().0]);
-    let signed_for = |cluster, acts| encode(&sender.sign(cluster, Batch { acts }));
+    let signed_for = |cluster, acts| encode(&sender.sign_batch(cluster, Batch { acts }));
     let signed = |act| signed_for(cluster, vec![act]);
     let prove = |node, step, proof: &[u8]| Act::Prove { answer, node, step, proof: proof.into() };
 

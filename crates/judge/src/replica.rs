@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use tokio::sync::watch;
-use tollgate_protocol::{Identity, LogTime, Query, Reply, Topics};
+use tollgate_protocol::{Identity, LogTime, PartyKey, Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
 };
@@ -65,7 +65,11 @@ pub struct Status {
 
 /// A handle on a running replica.
 #[derive(Clone)]
-pub struct Replica(Arc<Parts>);
+pub struct Replica {
+    parts: Arc<Parts>,
+    /// Whose ticket the holder of this handle counts as having shown.
+    party: Option<PartyKey>,
+}
 
 /// What the handles share. It is public only because `Deref` names it.
 #[doc(hidden)]
@@ -91,7 +95,7 @@ impl Deref for Replica {
     type Target = Parts;
 
     fn deref(&self) -> &Parts {
-        &self.0
+        &self.parts
     }
 }
 
@@ -152,7 +156,7 @@ impl Replica {
         );
         halt.spawn(publisher.clone().order_snapshots(raft.clone()));
 
-        let replica = Self(Arc::new(Parts {
+        let parts = Arc::new(Parts {
             id,
             identity: config.identity,
             host,
@@ -168,7 +172,8 @@ impl Replica {
             publisher,
             pulses,
             leadership,
-        }));
+        });
+        let replica = Self { parts, party: None };
         replica.tend_raft(leading, transfers, config.log_retention_bytes);
         Ok(replica)
     }
@@ -179,7 +184,7 @@ impl Replica {
         transfers: raft::Transfers,
         retention_bytes: u64,
     ) {
-        let Parts { host, halt, raft, machine, .. } = &*self.0;
+        let Parts { host, halt, raft, machine, .. } = &*self.parts;
         let _consensus = host.consensus.enter();
         halt.spawn(raft::watch_leadership(raft.clone(), leading, halt.clone()));
         halt.spawn(raft::compact(
@@ -199,6 +204,11 @@ impl Replica {
             halt.stopped().await;
             let _ = raft.shutdown().await;
         });
+    }
+
+    /// A handle for a caller whom the transport knows to be `party`, as a ticket would show.
+    pub fn as_party(&self, party: PartyKey) -> Self {
+        Self { party: Some(party), ..self.clone() }
     }
 
     /// Stops it, with no more ceremony than a crash: nothing needs saving.
@@ -261,9 +271,9 @@ impl Judge for Replica {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        self.until_stopped(
-            Session::new(self.intake.clone(), self.intake.origin(), submissions).acks(),
-        )
+        let origin = self.intake.origin();
+        self.party.inspect(|&party| origin.assign(party));
+        self.until_stopped(Session::new(self.intake.clone(), origin, submissions).acks())
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {

@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::signed::SEAL_BYTES;
-use crate::{Act, ClusterId, Lane, MAX_ACT_BYTES, Refusal, Signable, Signed, encoded_len};
+use crate::signed_batch::TRAILER_BYTES;
+use crate::{Act, ClusterId, Lane, MAX_ACT_BYTES, Refusal, SignedBatch, encoded_len};
 
 /// Acts that are done in order. Each is done or refused by itself.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,16 +15,12 @@ pub struct Batch {
     pub acts: Vec<Act>,
 }
 
-impl Signable for Batch {
-    const PURPOSE: &'static str = "tollgate 1 batch";
-}
-
 impl Batch {
     /// What the acts of one batch may [take](Self::room_for) between them.
     pub const ROOM: usize = 8 * MAX_ACT_BYTES;
 
-    /// The longest that a signed batch can be: its acts, their count, a key and a signature.
-    pub const MAX_SIGNED_BYTES: usize = Self::ROOM + size_of::<u32>() + SEAL_BYTES;
+    /// The longest that a signed batch can be: its acts, their count, a secret, a key and a signature.
+    pub const MAX_SIGNED_BYTES: usize = Self::ROOM + size_of::<u32>() + TRAILER_BYTES;
 
     /// What checking one signature adds to a batch's [cost](Self::cost).
     pub const SIGNATURE_COST: u64 = 8 << 10;
@@ -75,18 +71,18 @@ impl Batch {
     }
 
     /// Decodes a signed batch, without yet believing the signature.
-    pub fn decode(bytes: &[u8]) -> Result<Signed<Self>, Refusal> {
+    pub fn decode(bytes: &[u8]) -> Result<SignedBatch, Refusal> {
         if bytes.len() > Self::MAX_SIGNED_BYTES {
             return Err(Refusal::Oversized);
         }
-        match borsh::from_slice::<Signed<Self>>(bytes) {
+        match borsh::from_slice::<SignedBatch>(bytes) {
             Ok(batch) if !batch.body.acts.is_empty() => batch.body.check_size().map(|()| batch),
             _ => Err(Refusal::malformed("these bytes are not a signed batch of acts")),
         }
     }
 
     /// Decodes a signed batch and checks its signature.
-    pub fn open(cluster: ClusterId, bytes: &[u8]) -> Result<Signed<Self>, Refusal> {
+    pub fn open(cluster: ClusterId, bytes: &[u8]) -> Result<SignedBatch, Refusal> {
         let batch = Self::decode(bytes)?;
         batch.verify(cluster).map(|()| batch)
     }

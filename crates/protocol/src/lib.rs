@@ -26,6 +26,7 @@ mod query;
 mod sale;
 mod settings;
 mod signed;
+mod signed_batch;
 mod speed;
 mod tokens;
 mod units;
@@ -45,7 +46,7 @@ pub use course::{Course, Interval};
 pub use event::{Event, Topics, Transcript};
 pub use manifest::{FloorSpeed, Lengths, Manifest, Side};
 pub use name::{AnswerId, BadName, ClusterId, PartyKey};
-pub use order::{Order, Tariff};
+pub use order::{Order, PlacedOrder, Tariff};
 pub use outcome::{By, Done, Fund, Outcome, Refusal, Status, Verdict};
 pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Duty, Funds, GameView, Obligation, Overview, Page,
@@ -54,6 +55,7 @@ pub use query::{
 pub use sale::{CROWDING, Decline, Delivery};
 pub use settings::{Genesis, REPLICAS, Settings, Terms};
 pub use signed::{Identity, Signable, Signed};
+pub use signed_batch::{LoggedBatch, SignedBatch};
 pub use speed::Speed;
 pub use tokens::{CHUNK_TOKENS, Chunk, Stream};
 pub use tollgate_merkle::Root;

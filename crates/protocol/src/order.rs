@@ -3,8 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::signed::{digest, verify};
 use crate::{
-    AnswerId, ClusterId, Credits, Lengths, LogTime, PartyKey, Root, Signable, Signed, Task, encode,
+    AnswerId, ClusterId, Credits, Identity, Lengths, LogTime, PartyKey, Refusal, Root, Signable,
+    Signed, Task, encode,
 };
 
 /// A user's signed request for one run. It fixes everything that decides the output, the seed
@@ -37,6 +39,37 @@ impl Signed<Order> {
     pub fn id(&self, cluster: ClusterId) -> AnswerId {
         let Order { nonce, model, task, .. } = &self.body;
         AnswerId::of(cluster, self.signer, *nonce, *model, task)
+    }
+}
+
+/// An order as its user hands it to the server.
+///
+/// A claim makes the order public. The second signature stays with the server, so nobody who reads
+/// the log can send the order again and have that held against its user.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlacedOrder {
+    /// What the server claims with.
+    pub order: Signed<Order>,
+    /// The user's, over the same order for another purpose.
+    pub signature: [u8; 64],
+}
+
+const PLACING: &str = "tollgate 1 placing";
+
+impl Identity {
+    /// Signs `order`, for sending to its server.
+    pub fn place(&self, cluster: ClusterId, order: Order) -> PlacedOrder {
+        let signature = self.sign_bytes(&digest(PLACING, cluster, self.key(), &order));
+        PlacedOrder { order: self.sign(cluster, order), signature }
+    }
+}
+
+impl PlacedOrder {
+    /// Checks both signatures.
+    pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
+        let Signed { body, signer, .. } = &self.order;
+        verify(*signer, &digest(PLACING, cluster, *signer, body), &self.signature)?;
+        self.order.verify(cluster)
     }
 }
 

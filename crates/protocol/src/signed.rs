@@ -10,9 +10,6 @@ use tollgate_meter::{Unit, charge, charge_hashes};
 
 use crate::{ClusterId, PartyKey, Refusal};
 
-/// What follows the body of a signed thing: a key and a signature.
-pub(crate) const SEAL_BYTES: usize = 32 + 64;
-
 /// Something that parties sign.
 pub trait Signable: BorshSerialize {
     /// Differs for every type, so that a signature over one can never pass for another.
@@ -34,16 +31,20 @@ pub struct Signed<T> {
 impl<T: Signable> Signed<T> {
     /// Checks that `signer` signed `body` for `cluster`.
     pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
-        charge(Unit::Signature, 1);
-        let (signature, digest) = (Signature::from_bytes(&self.signature), self.digest(cluster));
-        let key = VerifyingKey::from_bytes(&self.signer.0);
-        let is_valid = key.is_ok_and(|key| is_strictly_valid(&key, &digest, &signature));
-        if is_valid { Ok(()) } else { Err(Refusal::BadSignature) }
+        verify(self.signer, &digest(T::PURPOSE, cluster, self.signer, &self.body), &self.signature)
     }
+}
 
-    fn digest(&self, cluster: ClusterId) -> [u8; 32] {
-        digest(cluster, self.signer, &self.body)
-    }
+pub(crate) fn verify(
+    signer: PartyKey,
+    message: &[u8],
+    signature: &[u8; 64],
+) -> Result<(), Refusal> {
+    charge(Unit::Signature, 1);
+    let signature = Signature::from_bytes(signature);
+    let key = VerifyingKey::from_bytes(&signer.0);
+    let is_valid = key.is_ok_and(|key| is_strictly_valid(&key, message, &signature));
+    if is_valid { Ok(()) } else { Err(Refusal::BadSignature) }
 }
 
 /// What `verify_strict` says, without the square root that it takes to see whether R has small
@@ -56,8 +57,13 @@ fn is_strictly_valid(key: &VerifyingKey, message: &[u8], signature: &Signature) 
         && key.verify(message, signature).is_ok()
 }
 
-fn digest<T: Signable>(cluster: ClusterId, signer: PartyKey, body: &T) -> [u8; 32] {
-    hash(T::PURPOSE, &(cluster, signer, body))
+pub(crate) fn digest(
+    purpose: &str,
+    cluster: ClusterId,
+    signer: PartyKey,
+    body: &impl BorshSerialize,
+) -> [u8; 32] {
+    hash(purpose, &(cluster, signer, body))
 }
 
 /// BLAKE3 of the encoding of `value`, in the mode that derives a key for `purpose`.
@@ -139,8 +145,12 @@ impl Identity {
     /// Signs `body` for use on `cluster` and nowhere else.
     pub fn sign<T: Signable>(&self, cluster: ClusterId, body: T) -> Signed<T> {
         let signer = self.key();
-        let signature = self.0.sign(&digest(cluster, signer, &body)).to_bytes();
+        let signature = self.sign_bytes(&digest(T::PURPOSE, cluster, signer, &body));
         Signed { body, signer, signature }
+    }
+
+    pub(crate) fn sign_bytes(&self, message: &[u8]) -> [u8; 64] {
+        self.0.sign(message).to_bytes()
     }
 
     /// A secret that only this identity and the holder of `other` can work out: X25519 on their

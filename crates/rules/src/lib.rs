@@ -52,8 +52,8 @@ mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, ClusterId, Done, Entropy, Event, Insider, LogTime, PartyKey, Refusal,
-    Signed,
+    Act, AnswerNo, ClusterId, Done, Entropy, Event, Insider, LogTime, LoggedBatch, PartyKey,
+    Refusal,
 };
 
 use crate::court::Court;
@@ -76,8 +76,8 @@ pub enum Entry {
     },
     /// See [`Rules::act`].
     Acts {
-        /// As it was sent, so that anyone can check its signature.
-        batch: Signed<Batch>,
+        /// With its signature, so that anyone can check it.
+        batch: LoggedBatch,
         /// The places of the acts that were refused before the log, in ascending order.
         skipped: Vec<u16>,
     },

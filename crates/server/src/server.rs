@@ -12,8 +12,8 @@ use tokio::time::Instant;
 use tollgate_advocate::{Advocate, Defence, Speeds};
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, Refusal, Signed, Speed, Terms,
-    Token,
+    AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, PlacedOrder, Refusal, Signed,
+    Speed, Terms, Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
@@ -185,12 +185,13 @@ impl Server {
 
     fn join_or_start(
         &self,
-        order: Signed<Order>,
+        placed: PlacedOrder,
         prompt: Vec<Token>,
         funded: oneshot::Sender<()>,
     ) -> Result<Sent, Decline> {
         let shared = &self.0;
-        shared.check(&order, &prompt)?;
+        shared.check(&placed, &prompt)?;
+        let order = placed.order;
         let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
         let mut found = Err(BUSY);
         shared.sales.send_if_modified(|sales| {
@@ -212,14 +213,14 @@ impl Server {
 }
 
 impl Seller for Server {
-    fn sell(&self, order: Signed<Order>, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
         self.take(order, prompt).deliveries
     }
 }
 
 impl OrderTaker for Server {
     /// The sale goes on if the stream is dropped: the user has signed, and the work is begun.
-    fn take(&self, order: Signed<Order>, prompt: Vec<Token>) -> TakenOrder {
+    fn take(&self, order: PlacedOrder, prompt: Vec<Token>) -> TakenOrder {
         let next = async |(mut deliveries, place): (Sent, usize)| {
             let delivery = deliveries.wait_for(|all| place < all.len()).await.ok()?[place].clone();
             Some((delivery, (deliveries, place + 1)))
@@ -235,8 +236,8 @@ impl OrderTaker for Server {
 
 impl Shared {
     /// The checks that need no state: those that the judge will make, and the price.
-    fn check(&self, signed: &Signed<Order>, prompt: &[Token]) -> Result<(), Decline> {
-        let (order, manifest) = (&signed.body, &self.config.manifest);
+    fn check(&self, placed: &PlacedOrder, prompt: &[Token]) -> Result<(), Decline> {
+        let (order, manifest) = (&placed.order.body, &self.config.manifest);
         let provider = self.providers.get(&order.server).filter(|_| order.model == manifest.root());
         let tariff = provider.ok_or(Decline::NotOffered)?.tariff;
         if order.tariff != tariff {
@@ -249,7 +250,7 @@ impl Shared {
             return Err(Refusal::malformed("the prompt is not the one that the order names").into());
         }
         manifest.admits_tokens(prompt)?;
-        Ok(signed.verify(self.config.client.cluster())?)
+        Ok(placed.verify(self.config.client.cluster())?)
     }
 
     pub(crate) fn forget(&self, order: &Signed<Order>) {

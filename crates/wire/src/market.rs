@@ -7,7 +7,7 @@ mod reach;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
-use tollgate_protocol::{Delivery, Order, Signed, Token};
+use tollgate_protocol::{Delivery, PlacedOrder, Token};
 
 pub use self::connections::Connections;
 pub use self::orders::{MAX_CHECKS, OrderTaker, TakenOrder, serve};
@@ -17,7 +17,7 @@ pub use self::reach::{Network, Reach};
 pub trait Seller: Send + Sync {
     /// What the server sends for `order`. The stream ends early if the server cannot be reached or
     /// hangs up, which does not mean that it will not claim.
-    fn sell(&self, order: Signed<Order>, prompt: Vec<Token>) -> BoxStream<'static, Delivery>;
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery>;
 }
 
 /// The way to any server.

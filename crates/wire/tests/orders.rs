@@ -8,8 +8,8 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tollgate_listener::Listener;
 use tollgate_protocol::{
-    ClusterId, Credits, Decline, Delivery, Identity, LogTime, Order, PartyKey, Sampling, Signed,
-    Tariff, Task, Token,
+    ClusterId, Credits, Decline, Delivery, Identity, LogTime, Order, PartyKey, PlacedOrder,
+    Sampling, Tariff, Task, Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::{
@@ -24,8 +24,8 @@ struct Doubter {
 }
 
 impl OrderTaker for Doubter {
-    fn take(&self, order: Signed<Order>, _: Vec<Token>) -> TakenOrder {
-        if order.signer == self.customer {
+    fn take(&self, order: PlacedOrder, _: Vec<Token>) -> TakenOrder {
+        if order.order.signer == self.customer {
             let deliveries = stream::iter([Delivery::Declined(Decline::NotOffered)]).boxed();
             return TakenOrder { is_funded: ready(true).boxed(), deliveries };
         }
@@ -34,7 +34,7 @@ impl OrderTaker for Doubter {
     }
 }
 
-fn order(user: &Identity) -> Signed<Order> {
+fn order(user: &Identity) -> PlacedOrder {
     let (prompt_root, sampling) = (tokens_root(&[1]), Sampling::GREEDY);
     let order = Order {
         nonce: [0; 16],
@@ -45,7 +45,7 @@ fn order(user: &Identity) -> Signed<Order> {
         expires_at: LogTime(0),
         audit: false,
     };
-    user.sign(ClusterId([0; 32]), order)
+    user.place(ClusterId([0; 32]), order)
 }
 
 #[tokio::test]

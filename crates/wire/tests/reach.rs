@@ -31,7 +31,7 @@ async fn is_dialled(reach: Reach, endpoint: &str, accept: impl Future) -> bool {
         audit: false,
     };
     let sale =
-        Connections::new(reach).at(endpoint).sell(user.sign(ClusterId([0; 32]), order), vec![]);
+        Connections::new(reach).at(endpoint).sell(user.place(ClusterId([0; 32]), order), vec![]);
     // Nobody answers, so a sale that was dialled outlasts the accept by seconds.
     tokio::select! { biased; dialled = accept.map(|_| true) => dialled, _ = sale.count() => false }
 }

@@ -20,7 +20,7 @@ impl Party {
             letters.filter(|(act, listener)| listener.wants(act)).unzip();
         let mut unanswered = vec![];
         if !acts.is_empty() {
-            let batch = self.identity().sign(client.cluster(), Batch { acts });
+            let batch = self.identity().sign_batch(client.cluster(), Batch { acts });
             let response =
                 client.attempt(&route, slot, encode(&batch).into(), batch.body.cost()).await;
             let letters = batch.body.acts.into_iter().zip(listeners);

@@ -175,9 +175,9 @@ impl<'a, R: Route> Buying<'a, R> {
         patiently(client.ready()).await?;
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
-        let signed = self.purchase.user.sign(client.cluster(), order.clone());
+        let placed = self.purchase.user.place(client.cluster(), order.clone());
         let mut deliveries =
-            sellers.at(&listing.endpoint).sell(signed, self.purchase.prompt.clone());
+            sellers.at(&listing.endpoint).sell(placed, self.purchase.prompt.clone());
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
         loop {
             match self.next(&mut deliveries).await? {

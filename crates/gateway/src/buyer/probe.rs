@@ -34,7 +34,7 @@ impl Buyer {
             expires_at: LogTime(0),
             audit: false,
         };
-        let order = Identity::from_secret([0; 32]).sign(self.client.cluster(), order);
+        let order = Identity::from_secret([0; 32]).place(self.client.cluster(), order);
         let mut deliveries = self.sellers.at(&listing.endpoint).sell(order, prompt);
         matches!(
             tokio::time::timeout(TIMEOUT, deliveries.next()).await,

@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tollgate_client::Client;
 use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
 use tollgate_protocol::{
-    Delivery, Excerpt, Identity, LogTime, Order, Query, Reply, Signed, Token, Topics,
+    Delivery, Excerpt, Identity, LogTime, PlacedOrder, Query, Reply, Token, Topics,
 };
 use tollgate_wire::market::Seller;
 use tollgate_wire::{
@@ -53,7 +53,11 @@ impl Judge for Hasty<Arc<dyn Judge>> {
 struct Dawdler(Identity, Client);
 
 impl Seller for Dawdler {
-    fn sell(&self, order: Signed<Order>, _: Vec<Token>) -> BoxStream<'static, Delivery> {
+    fn sell(
+        &self,
+        PlacedOrder { order, .. }: PlacedOrder,
+        _: Vec<Token>,
+    ) -> BoxStream<'static, Delivery> {
         let (identity, client) = (self.0.clone(), self.1.clone());
         let drip = move |start| {
             let excerpt = Excerpt { id: order.id(client.cluster()), start, tokens: vec![1] };

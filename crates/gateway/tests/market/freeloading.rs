@@ -6,7 +6,8 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use tollgate_gateway::buyer::Listing;
 use tollgate_protocol::{
-    CROWDING, Credits, Decline, Delivery, Fund, Identity, Lengths, Order, Refusal, Side, Tariff,
+    CROWDING, Credits, Decline, Delivery, Fund, Identity, Lengths, Order, PlacedOrder, Refusal,
+    Side, Tariff,
 };
 use tollgate_server::{Provider, Server};
 use tollgate_wire::market::Seller;
@@ -92,6 +93,21 @@ async fn a_spent_nonce_gets_no_run_and_soon_no_hearing_while_others_are_served()
     assert!(matches!(declines[7], Decline::Capped { .. }), "{declines:?}");
     let other = victim.square.party(PLENTY).await;
     assert!(matches!(victim.buy(&other, |_| {}).await, Delivery::Receipt(_)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_order_that_is_copied_from_the_log_is_not_held_against_its_user() {
+    let mut victim = Victim::open(TARIFF, 4096).await;
+    let (user, nonce) = (victim.square.party(PLENTY).await, random());
+    assert!(matches!(victim.buy(&user, |it| it.nonce = nonce).await, Delivery::Receipt(_)));
+
+    let order = victim.square.order(&user, &victim.listing, |it| it.nonce = nonce).order;
+    let copy = PlacedOrder { signature: order.signature, order };
+    for _ in 0..8 {
+        let decline = victim.runs.decline(victim.server.sell(copy.clone(), PROMPT.to_vec())).await;
+        assert_eq!(decline, Decline::Refused(Refusal::BadSignature));
+    }
+    assert!(matches!(victim.buy(&user, |_| {}).await, Delivery::Receipt(_)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -8,7 +8,8 @@ use tollgate_client::Party;
 use tollgate_gateway::buyer::Listing;
 use tollgate_model::Model;
 use tollgate_protocol::{
-    Claim, Decline, Delivery, Excerpt, LogTime, Offer, Order, Receipt, Refusal, Signed, Token,
+    Claim, Decline, Delivery, Excerpt, LogTime, Offer, Order, PlacedOrder, Receipt, Refusal,
+    Signed, Token,
 };
 use tollgate_wire::market::Seller;
 
@@ -52,7 +53,11 @@ where
     F: Fn(Deal) -> Sent + Send + Sync,
     Sent: Future<Output = Vec<Delivery>> + Send + 'static,
 {
-    fn sell(&self, order: Signed<Order>, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+    fn sell(
+        &self,
+        PlacedOrder { order, .. }: PlacedOrder,
+        prompt: Vec<Token>,
+    ) -> BoxStream<'static, Delivery> {
         if order.body.expires_at == LogTime(0) {
             // It answers probes as an honest server would.
             return stream::iter([Delivery::Declined(Decline::Expiring { needed_ms: 1 })]).boxed();

@@ -9,8 +9,7 @@ use futures::stream::{self, BoxStream};
 use tollgate_gateway::buyer::{Bought, Failure, Listing, Purchase, Route, Service};
 use tollgate_gateway::directory::Directory;
 use tollgate_protocol::{
-    Act, Credits, Decline, Delivery, Identity, Lengths, Offer, Order, PartyKey, Signed, Tariff,
-    Token,
+    Act, Credits, Decline, Delivery, Identity, Lengths, Offer, PartyKey, PlacedOrder, Tariff, Token,
 };
 use tollgate_wire::market::Seller;
 
@@ -21,7 +20,7 @@ const LENGTHS: Lengths = Lengths { prompt: PROMPT.len() as u32, output: OUTPUT_L
 struct Silent;
 
 impl Seller for Silent {
-    fn sell(&self, _: Signed<Order>, _: Vec<Token>) -> BoxStream<'static, Delivery> {
+    fn sell(&self, _: PlacedOrder, _: Vec<Token>) -> BoxStream<'static, Delivery> {
         stream::pending().boxed()
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tollgate_advocate::{Advocate, Setup, Workers};
 use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_protocol::{
-    Act, Credits, Decline, Delivery, Fund, Order, Refusal, Root, Signed, Terms, Token,
+    Act, Credits, Decline, Delivery, Fund, Order, PlacedOrder, Refusal, Root, Signed, Terms, Token,
 };
 use tollgate_server::{Config, Job, Provider, Runner, Server};
 use tollgate_vm::tokens_root;
@@ -69,7 +69,7 @@ impl Runs {
     }
 }
 
-async fn deliveries(seller: &dyn Seller, order: &Signed<Order>) -> Vec<Delivery> {
+async fn deliveries(seller: &dyn Seller, order: &PlacedOrder) -> Vec<Delivery> {
     seller.sell(order.clone(), PROMPT.to_vec()).collect().await
 }
 
@@ -150,8 +150,12 @@ async fn an_order_that_would_not_be_paid_for_is_declined_before_it_runs() {
     for trap in traps {
         assert!(matches!(decline(order(trap)).await, Decline::Refused(Refusal::Malformed(_))));
     }
-    let forged = Signed { signer: listing.server, ..order(|_| {}) };
-    assert_eq!(decline(forged).await, Decline::Refused(Refusal::BadSignature));
+    let [mut forged, mut unclaimable] = [(); 2].map(|()| order(|_| {}));
+    forged.order.signer = listing.server;
+    unclaimable.order.signature[0] ^= 1;
+    for order in [forged, unclaimable] {
+        assert_eq!(decline(order).await, Decline::Refused(Refusal::BadSignature));
+    }
     let stranger = square.order(&new_identity(), &listing, |_| {});
     assert_eq!(decline(stranger).await, Decline::Unfunded { needed: PRICE, available: Credits(0) });
     assert!(runs.unwrap().0.is_empty());
@@ -297,8 +301,9 @@ async fn an_unacknowledged_claim_takes_4_bytes_a_token_and_512_more_and_survives
     let order = square.order(&user, &listing, |order| {
         (order.task.stop, order.task.max_tokens) = ((280..288).collect(), 1000);
     });
-    let tokens = PROMPT.len() + run(&square.model, &order.body.task, &PROMPT).1.output().len();
-    let id = order.id(square.client.cluster());
+    let tokens =
+        PROMPT.len() + run(&square.model, &order.order.body.task, &PROMPT).1.output().len();
+    let id = order.order.id(square.client.cluster());
     process.spawn(async move { deliveries(&server, &order).await });
 
     let job = runs.next().await;

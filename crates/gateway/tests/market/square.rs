@@ -13,8 +13,8 @@ use tollgate_judge::LocalJudge;
 use tollgate_model::{Engine, Kernels, Model, Run};
 use tollgate_player::Honest;
 use tollgate_protocol::{
-    Act, AnswerId, AnswerNo, AnswerRef, Credits, Funds, Identity, Manifest, Order, Refusal,
-    Sampling, Settings, Signed, Status, Tariff, Task, Terms, Token,
+    Act, AnswerId, AnswerNo, AnswerRef, Credits, Funds, Identity, Manifest, Order, PlacedOrder,
+    Refusal, Sampling, Settings, Status, Tariff, Task, Terms, Token,
 };
 use tollgate_server::{Batcher, Config, FileOutbox, Limits, Provider, Server};
 use tollgate_vm::tokens_root;
@@ -145,7 +145,7 @@ impl Square {
         user: &Identity,
         listing: &Listing,
         adapt: impl FnOnce(&mut Order),
-    ) -> Signed<Order> {
+    ) -> PlacedOrder {
         let mut order = Order {
             nonce: random(),
             server: listing.server,
@@ -156,7 +156,7 @@ impl Square {
             audit: false,
         };
         adapt(&mut order);
-        user.sign(self.client.cluster(), order)
+        user.place(self.client.cluster(), order)
     }
 
     /// The right output for [`purchase`].

@@ -18,8 +18,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc;
 use tollgate_judge::Solo;
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, Batch, Claim, ClusterId, Credits, Done, LogTime, Manifest, Order,
-    PartyKey, Query, Reply, Sampling, Signed, Status, Tariff, Task, Token,
+    Act, AnswerNo, AnswerRef, Batch, Claim, ClusterId, Credits, Done, LogTime, LoggedBatch,
+    Manifest, Order, PartyKey, Query, Reply, Sampling, Signed, Status, Tariff, Task, Token,
 };
 use tollgate_rules::Entry;
 use tollgate_vm::tokens_root;
@@ -116,7 +116,8 @@ fn server_of(no: u64) -> PartyKey {
 
 /// A [`Solo`] checks no signatures.
 fn unsigned(signer: PartyKey, acts: Vec<Act>) -> Entry {
-    let batch = Signed { body: Batch { acts }, signer, signature: [0; 64] };
+    let batch =
+        LoggedBatch { body: Batch { acts }, secret_hash: [0; 16], signer, signature: [0; 64] };
     Entry::Acts { batch, skipped: vec![] }
 }
 

@@ -100,7 +100,7 @@ impl Bench {
     /// Has a batch of the operator's applied, through as many elections as it takes.
     async fn issue(&self, line: &dyn Judge) {
         let acts = vec![Act::Issue { to: PartyKey([1; 32]), total: Credits(1) }];
-        let batch = self.judge.operator().sign(self.cluster.genesis.cluster, Batch { acts });
+        let batch = self.judge.operator().sign_batch(self.cluster.genesis.cluster, Batch { acts });
         let submission = Submission { id: 0, term: None, batch: encode(&batch).into() };
         loop {
             let ack = line.submit(stream::iter([submission.clone()]).boxed()).next().await;

@@ -47,14 +47,11 @@ impl Guarantees {
         Self(Arc::new(State { settings, now: LogTime(0), accounts: [].into(), taken: 0 }.into()))
     }
 
-    /// None if the clock does not wait for `flow`. A newcomer may turn out to be anyone, so all
-    /// newcomers have one account between them.
+    /// None if the clock does not wait for `flow`.
     pub fn hold(&self, flow: Flow, cost: u64) -> Option<Hold> {
-        let flow = match flow {
-            Flow::Newcomer(_) => Flow::Newcomer(0),
-            _ if flow.is_timed() => flow,
-            _ => return None,
-        };
+        if !flow.is_timed() {
+            return None;
+        }
         let settings = self.0.lock().settings;
         // A full batch of picks must not keep its owner's next move waiting for long.
         let paid_ms = (settings.service_time(cost).0 / 1000).min(settings.response_window_ms / 4);

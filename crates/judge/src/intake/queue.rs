@@ -24,14 +24,12 @@ use tollgate_protocol::{Lane, PartyKey};
 pub enum Flow {
     /// One lane of a bonded party, over all its connections.
     Bonded(PartyKey, Lane),
-    /// The one signature that tells whose a new connection is, by the connection's number.
-    Newcomer(u64),
-    /// Any other connection. Keys cost nothing, so all strangers have one class between them.
+    /// Any other connection, by its number. Keys cost nothing, so all strangers have one class between them.
     Stranger(u64),
 }
 
 /// Each class's part of the service when all have items waiting, in the order of [`Flow::class`].
-const WEIGHTS: [u64; 6] = [8, 4, 3, 1, 4, 1];
+const WEIGHTS: [u64; 5] = [8, 4, 3, 1, 1];
 /// A multiple of every weight.
 const WEIGHT_SCALE: u64 = 24;
 
@@ -44,8 +42,7 @@ impl Flow {
     fn class(self) -> usize {
         match self {
             Self::Bonded(_, lane) => lane as usize,
-            Self::Newcomer(_) => Lane::ALL.len(),
-            Self::Stranger(_) => Lane::ALL.len() + 1,
+            Self::Stranger(_) => Lane::ALL.len(),
         }
     }
 }

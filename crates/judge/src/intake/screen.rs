@@ -1,7 +1,7 @@
 //! All that is decided about a batch before the log, on the replica that it was sent to. The
 //! cheapest questions come first.
 
-use tollgate_protocol::{Act, Batch, Lane, Outcome, Refusal, Signed, encoded_len};
+use tollgate_protocol::{Act, Batch, Lane, Outcome, Refusal, SignedBatch, encoded_len};
 use tollgate_rules::Entry;
 
 use super::checked::Checked;
@@ -44,7 +44,7 @@ pub fn moot(machine: &Machine, batch: &Batch) -> Option<Screened> {
 }
 
 /// Marks the acts that are refused. They go to the log with the others, since one signature covers all.
-pub fn check(machine: &Machine, batch: Signed<Batch>, flow: Flow) -> Result<Screened, Refusal> {
+pub fn check(machine: &Machine, batch: SignedBatch, flow: Flow) -> Result<Screened, Refusal> {
     let refusals = sift(machine, &batch)?;
     let moot = refusals.iter().filter(|(_, it)| matches!(it, Refusal::Settled(_)));
     machine.meters.moot_acts.add(moot.count() as u64);
@@ -55,7 +55,10 @@ pub fn check(machine: &Machine, batch: Signed<Batch>, flow: Flow) -> Result<Scre
         flow,
         full_cost,
         acts,
-        command: encode_exactly(&Command::Rules(Entry::Acts { batch, skipped })),
+        command: encode_exactly(&Command::Rules(Entry::Acts {
+            batch: batch.for_the_log(),
+            skipped,
+        })),
     });
     Ok(Screened { refusals: Refusals(refusals), rest })
 }
@@ -68,7 +71,7 @@ fn encode_exactly(command: &Command) -> Vec<u8> {
 }
 
 /// Checks the signature, and then each act.
-fn sift(machine: &Machine, batch: &Signed<Batch>) -> Result<Vec<(usize, Refusal)>, Refusal> {
+fn sift(machine: &Machine, batch: &SignedBatch) -> Result<Vec<(usize, Refusal)>, Refusal> {
     let Machine { hints, genesis, .. } = machine;
     let mut stopwatch = machine.stopwatch("the signature of a batch");
     let verified = batch.verify(genesis.cluster);

@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, Fuse};
 use futures::{Stream, StreamExt};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
-use tollgate_protocol::{Act, Batch, Lane, Signed};
+use tollgate_protocol::{Act, Batch, Lane, SignedBatch};
 use tollgate_wire::{Ack, Response, Submission};
 
 use super::credit::Credit;
@@ -30,7 +30,7 @@ pub(crate) struct Session {
 }
 
 struct Job {
-    batch: Signed<Batch>,
+    batch: SignedBatch,
     term: u64,
     charge: Charge,
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
-use tollgate_protocol::{Batch, Done, Identity, Outcome, Refusal, Signed};
+use tollgate_protocol::{Batch, Done, Identity, Outcome, Refusal, SignedBatch};
 use tollgate_wire::Response;
 
 use super::checked::{Applied, Checked, Fate};
@@ -101,7 +101,7 @@ impl Intake {
     /// The response to a batch that was sent in `term`, and how long its replication took.
     pub(super) async fn answer(
         self: &Arc<Self>,
-        batch: Signed<Batch>,
+        batch: SignedBatch,
         cost: u64,
         term: u64,
         origin: &Origin,
@@ -116,62 +116,33 @@ impl Intake {
     /// Nothing, if this replica cannot tell.
     async fn outcomes(
         self: &Arc<Self>,
-        batch: Signed<Batch>,
+        batch: SignedBatch,
         cost: u64,
         term: u64,
         origin: &Origin,
     ) -> Option<Result<(Vec<Outcome>, Duration), Refusal>> {
         let leading = self.leader()? == self.id;
-        let (signer, lane) = (batch.signer, batch.body.lane());
-        let hold =
-            |flow, cost| (leading && lane.is_timed()).then(|| self.sequencer.hold(flow, cost))?;
-        let introduction = match origin.introduction() {
-            Some(flow) => {
-                let hold = hold(flow, Batch::SIGNATURE_COST);
-                self.introduce(origin, flow, batch.clone()).await?;
-                hold
-            }
-            None => None,
-        };
+        let lane = batch.body.lane();
         // Held from now, so that the wait for a signature check is not log time.
         let flow = origin.flow(lane, &self.machine);
-        let hold = hold(flow, batch.body.full_cost());
-        drop(introduction);
+        let hold = leading.then(|| self.sequencer.hold(flow, batch.body.full_cost())).flatten();
 
         let Screened { refusals, rest } = match self.screen(batch, flow, cost, term).await? {
             Ok(screened) => screened,
             Err(refusal) => return Some(Err(refusal)),
         };
         let Applied { effects, trip_us } = match rest {
-            Some(mut rest) => {
-                if origin.owner().is_none() && self.machine.is_bonded(signer).await.ok()? {
-                    origin.identify(signer);
-                }
-                // Another batch may have shown whose the connection is while this one waited.
-                rest.flow = origin.flow(lane, &self.machine);
-                self.commit_batch(rest, term, hold).await?
-            }
+            Some(rest) => self.commit_batch(rest, term, hold).await?,
             None => Applied::default(),
         };
         let outcomes = refusals.among(self.seal(flow, effects).await?);
         Some(Ok((outcomes, Duration::from_micros(trip_us))))
     }
 
-    /// Checks the first batch's signature alone, which is cheap whatever the batch holds.
-    async fn introduce(&self, origin: &Origin, flow: Flow, batch: Signed<Batch>) -> Option<()> {
-        let (signer, cluster) = (batch.signer, self.machine.genesis.cluster);
-        let verified =
-            self.sign_or_verify(flow, Batch::SIGNATURE_COST, move || batch.verify(cluster));
-        if verified.await?.is_ok() && self.machine.is_bonded(signer).await.ok()? {
-            origin.identify(signer);
-        }
-        Some(())
-    }
-
     /// None if a later term than `term` has begun meanwhile, or the replica is stopping.
     async fn screen(
         self: &Arc<Self>,
-        batch: Signed<Batch>,
+        batch: SignedBatch,
         flow: Flow,
         cost: u64,
         term: u64,

@@ -166,16 +166,6 @@ impl Machine {
         party == self.genesis.operator || self.hints.was_bonded(party)
     }
 
-    /// Whether `party` is owed a share of the judge. A no is always checked with the rules.
-    pub async fn is_bonded(self: &Arc<Self>, party: PartyKey) -> io::Result<bool> {
-        if !self.was_bonded(party) {
-            let machine = self.clone();
-            let look = move || machine.hints.note_bond(party, machine.rules().is_bonded(party));
-            self.host.cpu.run(Pool::Rules, look).await?;
-        }
-        Ok(self.was_bonded(party))
-    }
-
     /// Answers from the state as it is, between two entries. The job holds `place` until it has run.
     pub async fn query(
         self: &Arc<Self>,

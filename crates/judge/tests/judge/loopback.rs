@@ -96,7 +96,7 @@ async fn bad_input_gets_a_typed_refusal_and_stays_out_of_the_log() {
     let (server, cluster) = (bench.server.identity(), bench.client.cluster());
     let acts = bench.booth.claim(server.key(), 0).pieces(&PROMPT, &OUTPUT);
     let signed =
-        |cluster, acts: &[Act]| encode(&server.sign(cluster, Batch { acts: acts.to_vec() }));
+        |cluster, acts: &[Act]| encode(&server.sign_batch(cluster, Batch { acts: acts.to_vec() }));
     let refusal = async |bytes: Vec<u8>| bench.client.submit(bytes).await.unwrap_err();
     assert!(matches!(refusal(vec![]).await, Refusal::Malformed(_)));
     assert!(matches!(refusal(vec![0xff; 4000]).await, Refusal::Malformed(_)));

@@ -185,7 +185,7 @@ fn nothing_signed_for_another_cluster_is_accepted() {
     let claim = Claim { order: foreign, ..claim(order, &OUTPUT, &Run::honest()) };
     assert_eq!(room.refusal(SERVER, &claim.pieces(&PROMPT, &OUTPUT)[0]), Refusal::BadSignature);
     let batch = Batch { acts: vec![Act::challenge(AnswerNo(0))] };
-    let batch = encode(&SERVER.identity().sign(elsewhere, batch));
+    let batch = encode(&SERVER.identity().sign_batch(elsewhere, batch));
     assert!(Batch::open(elsewhere, &batch).is_ok());
     assert_eq!(Batch::open(CLUSTER, &batch), Err(Refusal::BadSignature));
 }

@@ -76,7 +76,7 @@ impl Ordeal<'_> {
         let answer = AnswerNo(0);
         for act in [Act::challenge(answer), Act::Pick { answer, round: 0, segment: 0 }] {
             let acts = vec![act.clone(); Batch::ROOM / encoded_len(&act)];
-            let batch = WATCHER.identity().sign(CLUSTER, Batch { acts });
+            let batch = WATCHER.identity().sign_batch(CLUSTER, Batch { acts });
             (self.meter)("signature of a batch", &mut |inspector| {
                 batch.verify(CLUSTER).unwrap();
                 inspector.checked();

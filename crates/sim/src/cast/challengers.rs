@@ -87,7 +87,7 @@ impl Actor {
     /// Sends full batches of moves that pass every check before the log, and fail in the rules.
     async fn flood(self, party: Party) {
         let (client, batch) = (party.client(), Batch { acts: vec![Junk::Dissections.act()] });
-        let batch = Bytes::from(encode(&party.identity().sign(client.cluster(), batch)));
+        let batch = Bytes::from(encode(&party.identity().sign_batch(client.cluster(), batch)));
         loop {
             if self.world.conditions.lock().is_flooded {
                 for _ in 0..FLOOD_BATCHES {
@@ -109,10 +109,14 @@ impl Actor {
         }
         let batch = Batch { acts: vec![Junk::Dissections.act()] };
         let count = 3 * MIN_CREDIT / batch.cost();
-        let batch = Bytes::from(encode(&party.identity().sign(party.client().cluster(), batch)));
+        let batch =
+            Bytes::from(encode(&party.identity().sign_batch(party.client().cluster(), batch)));
         let submit = move |id| Submission { id, term: None, batch: batch.clone() };
         let submissions = stream::iter(0..count).map(submit).chain(stream::pending());
-        let judge = self.interface().judge(self.world.luck.choose(&Node::REPLICAS));
+        let judge = self
+            .interface()
+            .with_tickets_of(party.key())
+            .judge(self.world.luck.choose(&Node::REPLICAS));
         let answered = judge.submit(submissions.boxed()).take(count as usize).count().await;
         if answered as u64 == count {
             self.world.history.lock().story.count("overdrawn streams");

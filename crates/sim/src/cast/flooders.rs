@@ -11,7 +11,7 @@ use tollgate_advocate::{Advocate, PartyNo};
 use tollgate_client::{Client, News, Party};
 use tollgate_protocol::{
     Act, AnswerId, AnswerNo, Batch, ClusterId, Contradiction, Event, Excerpt, Identity, Interval,
-    NodeIndex, Root, Settings, StepIndex, Topics, encode, encoded_len,
+    NodeIndex, PartyKey, Root, Settings, StepIndex, Topics, encode, encoded_len,
 };
 use tollgate_wire::Submission;
 
@@ -28,7 +28,7 @@ impl Actor {
         let junk = Vec::from_iter(flood.junk.iter().cycle().take(flood.parties));
         let share = flood.parties / flood.connections;
         for (identities, junk) in identities.chunks(share).zip(junk.chunks(share)) {
-            let client = self.client();
+            let client = self.client_on(self.interface().with_tickets_of(identities[0].key()));
             let parties = Vec::from_iter(identities.iter().map(|it| client.party(it.clone())));
             for (party, &&junk) in parties.iter().zip(junk) {
                 for _ in 0..OUTSTANDING_BATCHES {
@@ -43,8 +43,14 @@ impl Actor {
         for (&rogue, party) in flood.rogues.iter().zip(identities.iter().step_by(share).cycle()) {
             let stranger = Identity::from_secret(self.world.luck.bytes());
             let signer = if rogue.is_bonded { party } else { &stranger };
-            let batch = signer.sign(client.cluster(), Batch { acts: rogue.junk.full_batch() });
-            tokio::spawn(self.clone().go_rogue(client.clone(), rogue, encode(&batch).into()));
+            let batch =
+                signer.sign_batch(client.cluster(), Batch { acts: rogue.junk.full_batch() });
+            tokio::spawn(self.clone().go_rogue(
+                client.clone(),
+                rogue,
+                signer.key(),
+                encode(&batch).into(),
+            ));
         }
         self.milestones.lock().has_attack_ended = true;
     }
@@ -61,7 +67,7 @@ impl Actor {
     }
 
     /// `client` only says who leads.
-    async fn go_rogue(self, client: Client, rogue: Rogue, batch: Bytes) {
+    async fn go_rogue(self, client: Client, rogue: Rogue, signer: PartyKey, batch: Bytes) {
         while self.milestones.lock().healed_at_ms.is_none() {
             let leader = client.leader().map(|leader| leader as usize);
             let Some(leader) = leader.filter(|_| self.world.conditions.lock().is_flooded) else {
@@ -72,7 +78,7 @@ impl Actor {
                 if rogue.hangs_up { (8, 100) } else { (OUTSTANDING_BATCHES, 2000) };
             let submit = |id| Submission { id: id as u64, term: None, batch: batch.clone() };
             let submissions = stream::iter(Vec::from_iter((0..batches).map(submit)));
-            let judge = self.interface().judge(Node::REPLICAS[leader]);
+            let judge = self.interface().with_tickets_of(signer).judge(Node::REPLICAS[leader]);
             let acks = judge.submit(submissions.chain(stream::pending()).boxed());
             _ = timeout(Duration::from_millis(for_ms), acks.take(batches).count()).await;
             self.world.history.lock().story.count("rogue streams");

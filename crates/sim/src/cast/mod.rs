@@ -114,8 +114,12 @@ impl Actor {
     }
 
     fn client(&self) -> Client {
+        self.client_on(self.interface())
+    }
+
+    fn client_on(&self, interface: Interface) -> Client {
         let World { scenario, luck, .. } = &*self.world;
-        Client::new(scenario.genesis.clone(), self.interface(), luck.number())
+        Client::new(scenario.genesis.clone(), interface, luck.number())
     }
 
     /// A client, and this node's identities on it.

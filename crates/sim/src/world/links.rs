@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tollgate_judge::host::{Link, Network};
 use tollgate_judge::{Replica, Request, Response};
-use tollgate_protocol::{Delivery, Order, Query, Reply, Signed, Token, Topics};
+use tollgate_protocol::{Delivery, Identity, PartyKey, PlacedOrder, Query, Reply, Token, Topics};
 use tollgate_server::Server;
 use tollgate_wire::market::{Seller, Sellers};
 use tollgate_wire::{
@@ -26,6 +26,8 @@ use crate::checks::Tap;
 pub struct Interface {
     world: Arc<World>,
     node: Node,
+    /// Whose tickets its connections show.
+    owner: Option<PartyKey>,
 }
 
 /// One node's way to one other.
@@ -33,11 +35,18 @@ pub struct Interface {
 struct Line {
     world: Arc<World>,
     ends: [Node; 2],
+    owner: Option<PartyKey>,
 }
 
 impl Interface {
     pub fn new(world: &Arc<World>, node: Node) -> Self {
-        Self { world: world.clone(), node }
+        let owner = world.scenario.identities(node).first().map(Identity::key);
+        Self { world: world.clone(), node, owner }
+    }
+
+    /// The same with the tickets of `owner`, in place of those of the node's first identity.
+    pub fn with_tickets_of(self, owner: PartyKey) -> Self {
+        Self { owner: Some(owner), ..self }
     }
 
     /// A replica as a party sees it. All that passes is checked.
@@ -46,7 +55,7 @@ impl Interface {
     }
 
     fn line(&self, to: Node) -> Line {
-        Line { world: self.world.clone(), ends: [self.node, to] }
+        Line { world: self.world.clone(), ends: [self.node, to], owner: self.owner }
     }
 }
 
@@ -63,12 +72,13 @@ impl Line {
     fn converse<Q: Clone + Send + 'static, A: Send + 'static>(
         &self,
         requests: BoxStream<'static, Q>,
-        serve: fn(&Replica, BoxStream<'static, Q>) -> BoxStream<'static, A>,
+        serve: impl Fn(&Replica, BoxStream<'static, Q>) -> BoxStream<'static, A> + Copy + Send + 'static,
     ) -> BoxStream<'static, Result<A, Broken>> {
         let line = self.clone();
         let echo = move |request: &Q| {
             if line.world.conditions.lock().is_noisy && line.world.luck.one_in(16) {
-                let (Line { world, ends }, again) = (line.clone(), stream::iter([request.clone()]));
+                let (Line { world, ends, .. }, again) =
+                    (line.clone(), stream::iter([request.clone()]));
                 tokio::spawn(async move {
                     tokio::time::sleep(Duration::from_millis(world.luck.within(0..=4000))).await;
                     world.call(ends, again.boxed(), serve).count().await
@@ -125,7 +135,11 @@ impl Judge for Line {
     }
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
-        until_broken(self.converse(submissions, Replica::submit))
+        let owner = self.owner;
+        until_broken(self.converse(submissions, move |replica, submissions| match owner {
+            Some(owner) => replica.as_party(owner).submit(submissions),
+            None => replica.submit(submissions),
+        }))
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
@@ -150,7 +164,7 @@ impl Sellers for Interface {
 }
 
 impl Seller for Line {
-    fn sell(&self, order: Signed<Order>, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
         self.ask(|server: &Server| server.sell(order, prompt))
     }
 }

@@ -41,7 +41,7 @@ async fn refusal(judge: &Arc<dyn Judge>, bytes: &[u8]) -> Refusal {
 }
 
 fn signed(cluster: ClusterId, signer: &Identity, acts: Vec<Act>) -> Vec<u8> {
-    encode(&signer.sign(cluster, Batch { acts }))
+    encode(&signer.sign_batch(cluster, Batch { acts }))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -106,11 +106,12 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
     let receipt = traffic.parties.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap();
     traffic.history().record_receipt(&receipt.body);
     let (acts, cluster) = (claim.pieces(&PROMPT, &OUTPUT), judges.cluster());
-    let same = Ok(Done::Claimed(Box::new(receipt)));
 
     let body = encode(&Batch { acts: acts.clone() });
     for replica in ALL {
         let judge = cluster.dial(replica as u64).await.unwrap();
+        let signer = judges.secrets(replica).identity();
+        let same = Ok(Done::Claimed(Box::new(signer.sign(id, receipt.body))));
         assert_eq!(
             submit(&judge, &signed(id, server, acts.clone())).await,
             Some(Ok(vec![same.clone()]))

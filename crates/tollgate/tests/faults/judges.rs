@@ -214,8 +214,11 @@ impl Judges {
 
     /// The replicas' own port, as the operator reaches it.
     pub fn peers(&self) -> Peers {
-        let secrets = ReplicaSecrets::read(&Founding::replica_path(self.layout.dir(), 0)).unwrap();
-        Peers::dial(&self.cluster(), &secrets).unwrap()
+        Peers::dial(&self.cluster(), &self.secrets(0)).unwrap()
+    }
+
+    pub fn secrets(&self, replica: usize) -> ReplicaSecrets {
+        ReplicaSecrets::read(&Founding::replica_path(self.layout.dir(), replica as u64)).unwrap()
     }
 
     pub fn operate(&self, arguments: &[&str]) -> Result<Value, String> {

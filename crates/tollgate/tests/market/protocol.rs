@@ -16,7 +16,7 @@ use crate::source;
 fn the_documents_test_vectors_are_what_the_code_makes() {
     let answer = AnswerNo(7);
     let acts = vec![Act::challenge(answer), Act::Pick { answer, round: 0, segment: 3 }];
-    let batch = Identity::from_secret([1; 32]).sign(ClusterId([2; 32]), Batch { acts });
+    let batch = Identity::from_secret([1; 32]).sign_batch(ClusterId([2; 32]), Batch { acts });
     let document = std::fs::read_to_string(source("docs/protocol.md")).unwrap();
     let document: String = document.split_whitespace().collect();
     for vector in [hex::encode(encode(&batch)), tokens_root(&[1, 2, 3]).to_string()] {

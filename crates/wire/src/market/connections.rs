@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tollgate_protocol::{Delivery, Order, Signed, Token, encode};
+use tollgate_protocol::{Delivery, PlacedOrder, Token, encode};
 use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Response, Streaming};
 
@@ -112,9 +112,10 @@ impl Remote {
 }
 
 impl Seller for Remote {
-    fn sell(&self, order: Signed<Order>, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
-        let (client, request) =
-            (self.0.clone(), SellRequest { order: encode(&order).into(), prompt });
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        let client = self.0.clone();
+        let placing = order.signature.to_vec().into();
+        let request = SellRequest { order: encode(&order.order).into(), prompt, placing };
         let call = async move {
             let response = client?.sell(request).await;
             response.inspect_err(|error| tracing::debug!(%error, "an order was not taken")).ok()

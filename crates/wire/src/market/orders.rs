@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use tokio::time::timeout;
 use tollgate_listener::{FairSemaphore, Listener, Owner, Tab, http2};
-use tollgate_protocol::{Decline, Delivery, Order, Signed, Token};
+use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Token};
 use tonic::{Request, Response, Status};
 
 use crate::convert::Convert;
@@ -32,7 +32,7 @@ const BUSY: Decline = Decline::Busy { retry_after_ms: 1000 };
 /// A server, as its port sees it.
 pub trait OrderTaker: Send + Sync {
     /// Starts on `order`.
-    fn take(&self, order: Signed<Order>, prompt: Vec<Token>) -> TakenOrder;
+    fn take(&self, order: PlacedOrder, prompt: Vec<Token>) -> TakenOrder;
 }
 
 /// An order that a server has started on.
@@ -70,9 +70,12 @@ impl seller_server::Seller for Edge {
         request: Request<SellRequest>,
     ) -> Result<Response<Self::SellStream>, Status> {
         let tab = Tab::of(request.extensions()).clone();
-        let SellRequest { order, prompt } = request.into_inner();
+        let SellRequest { order, prompt, placing } = request.into_inner();
         let order: Signed<Order> = borsh::from_slice(&order)
             .map_err(|_| Status::invalid_argument("`order` is not a signed order in Borsh"))?;
+        let signature = placing[..].try_into();
+        let signature =
+            signature.map_err(|_| Status::invalid_argument("`placing` is not 64 bytes"))?;
         let _waiting = tab.charge(prompt.capacity() * size_of::<Token>());
         let owner = tab.owner().ok_or_else(|| Status::cancelled("the connection has ended"))?;
 
@@ -80,7 +83,8 @@ impl seller_server::Seller for Edge {
             Err(_) => stream::iter([Delivery::Declined(BUSY)]).boxed(),
             Ok(place) => {
                 let user = Owner::Party(order.signer);
-                let TakenOrder { is_funded, deliveries } = self.server.take(order, prompt);
+                let TakenOrder { is_funded, deliveries } =
+                    self.server.take(PlacedOrder { order, signature }, prompt);
                 // The checks go on if the caller hangs up, so they keep their place.
                 tokio::spawn(async move {
                     if is_funded.await {

@@ -1,6 +1,6 @@
 //! Whom log time waits for.
 
-use tollgate_protocol::{AnswerNo, Answers, Refusal, Signed};
+use tollgate_protocol::{AnswerNo, Answers, Refusal, SignedBatch};
 
 use super::*;
 
@@ -20,12 +20,13 @@ async fn log_time_waits_for_a_move_whose_signature_has_yet_to_be_checked() {
 /// have been answered on its session.
 async fn passing_ms(
     bench: &Bench,
-    (earlier, copies): (&Signed<Batch>, u64),
-    batch: &Signed<Batch>,
+    sender: &Identity,
+    (earlier, copies): (&SignedBatch, u64),
+    batch: &SignedBatch,
 ) -> u64 {
     let [leader, ..] = bench.roles();
     let (sending, submissions) = futures::channel::mpsc::unbounded();
-    let mut acks = leader.replica.submit(submissions.boxed());
+    let mut acks = leader.replica.as_party(sender.key()).submit(submissions.boxed());
     let send = |id, batch| {
         sending.unbounded_send(Submission { id, term: None, batch: encode(batch).into() })
     };
@@ -56,15 +57,17 @@ async fn ticks_wait_for_the_moves_of_a_watcher_that_keeps_challenging_more_than_
             unfunded.push(challenge);
         }
     }
-    let sign = |acts| watcher.sign(genesis().cluster, Batch { acts });
+    let sign = |acts| watcher.sign_batch(genesis().cluster, Batch { acts });
     let (challenges, moves) = (sign(unfunded.clone()), sign(picks()));
     let settings = Settings::default();
-    assert!(passing_ms(&bench, (&challenges, 200), &moves).await <= 2 * settings.max_tick_ms);
+    assert!(
+        passing_ms(&bench, &watcher, (&challenges, 200), &moves).await <= 2 * settings.max_tick_ms
+    );
 
     // Nor do its refused challenges hold the clock for more than their own guarantee.
     let challenges = sign(unfunded.into_iter().cycle().take(picks().len()).collect());
     let paid_ms = settings.service_time(challenges.body.cost()).ms();
-    let passed_ms = passing_ms(&bench, (&challenges, 1), &challenges).await;
+    let passed_ms = passing_ms(&bench, &watcher, (&challenges, 1), &challenges).await;
     assert!(paid_ms > 3 * settings.max_tick_ms, "{paid_ms} ms is too little to tell");
     assert!(passed_ms.abs_diff(paid_ms) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
 }
@@ -76,23 +79,26 @@ async fn ticks_wait_for_no_more_challenges_when_one_act_names_many_answers() {
     let singly = Batch { acts: answers().map(Act::challenge).collect() };
     let many = |answers| Act::ChallengeMany { answers, refunds: true };
     let packed = Batch { acts: Answers::pack(answers()).into_iter().map(many).collect() };
-    let packed = bench.server.identity().sign(genesis().cluster, packed);
+    let packed = bench.server.identity().sign_batch(genesis().cluster, packed);
     let paid_ms = settings.service_time(singly.cost()).ms();
-    let passed_ms = passing_ms(&bench, (&packed, 1), &packed).await;
+    let passed_ms = passing_ms(&bench, bench.server.identity(), (&packed, 1), &packed).await;
     assert!(passed_ms.abs_diff(paid_ms) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
 }
 
 #[tokio::test(start_paused = true)]
 async fn ticks_wait_for_no_stranger_or_forger_and_for_a_bonded_party_only_at_the_guaranteed_rate() {
     let (bench, settings) = (Bench::new().await, Settings::default());
-    let sign = |signer: &Identity| signer.sign(genesis().cluster, Batch { acts: picks() });
+    let sign = |signer: &Identity| signer.sign_batch(genesis().cluster, Batch { acts: picks() });
     let (bonded, stranger) = (sign(bench.server.identity()), sign(&identity(99)));
-    let forged = Signed { signer: bonded.signer, ..stranger.clone() };
-    assert!(passing_ms(&bench, (&stranger, 1), &stranger).await > 900);
-    assert!(passing_ms(&bench, (&forged, 1), &forged).await > 900);
+    let forged = SignedBatch { signer: bonded.signer, ..stranger.clone() };
+    assert!(passing_ms(&bench, &identity(99), (&stranger, 1), &stranger).await > 900);
+    assert!(passing_ms(&bench, &identity(99), (&forged, 1), &forged).await > 900);
+    // Nor does carrying a bonded party's own batches make a connection that party's.
+    assert!(passing_ms(&bench, &identity(99), (&bonded, 1), &bonded).await > 900);
     let paid_ms = settings.service_time(bonded.body.cost()).ms();
     for copies in [1, 20, 100] {
-        let passed_ms = passing_ms(&bench, (&bonded, copies), &bonded).await;
+        let passed_ms =
+            passing_ms(&bench, bench.server.identity(), (&bonded, copies), &bonded).await;
         assert!(passed_ms.abs_diff(paid_ms) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
     }
 }

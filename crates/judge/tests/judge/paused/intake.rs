@@ -85,7 +85,7 @@ async fn a_challenge_goes_ahead_of_strangers_forgeries_and_hanging_up_leaves_non
     assert!(timeout(MOMENT, &mut challenge).await.is_err());
     assert_eq!(leader.reading("queue_depth"), 51);
 
-    // The newcomers' class has the same weight as challenges, and came first.
+    // One forgery may be checked first.
     leader.cpu.run_stalled(2);
     timeout(MOMENT, challenge).await.expect("it has had its turn").unwrap();
 }
@@ -95,7 +95,7 @@ async fn a_batch_from_an_earlier_term_is_turned_away_wherever_it_is() {
     let bench = Bench::new().await;
     let [old, heir, ..] = bench.roles();
     let term = Some(old.replica.status().term);
-    let batch = bench.server.identity().sign(genesis().cluster, Batch { acts: picks() });
+    let batch = bench.server.identity().sign_batch(genesis().cluster, Batch { acts: picks() });
     let submission = Submission { id: 0, term, batch: encode(&batch).into() };
     let send = || old.replica.submit(stream::iter([submission.clone()]).boxed());
     let before = heir.reading("acts");

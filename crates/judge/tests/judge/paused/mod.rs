@@ -114,7 +114,11 @@ impl Dial for Dialer {
     }
 
     fn dial(&self, id: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
-        let replica = self.0.borrow().get(&id).map(|replica| Arc::new(replica.clone()) as _);
+        let replica = self
+            .0
+            .borrow()
+            .get(&id)
+            .map(|replica| Arc::new(replica.as_party(genesis().operator)) as _);
         ready(replica.ok_or_else(|| Unavailable("unplugged".into()))).boxed()
     }
 }
@@ -180,10 +184,10 @@ impl Bench {
 impl Node {
     /// Sends `copies` of a batch on a session of their own.
     fn submit(&self, signer: &Identity, acts: Vec<Act>, copies: usize) -> BoxStream<'static, Ack> {
-        let batch = Bytes::from(encode(&signer.sign(genesis().cluster, Batch { acts })));
+        let batch = Bytes::from(encode(&signer.sign_batch(genesis().cluster, Batch { acts })));
         let submissions =
             (0..copies as u64).map(move |id| Submission { id, term: None, batch: batch.clone() });
-        self.replica.submit(stream::iter(submissions).boxed())
+        self.replica.as_party(signer.key()).submit(stream::iter(submissions).boxed())
     }
 
     fn reading(&self, name: &str) -> u64 {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tollgate_judge::host::LogDisk;
-use tollgate_protocol::{Credits, Head, RowHasher, Snapshot};
+use tollgate_protocol::{Credits, Head, LoggedBatch, Refusal, RowHasher, Snapshot};
 use tollgate_rules::Entry;
 use tollgate_wire::{LogPart, LogRequest, Record};
 
@@ -36,6 +36,16 @@ impl Node {
             sleep(MOMENT).await;
         }
         self
+    }
+}
+
+async fn first_batch(mut records: BoxStream<'static, Record>) -> (LoggedBatch, Vec<u16>) {
+    loop {
+        let commands = records.next().await.unwrap().commands;
+        let first = borsh::BorshDeserialize::deserialize(&mut &commands[..]);
+        if let Ok((0u8, Entry::Acts { batch, skipped })) = first {
+            return (batch, skipped);
+        }
     }
 }
 
@@ -98,7 +108,7 @@ async fn an_entry_that_is_not_committed_is_neither_sent_nor_signed() {
 async fn a_batch_is_logged_whole_with_the_places_of_the_acts_that_were_screened_out() {
     let bench = Bench::new().await;
     let [leader, follower, ..] = bench.roles();
-    let mut records = follower.records(leader.replica.status().applied);
+    let records = follower.records(leader.replica.status().applied);
     let anothers = bench.booth.claim(identity(9).key(), 0).pieces(&PROMPT, &OUTPUT).remove(0);
     let acts = vec![
         anothers.clone(),
@@ -110,13 +120,7 @@ async fn a_batch_is_logged_whole_with_the_places_of_the_acts_that_were_screened_
     let Response::Outcomes(outcomes) = ack.response else { panic!("{ack:?}") };
     assert_eq!(outcomes.iter().map(Result::is_ok).collect::<Vec<_>>()[..3], [false, true, false]);
 
-    let (batch, skipped) = loop {
-        let commands = records.next().await.unwrap().commands;
-        let first = borsh::BorshDeserialize::deserialize(&mut &commands[..]);
-        if let Ok((0u8, Entry::Acts { batch, skipped })) = first {
-            break (batch, skipped);
-        }
-    };
+    let (batch, skipped) = first_batch(records).await;
     assert_eq!((&batch.body.acts, &skipped[..]), (&acts, &[0, 2][..]));
     let check = |batch, skipped| Entry::Acts { batch, skipped }.check(genesis().cluster);
     assert_eq!(check(batch.clone(), skipped.clone()), Ok(()));
@@ -187,4 +191,19 @@ async fn those_who_ask_for_a_snapshot_and_do_not_read_it_lose_their_places() {
     let _idle = Vec::from_iter((0..8).map(|_| follower.replica.log(LogRequest::Snapshot)));
     let parts: Vec<_> = follower.replica.log(LogRequest::Snapshot).collect().await;
     assert!(matches!(parts.last(), Some(LogPart::Snapshot(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_challenge_cannot_be_sent_again_by_one_who_reads_it_in_the_log() {
+    let bench = Bench::new().await;
+    let watcher = bench.booth.party(&bench.client, 2).await;
+    let [leader, follower, ..] = bench.roles();
+    let records = follower.records(leader.replica.status().applied);
+    assert_eq!(watcher.act(Act::challenge(AnswerNo(0))).await, Err(Refusal::UnknownAnswer));
+    let (logged, _) = first_batch(records).await;
+    assert_eq!(logged.verify(genesis().cluster), Ok(()));
+
+    // It would now be accepted, and the watcher would forfeit a game that it knew nothing of.
+    bench.sell(0).await;
+    assert_eq!(bench.client.submit(encode(&logged)).await, Err(Refusal::BadSignature));
 }

@@ -1,0 +1,86 @@
+//! A batch's signature, which anyone can check and only its signer can use.
+//!
+//! The log is public, and an act that was refused once may be accepted later. So whoever reads a
+//! batch there must not be able to send it again. A batch is sent with a **secret**, its signature
+//! covers the secret's hash, and the log keeps only that hash.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::signed::{digest, hash, verify};
+use crate::{Batch, ClusterId, Identity, PartyKey, Refusal};
+
+const SECRET_BYTES: usize = 16;
+/// What follows the acts.
+pub(crate) const TRAILER_BYTES: usize = SECRET_BYTES + 32 + 64;
+const PURPOSE: &str = "tollgate 2 batch";
+
+/// A batch as it is sent. Holding one proves nothing until [`verify`](Self::verify) has passed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedBatch {
+    /// What was signed.
+    pub body: Batch,
+    /// Any bytes that nobody else can guess.
+    pub secret: [u8; SECRET_BYTES],
+    /// Who signed it.
+    pub signer: PartyKey,
+    /// Ed25519, over a digest of the cluster, the signer and the body, and then the secret's hash.
+    pub signature: [u8; 64],
+}
+
+/// A batch as the log keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LoggedBatch {
+    /// What was signed.
+    pub body: Batch,
+    /// The hash of the secret that it was sent with.
+    pub secret_hash: [u8; SECRET_BYTES],
+    /// Who signed it.
+    pub signer: PartyKey,
+    /// As it was sent.
+    pub signature: [u8; 64],
+}
+
+impl Identity {
+    /// Signs `body` for use on `cluster` and nowhere else.
+    pub fn sign_batch(&self, cluster: ClusterId, body: Batch) -> SignedBatch {
+        let signer = self.key();
+        let digest = digest(PURPOSE, cluster, signer, &body);
+        let secret = short_hash("tollgate 2 batch secret", &(self.secret(), digest));
+        let signature = self.sign_bytes(&message(digest, hash_of(secret)));
+        SignedBatch { body, secret, signer, signature }
+    }
+}
+
+impl SignedBatch {
+    /// Checks that `signer` signed `body` for `cluster`, to be sent with this `secret`.
+    pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
+        let digest = digest(PURPOSE, cluster, self.signer, &self.body);
+        verify(self.signer, &message(digest, hash_of(self.secret)), &self.signature)
+    }
+
+    /// Leaves out the secret.
+    pub fn for_the_log(self) -> LoggedBatch {
+        let Self { body, secret, signer, signature } = self;
+        LoggedBatch { body, secret_hash: hash_of(secret), signer, signature }
+    }
+}
+
+impl LoggedBatch {
+    /// Checks that `signer` signed `body` for `cluster`.
+    pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
+        let digest = digest(PURPOSE, cluster, self.signer, &self.body);
+        verify(self.signer, &message(digest, self.secret_hash), &self.signature)
+    }
+}
+
+fn message(digest: [u8; 32], secret_hash: [u8; SECRET_BYTES]) -> Vec<u8> {
+    [&digest[..], &secret_hash].concat()
+}
+
+fn hash_of(secret: [u8; SECRET_BYTES]) -> [u8; SECRET_BYTES] {
+    short_hash("tollgate 2 batch secret hash", &secret)
+}
+
+fn short_hash(purpose: &str, value: &impl BorshSerialize) -> [u8; SECRET_BYTES] {
+    *hash(purpose, value).first_chunk().expect("a hash is longer")
+}
