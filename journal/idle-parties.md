@@ -74,4 +74,4 @@ they took seconds. After a power cut the last party of the last run was back in 
 - Followers that are saturated look as if they lagged, so their clients open more lines. On separate machines each then held 1,500 to 1,900 connections for 1,050 parties.
   A second opinion that cannot be had is no longer asked for again; that change has not been measured.
 - Every watcher is still sent every claim's tokens. It was also sent every dissection, which bound a storm with 200 watchers; [that has changed](audiences.md).
-- A connection without a ticket can still be claimed by its first batch. The simulator and the workloads' shared connections rely on that.
+- A connection without a ticket can still be claimed by its first batch. The simulator and the workloads' shared connections rely on that. [That has since gone](signed-log.md#what-a-public-log-lets-strangers-replay).

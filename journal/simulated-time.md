@@ -86,7 +86,7 @@ tokio's `ShutdownRuntime` panics again if dropping one task wakes another. A pan
 
 ## What it does not cover
 
-- Tickets, handshakes and connections' memory. A simulated connection belongs to its first bonded signer.
+- Tickets, handshakes and connections' memory. A simulated connection is simply told whose ticket it has shown.
 - A server's selling takes no core from its defence.
 - A replica's network and Raft threads cost nothing but a charge for each byte of the log.
 - Slow parties and a slow judge in one run.

@@ -18,7 +18,7 @@ pub enum Done<R: Clone = Receipt> {
     Accepted,
     /// The piece is held, and others are still missing. Held pieces lapse after a minute.
     Partial,
-    /// The claim is complete. Every retry gets the same receipt.
+    /// The claim is complete. Every retry gets the same receipt, though another replica may sign it.
     Claimed(Box<R>),
     /// A challenge or a pick has brought its game to an interval.
     Arrived {

@@ -19,7 +19,7 @@ use crate::{
     ReplicaId, STREAM_WINDOW_BYTES, Submission, TicketKey, Unavailable, proto,
 };
 
-/// Replicas do not lie, so this only stops a corrupt length from exhausting memory.
+/// Far above any reply. It stops a false length from exhausting memory.
 const MAX_REPLY_BYTES: usize = 256 << 20;
 
 /// A mirror may lie. An honest one sends no more at once than a few entries and their events.

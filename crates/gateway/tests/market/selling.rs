@@ -13,7 +13,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use tollgate_advocate::{Advocate, Setup, Workers};
 use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_protocol::{
-    Act, Credits, Decline, Delivery, Fund, Order, PlacedOrder, Refusal, Root, Signed, Terms, Token,
+    Act, Credits, Decline, Delivery, Fund, Order, PlacedOrder, Refusal, Root, Terms, Token,
 };
 use tollgate_server::{Config, Job, Provider, Runner, Server};
 use tollgate_vm::tokens_root;

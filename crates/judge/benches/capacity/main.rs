@@ -100,7 +100,8 @@ struct Market {
 
 impl Market {
     async fn open(replicas: &Replicas) -> Arc<Self> {
-        let clients = [(); 8].map(|()| Client::connect(&replicas.founding.cluster));
+        let connect = |n| Client::connect_as(&replicas.founding.cluster, &booth::identity(n));
+        let clients = Vec::from_iter((0..8).map(connect));
         let booth = Booth::open(&clients[0], &replicas.founding.operator).await;
         let servers =
             (0..SERVERS).zip(clients.iter().cycle()).map(|(n, client)| booth.party(client, n));

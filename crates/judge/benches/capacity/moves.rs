@@ -112,7 +112,8 @@ pub async fn followed_games(replicas: &mut Replicas, market: &Market, count: u64
 }
 
 async fn watchers(replicas: &Replicas, market: &Market) -> Vec<Party> {
-    let clients = [(); 8].map(|()| Client::connect(&replicas.founding.cluster));
+    let connect = |n| Client::connect_as(&replicas.founding.cluster, &crate::booth::identity(n));
+    let clients = Vec::from_iter((SERVERS..).take(8).map(connect));
     let watchers = (SERVERS..).zip(clients.iter().cycle()).take(WATCHERS);
     join_all(watchers.map(|(n, client)| market.booth.party(client, n))).await
 }

@@ -27,7 +27,8 @@ impl Listener for Ear {
 
 pub async fn run(replicas: &Replicas, market: &Arc<Market>, answers: u64) {
     let join = async |number: u32, topics: &dyn Fn(&Party) -> Topics| {
-        let client = Client::connect(&replicas.founding.cluster);
+        let owner = crate::booth::identity(SERVERS + number);
+        let client = Client::connect_as(&replicas.founding.cluster, &owner);
         let party = market.booth.party(&client, SERVERS + number).await;
         let mut feed = client.feed(topics(&party));
         feed.next().await;

@@ -65,7 +65,7 @@ fn step(saved: SavedStep) -> anyhow::Result<Finding> {
 
 fn receipt(saved: &SavedReceipt, place: &Place) -> anyhow::Result<Finding> {
     let cluster = Cluster::read(&Founding::cluster_path(&place.dir))
-        .context("the judge's key is in the cluster file; name the --dir that holds it")?;
+        .context("the replicas' keys are in the cluster file; name the --dir that holds it")?;
     let receipt = saved.check(&cluster.genesis)?;
     Ok(Finding::Receipt {
         id: receipt.id,

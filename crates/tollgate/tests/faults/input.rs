@@ -111,7 +111,7 @@ async fn a_claim_counts_once_however_it_is_replayed_or_mangled() {
     for replica in ALL {
         let judge = cluster.dial(replica as u64).await.unwrap();
         let signer = judges.secrets(replica).identity();
-        let same = Ok(Done::Claimed(Box::new(signer.sign(id, receipt.body))));
+        let same = Ok(Done::Claimed(Box::new(signer.sign(id, receipt.body.clone()))));
         assert_eq!(
             submit(&judge, &signed(id, server, acts.clone())).await,
             Some(Ok(vec![same.clone()]))

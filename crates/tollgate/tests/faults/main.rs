@@ -4,6 +4,7 @@
 //! condition; the only sleeps are the lengths of faults.
 
 mod disks;
+mod heads;
 mod history;
 mod input;
 mod judges;
