@@ -246,3 +246,30 @@ fn games_that_are_found_on_the_clock_after_a_restart_do_not_wait_for_each_other(
     let rounds = Vec::from_iter(world.view(0).games.items.iter().map(|game| game.rounds));
     assert_eq!(rounds, [1; 4]);
 }
+
+#[test]
+fn after_a_restart_a_pick_that_two_games_owe_has_the_earlier_number_whichever_is_heard_first() {
+    let mut world = World::new(0, 1, 0);
+    let parties = watchers(&mut world, 2).parties;
+    world.arena.act(&parties[0], Act::challenge(AnswerNo(0))).unwrap();
+    dissect(&mut world, 0);
+    world.stop_following();
+    world.arena.act(&parties[1], Act::challenge(AnswerNo(0))).unwrap();
+    world.tick();
+    let scope = Scope::From(AnswerNo(0));
+    let owed = [0, 1].map(|party| duties(&world, &parties[party], &scope));
+    assert!(owed[0][0].sequence < owed[1][0].sequence);
+
+    for order in [[0, 1], [1, 0]] {
+        let mut docket = watchers(&mut world, 2).docket;
+        for party in order {
+            docket.handle_duties(PartyNo(party), &scope, owed[party as usize].clone());
+        }
+        let numbers = iter::from_fn(|| docket.poll_request()).filter_map(|request| match request {
+            Request::Respond(_, duty) => duty.sequence,
+            Request::Promote(.., sequence) => Some(sequence),
+            _ => None,
+        });
+        assert_eq!(numbers.last(), owed[0][0].sequence);
+    }
+}

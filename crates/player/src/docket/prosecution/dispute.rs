@@ -52,7 +52,8 @@ pub(super) struct Place {
     /// When the first of our games got here, if one has. Zero stands for any time before the
     /// dissection.
     pub reached: Option<SequenceNo>,
-    /// When the dissection was made, if that is known and there is one.
+    /// When the dissection was made, if that is known and there is one. A duty shows only that it was
+    /// no later than the duty's own number.
     pub dissected: SequenceNo,
 }
 

@@ -126,12 +126,15 @@ impl Planner {
     /// The judge has said that a game is at `place`, and owes the move there under `sequence`. With
     /// none, the game came before the dissection.
     pub fn counted(&mut self, dispute: &mut Dispute, place: PlaceNo, sequence: Option<SequenceNo>) {
-        let sequence = sequence.unwrap_or(SequenceNo(0));
-        if dispute[place].reached.is_some_and(|first| first <= sequence) {
+        let (at, came) = (&mut dispute[place], sequence.unwrap_or(SequenceNo(0)));
+        let reached = Some(at.reached.map_or(came, |first| first.min(came)));
+        // No move is owed before its dissection.
+        let dissected = sequence.map_or(at.dissected, |owed| owed.min(at.dissected));
+        if (reached, dissected) == (at.reached, at.dissected) {
             return;
         }
+        (at.reached, at.dissected) = (reached, dissected);
         dispute.has_begun = true;
-        dispute[place].reached = Some(sequence);
         let at @ &Place { line, interval, .. } = &dispute[place];
         if let (NextMove::Undecided, Some(sequence)) = (&at.next_move, at.sequence()) {
             self.requests.push_back(Request::Promote(line, dispute.answer, interval, sequence));

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_protocol::{AnswerNo, Duty, Scope, Turn};
+use tollgate_protocol::{AnswerNo, Duty, Scope, SequenceNo, Turn};
 
 use super::Prosecution;
 use super::dispute::GameState;
@@ -94,7 +94,11 @@ impl Prosecution {
             }
         }
         if let Turn::Pick(roots) = turn {
-            let dissection = Dissection { roots, sequence: sequence.unwrap_or_default() };
+            // Another of our games may have owed the same pick for longer.
+            let reached = dispute.find_place(line, interval).and_then(|it| dispute[it].reached);
+            let earlier = reached.filter(|&it| it > SequenceNo(0));
+            let sequence = sequence.into_iter().chain(earlier).min().unwrap_or_default();
+            let dissection = Dissection { roots, sequence };
             dispute.is_catching_up |= planner.dissected(dispute, interval, &dissection);
         }
     }
