@@ -15,6 +15,7 @@ use tollgate_player::{Docket, PartyNo, Request};
 use tollgate_protocol::{Act, AnswerRef, Event, LogTime, Outcome, PartyKey, Scope, Status};
 
 use crate::inboxes::{Inbox, Inboxes, Message};
+use crate::scheduler::Scheduler;
 use crate::solver::Solver;
 use crate::{Notice, Setup};
 
@@ -135,6 +136,10 @@ impl<D: Docket + 'static> Shard<D> {
                 }
             }
             Message::Duties(party, scope, duties) => {
+                if matches!(scope, Scope::From(_)) && duties.iter().any(|it| it.deadline.is_some())
+                {
+                    self.shared.solver.plan(Scheduler::fall_behind);
+                }
                 self.docket.handle_duties(party, &scope, duties);
             }
             Message::Status(_, Status::Pending) => {}

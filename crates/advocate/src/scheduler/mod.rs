@@ -131,6 +131,12 @@ impl Scheduler {
         }
     }
 
+    /// The duties that are about to be added were missed, by a restart or a gap in the feed. Every
+    /// worker turns to them at once, or each restart would cost the wait for that again.
+    pub fn fall_behind(&mut self) {
+        self.pace.fall_behind();
+    }
+
     pub fn has_job(&self) -> bool {
         self.next().is_some()
     }
@@ -227,6 +233,7 @@ impl Scheduler {
     /// The next job. It must be given back, to [`finish`](Self::finish) or [`put_off`](Self::put_off).
     pub fn take(&mut self) -> Option<Job> {
         let next @ (urgency, answer) = self.next()?;
+        self.pace.handle_take();
         let is_out_of_order = Some(next) != self.most_urgent();
         self.unlist(answer);
         let entry = self.entries.get_mut(&answer)?;

@@ -1,6 +1,7 @@
 //! When the most urgent move must go next, and when an answer must wait to be begun.
 
 use std::collections::BTreeSet;
+use std::mem;
 
 use tollgate_protocol::{AnswerNo, FloorSpeed, Lengths, LogTime, Side, Speed, Work};
 
@@ -15,6 +16,8 @@ pub(super) struct Pace {
     now: LogTime,
     /// When one processor at the declared speed would have finished the moves that were taken as due.
     due_at_us: u64,
+    /// Whether the next move that is taken has been owed for nobody knows how long.
+    is_behind: bool,
     /// The answers in play, by when they were begun.
     in_play: BTreeSet<(LogTime, AnswerNo)>,
 }
@@ -27,6 +30,7 @@ impl Pace {
             window_ms,
             now: LogTime(0),
             due_at_us: 0,
+            is_behind: false,
             in_play: BTreeSet::new(),
         }
     }
@@ -43,8 +47,19 @@ impl Pace {
 
     /// Whether deadlines need every worker now. The response window covers the wait for this.
     pub fn needs_all_workers(&self) -> bool {
-        let grace_us = self.window_ms.saturating_mul(1000) / 8;
-        self.is_above_floor() && self.due_at_us.saturating_add(grace_us) <= self.now_us()
+        self.is_above_floor() && self.due_at_us.saturating_add(self.grace_us()) <= self.now_us()
+    }
+
+    /// Moves have been found that were owed already. They may have had their grace.
+    pub fn fall_behind(&mut self) {
+        self.is_behind = true;
+    }
+
+    /// A move is about to be taken.
+    pub fn handle_take(&mut self) {
+        if mem::take(&mut self.is_behind) {
+            self.due_at_us = self.due_at_us.min(self.now_us().saturating_sub(2 * self.grace_us()));
+        }
     }
 
     /// Time in which there was nothing to take leaves nothing to make up for.
@@ -94,6 +109,10 @@ impl Pace {
 
     pub fn end(&mut self, answer: AnswerNo, begun_at: LogTime) {
         self.in_play.remove(&(begun_at, answer));
+    }
+
+    fn grace_us(&self) -> u64 {
+        self.window_ms.saturating_mul(1000) / 8
     }
 
     fn now_us(&self) -> u64 {

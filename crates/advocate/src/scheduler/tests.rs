@@ -366,6 +366,16 @@ fn workers_share_one_answer_only_when_its_moves_fall_behind_a_declared_speed() {
 }
 
 #[test]
+fn moves_that_are_found_after_a_restart_get_every_worker_at_once() {
+    let mut scheduler = scheduler(4, usize::MAX);
+    scheduler.keep_up_with(Speed::new(4));
+    scheduler.fall_behind();
+    scheduler.handle_time(LogTime(WINDOW_MS));
+    (1..=6).for_each(|deadline| owe(&mut scheduler, 1, deadline));
+    assert_eq!(Vec::from_iter((0..4).filter_map(|_| scheduler.take())).len(), 4);
+}
+
+#[test]
 fn behind_a_declared_speed_every_worker_leaves_what_no_deadline_counts() {
     for (floors, must_yield) in [(1, false), (2, true)] {
         let mut scheduler = scheduler(2, usize::MAX);
