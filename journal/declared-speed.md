@@ -84,6 +84,8 @@ The busiest stopped selling, and the run could not end. A server now measures ag
 
 ## Results
 
+These are from before [the reference schedule](reference-schedule.md#on-real-processes), which shortened the stalling storm.
+
 | 8,000 `7b-shape` answers at the least speed admitted, 694; window 1 h, horizon 2 h, allowance 4 h | Before (computed) | Real rules, simulated time | `rules::Outlook` |
 |---|--:|--:|--:|
 | Silent | 58 d | 6.37 h | 6.37 h |
@@ -117,5 +119,5 @@ At `b3ad081`, in a release build, each run on a quiet virtual machine of 8 cores
 
 - **The horizon is still in every round.** Warm pricing takes it out, and [makes honest servers forfeit](reference-schedule.md#warm-pricing).
 - Accomplices who scatter add moves that the cap does not count. They pay a fee for each.
-- A watcher measures itself only when it starts. `load` does not take a `backlog` under a horizon.
+- A watcher measures itself only when it starts.
 - One key that plays on two models, or one process that plays for two keys, must have the sum of their speeds. Nothing checks that.

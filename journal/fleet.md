@@ -52,6 +52,6 @@ The changes of the third row were made together, so their shares of the gain are
 
 - Under a horizon, other keys file the backlog, so it takes none of the servers' room. Watchers in a share declare what a shipped one would.
 - `siege-lost.json` missed its limit at the floor speed. A standby takes over only at a deadline, and `load` kept servers at that speed wherever there was no horizon, though a shipped server opens
-  at a quarter of what it measures. A server with a standby now does the same in `load`. That did little: in one run on a busy machine the siege was settled at 410 s, against 471 before. The run was stopped at 495 s, with its last windows still open. So the speed is not the main cause. The time that deadlines allow for delivering 60,000 games' dissections may be, but that was not measured.
+  at a quarter of what it measures. A server with a standby now does the same in `load`. That did little: in one run on a busy machine the siege was settled at 410 s, against 471 before. The run was stopped at 495 s, with its last windows still open. So the speed is not the main cause. The time that deadlines allow for delivering 60,000 games' dissections may be, but that was not measured. It [has since passed](standbys.md#what-was-measured).
 - `check` holds collateral against the terms and against each server's account. It does not work out the fees, so it knows only the least that collateral can be.
 - A share's last notes are waived only if it has a standby and had been silent for 5 s when the run ended.

@@ -64,6 +64,20 @@ Challengers keep the backlog's rule. Their clocks are not always started in the 
 The model check (`rules/src/clock/model.rs`) has three sieges, of up to seven moves or two answers, on one to three threads. A larger one, of six moves on two answers
 and 8 million states, passed once and is too slow to keep.
 
+## On real processes
+
+Release builds, each run on a quiet virtual machine of 8 cores that the five replicas share with all the parties. Every history was checked. Times are p99, in seconds.
+
+| Workload | Build | Verdict | Goal | Refund, against 1 s |
+|---|---|---|--:|---|
+| `storm-silent.json` | `c78aa8b` | 59.6, 60.6, 59.8 | 65 | **1.60, 1.71, 1.61** |
+| | `bd11b85` | 58.7, 60.9, 59.9 | | 0.90, **2.10, 1.87** |
+| `storm-stalling.json` | `c78aa8b` | 126.5, 126.2, 124.6 | 220, then 150 | 0.52 to 0.95 over the six |
+| | `bd11b85` | 124.0, 126.6, 126.0 | | |
+
+`siege.json` cleared in 55.6 and 48.4 s, and `siege-capped.json` in 58.9 and 41.6. No run of these, or of `two-faced.json`, had a forfeit or a wrong verdict.
+Two of the stalling runs and one of `siege-capped.json` failed on [the clock's readings of checks](../docs/load.md#the-1-ms).
+
 ## Warm pricing
 
 The first pick that came within a tenth of a window of a dissection got a *warm* move: one position and the VM's steps, with no replay. Warm moves went before all others,

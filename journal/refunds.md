@@ -45,11 +45,12 @@ The storm without its backlog, once each, in a development build on a machine wi
 | hurries | 2.2 s, 5.9 s | 4.7 s, 6.7 s |
 | goes silent | 2.7 s, 4.4 s | 112 s, 178 s |
 
-The refund no longer depends on the cheater. **The goal of 1 s has not been shown.** We had guessed that a refund would take a small part of a prompt verdict's time, and at p99 it takes
+The refund no longer depends on the cheater. Those runs missed the goal of 1 s. We had guessed that a refund would take a small part of a prompt verdict's time, and at p99 it takes
 nine tenths. The likely cause is that all 50 watchers challenge in the order of the answers, so the last answer's first challenge comes behind nearly all 400,000. If each began at a place of its own,
-every answer would be challenged within the first tenth or so. That must not delay an answer whose window is about to close, and has not been tried.
+every answer would be challenged within the first tenth or so. That must not delay an answer whose window is about to close. It was [tried later](storm-third-pass.md), and cheaper challenges did more.
 
-On quiet machines the refund's p99 was [0.8 to 1.8 s](declared-speed.md#results).
+On 32 cores the refund's p99 is now [0.6 to 0.75 s](storm-third-pass.md#results) in the storm. With five replicas and all the parties on 8 cores it is
+[0.5 to 2.1 s](reference-schedule.md#on-real-processes), since the first challenges then wait for a processor.
 
 ## What is left
 

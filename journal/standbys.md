@@ -85,12 +85,14 @@ Two later runs **failed**, at the same time on one machine with a load average o
 On separate machines, in a release build, `siege-to-lose.json` kept every promise when the server's machine was destroyed at 43 s. All 9,522 answers became final, under 60,000 games,
 and the last cleared in 211 s (one run). `siege-lost.json` was started once more on a quiet machine, and stopped at 414 s with 1,363 of 3,000 cleared.
 
+With [the reference schedule](reference-schedule.md), `siege-lost.json` ends within its limit: clearing p99 was 124 and 132 s, on quiet virtual machines of 8 cores. On separate machines it was
+68 and 74 s, and every answer became final. Those are one run each at `c78aa8b` and `bd11b85`, with histories checked.
+
 In 200 runs of `sim --kind standby`, 133 servers were lost and none of their answers fell. The rest had a lying standby. Two planted bugs are caught:
 `standby-counts-at-once` in the first run, and `restarted-standby-forgets` in the 25th.
 
 ## What is left
 
-- `siege-lost.json` has not been seen to end within its limit. `load` kept its server at the floor speed, which a shipped server never does, and [no longer does so](fleet.md#smaller-things).
 - An overloaded judge guarantees a standby the rate of one party, while each of its servers' deadlines counts a rate of its own. The guide says to run one for each server that may be besieged.
 - A standby is not paid. That is between it and its server.
 - A lost server's offer stays listed until it lapses, and gateways pass over it by their probes.
