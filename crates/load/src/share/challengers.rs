@@ -56,7 +56,7 @@ pub fn honest_targets(stage: &Arc<Stage>) -> Arc<Targets> {
 
 /// `config`, but it checks all `targets`, and accuses only those, each when it falls due.
 pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
-    let Config { identity, mirror, select, accuse, .. } = config;
+    let Config { mirror, select, accuse, .. } = config;
     let from = targets.stage.briefing.first_answer;
     let select = {
         let targets = targets.clone();
@@ -78,7 +78,7 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
             });
         }
     };
-    Config { identity, from, mirror, select: Arc::new(select), accuse: Arc::new(accuse) }
+    Config { from, mirror, select: Arc::new(select), accuse: Arc::new(accuse) }
 }
 
 pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> Troupe {
@@ -114,7 +114,6 @@ fn config(
     accuse: impl Fn(Arc<Transcript>) + Send + Sync + 'static,
 ) -> Config {
     Config {
-        identity: stage.briefing.cast.identity(stage.members[0]),
         from: stage.briefing.first_answer,
         mirror: None,
         select: Arc::new(select),

@@ -126,9 +126,9 @@ async fn start(
     };
     let is_in_share = secret_share(party.identity(), args.share);
     let select = Arc::new(move |transcript: &Transcript| is_in_share(transcript.id));
-    let (identity, from) = (party.identity().clone(), bookmark.start());
+    let from = bookmark.start();
     let mirror = args.mirror.map(|url| link::relay(probes, url));
-    let config = Config { identity, from, mirror, select, accuse: Arc::new(accuse) };
+    let config = Config { from, mirror, select, accuse: Arc::new(accuse) };
     let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
     publish(probes, account, &watcher, &advocate);
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
