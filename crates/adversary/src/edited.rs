@@ -206,6 +206,11 @@ impl Trace for EditedReplay {
         prover.roots_after(rom, legs)
     }
 
+    fn cache_children(&mut self) -> [Root; 2] {
+        self.make_edit();
+        self.replay.cache_children()
+    }
+
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
         self.make_edit();
         let Some(patch) = self.patch_around(node) else { return self.replay.prove(node, step) };

@@ -2,7 +2,7 @@
 //!
 //! A cheater is an honest party with a patch. A [`Lie`] is a run with something changed, and a
 //! [`Play`] is a way of conducting a game. [`Cheat`] (for servers) and [`Mob`] (for challengers) plug
-//! them into the seams of an ordinary advocate. An [`Arena`] is the judge's real rules in memory, for
+//! them into the seams of an ordinary advocate, as a [`Shirker`] does for auditors. An [`Arena`] is the judge's real rules in memory, for
 //! playing one game at a time.
 
 mod arena;
@@ -16,6 +16,7 @@ mod garbage;
 mod lie;
 mod mob;
 mod play;
+mod shirker;
 mod tamperer;
 
 pub use arena::{Arena, Checks};
@@ -28,3 +29,4 @@ pub use forger::Forger;
 pub use lie::{Assignment, Forgery, Lie};
 pub use mob::Mob;
 pub use play::Play;
+pub use shirker::{Shirk, Shirker};

@@ -33,7 +33,7 @@ use crate::inboxes::{Inboxes, Message};
 pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip};
 use crate::shard::{Shard, Shared};
 use crate::solver::Solver;
-pub use crate::spare::SpareWork;
+pub use crate::spare::{Check, SpareWork};
 pub use crate::speeds::Speeds;
 
 /// After a gap, thousands of parties may all want to ask the judge at once.
@@ -85,13 +85,20 @@ impl Advocate<Standby> {
 }
 
 impl Advocate<Prosecution> {
-    /// Starts playing every game of `challengers`, on the current runtime.
+    /// Starts playing every game of `challengers`, and doing their audits, on the current runtime.
     pub fn prosecute(client: &Client, challengers: Vec<Party>, setup: Setup) -> Self {
         let keys: Vec<_> = challengers.iter().map(Party::key).collect();
         let (graph, settings) = (setup.manifest.graph.clone(), client.genesis().settings);
         let strategy = setup.strategy.clone();
         let docket = || Prosecution::new(&keys, graph.clone(), settings, strategy.clone());
         Self::start(client, challengers, &keys, setup, docket)
+    }
+
+    /// Replays one more batch of an answer on the caller's thread, from `trace` if it has been begun.
+    pub fn check(&self, transcript: &Arc<Transcript>, trace: Option<Box<dyn Trace>>) -> Check {
+        // An audit is only one party's, and any others still need to be told of a lie.
+        let gives_way = self.0.shared.parties.len() == 1;
+        self.0.shared.solver.check(transcript, trace, gives_way)
     }
 
     /// Has each of `challengers` challenge an answer, and keep trying while its window is open.

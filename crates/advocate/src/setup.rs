@@ -9,7 +9,7 @@ use tollgate_client::{Listener, Party};
 use tollgate_merkle::LEAF_BYTES;
 use tollgate_model::Engine;
 use tollgate_player::{Honest, Strategy};
-use tollgate_protocol::{Act, AnswerNo, By, Manifest, PartyKey, Refusal, Side, Status};
+use tollgate_protocol::{Act, AnswerNo, By, Manifest, PartyKey, Refusal, Side, Status, Transcript};
 
 /// Where the system does not say.
 const ASSUMED_MEMORY_BYTES: usize = 8 << 30;
@@ -141,6 +141,13 @@ pub enum Notice {
     Settled(AnswerNo, Status),
     /// One of the challengers has lost its game. This is not said if the feed skips it.
     Dismissed(AnswerNo, PartyKey, By),
+    /// An auditor has replayed an answer, and is about to pass it or to challenge it.
+    Audited {
+        /// The answer.
+        transcript: Arc<Transcript>,
+        /// Whether it passes.
+        is_right: bool,
+    },
     /// An act on an answer was refused for a reason that someone should know of.
     Refused(AnswerNo, PartyKey, Refusal),
 }

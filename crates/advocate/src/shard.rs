@@ -185,6 +185,10 @@ impl<D: Docket + 'static> Shard<D> {
                     scheduler.withdraw(answer, interval);
                     None
                 }
+                Request::Forget(answer) => {
+                    discarded.extend(scheduler.abandon(answer));
+                    None
+                }
                 Request::Close(answer, _) => {
                     discarded.extend(scheduler.abandon(answer));
                     Some(request)
@@ -206,7 +210,10 @@ impl<D: Docket + 'static> Shard<D> {
     fn serve_unlocked(&mut self, request: Request) {
         let (shared, number) = (self.shared.clone(), self.number);
         match request {
-            Request::Respond(..) | Request::Promote(..) | Request::Withdraw(..) => {}
+            Request::Respond(..)
+            | Request::Promote(..)
+            | Request::Withdraw(..)
+            | Request::Forget(_) => {}
             // All shards want these at the same moments, so the first asks for them all.
             Request::Reread(_, Scope::From(_)) if number > 0 => {}
             Request::Reread(party, scope) => self.ask(async move {

@@ -10,11 +10,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::watch;
 use tollgate_player::{Line, Strategy, Trace, prepare};
-use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript};
+use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript, Turn};
 
 use crate::scheduler::{Hands, Job, Scheduler};
-use crate::spare::{SpareQueue, SpareWork, Stretch};
-use crate::{Setup, Stats, Workers};
+use crate::spare::{Check, SpareQueue, SpareWork, Stretch};
+use crate::{Notice, Setup, Stats, Workers};
 
 /// The most short moves that a worker makes before it hands them over.
 const HANDED_OVER_TOGETHER: usize = 8;
@@ -30,6 +30,7 @@ pub(crate) struct Solver {
     strategy: Arc<dyn Strategy>,
     workers: Arc<dyn Workers>,
     deliver: Deliver,
+    notify: Arc<dyn Fn(Notice) + Send + Sync>,
     state: Mutex<State>,
     busy: watch::Sender<bool>,
 }
@@ -47,10 +48,14 @@ struct State {
 
 impl State {
     /// Games must not stop a watcher's checks, so those keep half of the `workers`, rounded down. But
-    /// they never keep the one that the most urgent move needs.
+    /// they never keep the one that the most urgent move needs, and they give way to audits altogether.
     fn take_spare(&mut self, workers: usize) -> Option<Stretch> {
         let Self { scheduler, spare, .. } = self;
-        let has_share = || spare.in_hand() < workers / 2 && !scheduler.is_falling_behind();
+        let has_share = || {
+            spare.in_hand() < workers / 2
+                && !scheduler.is_falling_behind()
+                && !scheduler.is_audit_next()
+        };
         if !spare.is_empty() && (!scheduler.has_job() || has_share()) { spare.take() } else { None }
     }
 }
@@ -66,6 +71,7 @@ impl Solver {
             strategy: setup.strategy.clone(),
             workers: setup.workers.clone(),
             deliver,
+            notify: setup.notify.clone(),
             state: Mutex::new(State {
                 scheduler,
                 spare: SpareQueue::default(),
@@ -105,6 +111,40 @@ impl Solver {
 
     pub fn keep(&self, transcript: Arc<Transcript>, trace: Box<dyn Trace>) {
         self.lock().scheduler.keep(transcript, trace);
+    }
+
+    /// Takes a check one batch further, unless an audit of the same answer has made it needless. An
+    /// audit that is drawn meanwhile waits for that batch, and goes on from it.
+    pub fn check(
+        self: &Arc<Self>,
+        transcript: &Arc<Transcript>,
+        trace: Option<Box<dyn Trace>>,
+        gives_way: bool,
+    ) -> Check {
+        if gives_way && !self.lock().scheduler.begin_check(transcript.answer) {
+            return Check::Audited;
+        }
+        let mut trace = trace.unwrap_or_else(|| self.strategy.trace(transcript));
+        let is_unfinished = trace.advance_to_end() && !trace.refutes_claim();
+        let is_right = !is_unfinished && trace.ends_in(transcript.root);
+        if gives_way {
+            let mut state = self.lock();
+            match state.scheduler.end_check(transcript, trace) {
+                Some(own) => trace = own,
+                None => {
+                    self.release(state);
+                    return Check::Audited;
+                }
+            }
+        }
+        if is_unfinished {
+            Check::Unfinished(trace)
+        } else if is_right {
+            Check::Right
+        } else {
+            self.keep(transcript.clone(), trace);
+            Check::Wrong
+        }
     }
 
     pub fn spare(self: &Arc<Self>, step: impl FnMut() -> bool + Send + 'static) -> SpareWork {
@@ -190,7 +230,15 @@ impl Solver {
             }
         }
         let Job { line, ref transcript, ref duty, .. } = job;
-        if let Some(act) = self.strategy.respond(line, transcript, course, trace.as_mut(), duty) {
+        if duty.turn == Turn::Audit {
+            if let Some(act) = self.strategy.audit(transcript, trace.as_mut()) {
+                let is_right = matches!(act, Act::Pass { .. });
+                (self.notify)(Notice::Audited { transcript: transcript.clone(), is_right });
+                made.push((duty.answer, line, course.whole(transcript.lengths()), act));
+            }
+        } else if let Some(act) =
+            self.strategy.respond(line, transcript, course, trace.as_mut(), duty)
+        {
             made.push((duty.answer, line, duty.interval, act));
         }
         if !job.is_short {

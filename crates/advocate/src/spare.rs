@@ -6,6 +6,20 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, Weak};
 
+use tollgate_player::Trace;
+
+/// Where the check of an answer stands after one batch.
+pub enum Check {
+    /// It goes on from this trace.
+    Unfinished(Box<dyn Trace>),
+    /// The claim is right.
+    Right,
+    /// The claim is wrong. The advocate keeps the trace for the game.
+    Wrong,
+    /// The advocate's party is the answer's auditor, so the advocate sees to it.
+    Audited,
+}
+
 type Step = Mutex<dyn FnMut() -> bool + Send>;
 
 /// Work that has been handed to [`Advocate::spare`](crate::Advocate::spare). Dropping this stops it.

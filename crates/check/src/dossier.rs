@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::line::{
-    Act, Batch, Bulletin, By, Contest, Deed, Game, Interval, Name, News, Outcome, Receipt, Refusal,
-    Status, View,
+    Act, Audit, Batch, Bulletin, By, Contest, Deed, Game, Interval, Name, News, Outcome, Receipt,
+    Refusal, Status, View,
 };
 use crate::time::{LogTime, Micros, Span};
 
@@ -81,6 +81,26 @@ impl<'h> Dossier<'h> {
     /// Its games, once for each read that showed them.
     pub fn games(&self) -> impl Iterator<Item = &'h Game> {
         self.views.iter().flat_map(|(_, view)| &view.games)
+    }
+
+    /// Its audit, each time that anyone was told of it after the draw, and when.
+    fn audit_news(&self) -> impl Iterator<Item = (Micros, Audit)> {
+        let read =
+            self.views.iter().filter_map(|(span, view)| Some((span.returned_us, view.audit?)));
+        let heard = self.news.iter().filter_map(|(bulletin, news)| match news {
+            News::Audit(audit) => Some((bulletin.returned_us, *audit)),
+            _ => None,
+        });
+        read.chain(heard).filter(|(_, audit)| audit.is_drawn())
+    }
+
+    pub fn audits(&self) -> impl Iterator<Item = Audit> {
+        self.audit_news().map(|(_, audit)| audit)
+    }
+
+    /// When anyone first knew that it has an audit.
+    pub fn drawn_us(&self) -> Option<Micros> {
+        self.audit_news().map(|(told_us, _)| told_us).min()
     }
 
     /// The dissections that its server was heard to owe, with their deadlines.

@@ -84,6 +84,15 @@ impl<'h> Evidence<'h> {
         HighWater::new(self.log.bulletins.iter().map(|it| (it.cursor, it.log_time_ms)))
     }
 
+    /// Whether the final reads cover every claim but the backlog that was not sampled.
+    pub fn has_read_every_answer(&self) -> bool {
+        let History { run, end_us, log, .. } = self.history;
+        let read = self.answers.values().filter(|it| it.last_views(*end_us).next().is_some());
+        let unsampled = run.workload.backlog.saturating_sub(log.backlog.len() as u64);
+        let claimed = log.overviews.last().and_then(|totals| totals.claimed.checked_sub(unsampled));
+        claimed == Some(read.count() as u64)
+    }
+
     pub fn role(&self, party: &Name) -> Option<Role> {
         self.log.parties.get(party).map(|(role, _)| *role)
     }
@@ -145,6 +154,7 @@ fn dossiers(log: &Log) -> BTreeMap<AnswerNo, Dossier<'_>> {
         | Deed::Dissect { answer, .. }
         | Deed::Pick { answer, .. }
         | Deed::Prove { answer }
+        | Deed::Pass { answer }
         | Deed::Contradict { answer } = attempt.act.deed
         {
             answers.entry(answer).or_default().attempts.push(attempt);

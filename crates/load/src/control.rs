@@ -50,6 +50,8 @@ pub struct Conduct {
     pub cache_mib: Option<u32>,
     /// The share of answers that a watcher checks, besides those that it is to challenge.
     pub checked_share: f64,
+    /// The threads of each shipped watcher, if it is not to take all.
+    pub watcher_threads: Option<NonZeroU32>,
     /// Whether a storm's servers make no move until all its games are open.
     pub hold_back: bool,
     /// How many connections to each replica a storm's false challengers are spread over.

@@ -7,7 +7,8 @@ use tollgate_protocol::{Act, AnswerNo, Course, Duty, Interval, PartyKey, Transcr
 
 use crate::Trace;
 
-/// The honest move for `duty`, or none if it is the other side's turn.
+/// The honest move for `duty`, or none if it is the other side's turn. An audit needs the claim too, so
+/// [`Strategy::audit`] makes that move.
 ///
 /// Why it wins: a challenger only ever moves to a segment whose start is true and whose end is not,
 /// so it reaches a step that the server got wrong. A server only ever states true roots, so any step
@@ -36,7 +37,10 @@ pub fn respond(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option
 
 /// Re-executes a further stretch of what the move for `duty` needs, and says whether more may be left.
 pub fn prepare(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> bool {
-    early_fault(course, trace, duty).is_none() && trace.advance(duty.interval)
+    match duty.turn {
+        Turn::Audit => !trace.refutes_claim() && trace.advance_to_end(),
+        _ => early_fault(course, trace, duty).is_none() && trace.advance(duty.interval),
+    }
 }
 
 /// The segment to pick, if the trace already shows a false root short of the interval's end.
@@ -79,6 +83,15 @@ pub trait Strategy: Send + Sync {
         duty: &Duty,
     ) -> Option<Act> {
         respond(course, trace, duty)
+    }
+
+    /// An auditor's move: a pass if the claim is right, and otherwise a challenge.
+    fn audit(&self, transcript: &Transcript, trace: &mut dyn Trace) -> Option<Act> {
+        let answer = transcript.answer;
+        Some(match trace.ends_in(transcript.root) {
+            true => Act::Pass { answer, children: trace.cache_children().into() },
+            false => Act::Challenge { answer, refunds: true },
+        })
     }
 
     /// How long a challenger lets a game stand still before it moves, when `ahead` games reached its

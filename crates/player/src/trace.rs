@@ -4,7 +4,8 @@ use tollgate_model::Replay;
 use tollgate_protocol::{Interval, NodeIndex, Root, StepIndex};
 
 /// Every node that a run can have. Past its end, a run stays in its last state.
-const ANY_RUN: Interval = Interval::Nodes { start: NodeIndex(0), end: NodeIndex(u32::MAX) };
+pub(crate) const ANY_RUN: Interval =
+    Interval::Nodes { start: NodeIndex(0), end: NodeIndex(u32::MAX) };
 
 /// The states that one run passes through. It need not store them: it may re-execute.
 pub trait Trace: Send {
@@ -47,6 +48,9 @@ pub trait Trace: Send {
         while !self.refutes_claim() && self.advance_to_end() {}
         !self.refutes_claim() && self.root() == root
     }
+
+    /// The two children of the cache's root at the end of the run, which an auditor's pass opens.
+    fn cache_children(&mut self) -> [Root; 2];
 
     /// The proof of what `step` of `node` does.
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8>;
@@ -94,6 +98,10 @@ impl Trace for Replay {
                 self.agreed_steps(node, start, &cuts.map(StepIndex).collect::<Vec<_>>(), stated)
             }
         }
+    }
+
+    fn cache_children(&mut self) -> [Root; 2] {
+        Replay::cache_children(self)
     }
 
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {

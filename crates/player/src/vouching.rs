@@ -45,6 +45,10 @@ impl Trace for UntilWrong {
         self.0.roots(interval, cuts)
     }
 
+    fn cache_children(&mut self) -> [Root; 2] {
+        self.0.cache_children()
+    }
+
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
         self.0.prove(node, step)
     }

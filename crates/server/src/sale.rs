@@ -12,7 +12,7 @@ use tollgate_protocol::{
     AnswerId, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Excerpt, Fund, Lengths,
     Order, PurchaseView, Receipt, Refusal, Side, Signed, Token, Transcript,
 };
-use tollgate_rules::Quote;
+use tollgate_rules::{Quote, audit_price};
 
 use crate::exposure::Risk;
 use crate::filing::file;
@@ -67,7 +67,7 @@ impl Sale {
         let order = &self.order.body;
         let longest = Lengths { prompt: order.task.prompt_len, output: order.task.max_tokens };
         let tokens = u64::from(longest.prompt + longest.output);
-        let risk = Risk { user: self.order.signer, price: order.tariff.price(longest), tokens };
+        let risk = Risk { user: self.order.signer, price: self.charge(longest), tokens };
         self.check_time(longest)?;
         let purchase = self.reserve_price(risk).await?;
         let _ = funded.send(());
@@ -172,7 +172,7 @@ impl Sale {
         match &result {
             // An older receipt is for a claim from before a restart, so this run was not paid.
             Ok(Signed { body: receipt, .. }) if receipt.claimed_at >= admitted_at => {
-                (cost.price, cost.collateral) = (receipt.price, self.collateral(lengths));
+                (cost.price, cost.collateral) = (self.charge(lengths), self.collateral(lengths));
                 config.advocate.keep(self.transcript(receipt, output).into(), trace);
             }
             // Not the user's doing.
@@ -264,6 +264,13 @@ impl Sale {
         let Order { server, model, .. } = self.order.body;
         let (task, prompt) = (self.order.body.task.clone(), self.prompt.to_vec());
         Transcript { answer, id, server, model, task, prompt, output, root, window_closes_at }
+    }
+
+    /// What a claim of these lengths takes from the user's balance.
+    fn charge(&self, lengths: Lengths) -> Credits {
+        let (order, terms) = (&self.order.body, *self.shared.terms.lock());
+        let audit = order.audit.then(|| audit_price(terms, &self.shared.config.manifest, lengths));
+        order.tariff.price(lengths) + audit.unwrap_or_default()
     }
 
     fn collateral(&self, lengths: Lengths) -> Credits {

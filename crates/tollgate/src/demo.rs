@@ -67,7 +67,8 @@ impl Tour<'_> {
     fn buy(&self, from: Role) -> anyhow::Result<Answer> {
         say(self.output, format!("\n== Asking {}: {QUESTION}\n", from.name(0)));
         let (prompt, server) = (QUESTION.to_owned(), Some(from.name(0)));
-        let question = Question { prompt, server, max_tokens: 48, temperature: 0.0, seed: None };
+        let question =
+            Question { prompt, server, max_tokens: 48, temperature: 0.0, seed: None, audit: false };
         let answer = question.ask(&self.local.roster, self.output)?;
         say(self.output, &answer);
         Ok(answer)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
@@ -44,6 +45,9 @@ pub struct Args {
     /// or loopback if all the replicas are there]
     #[arg(long, value_name = "CIDR", value_delimiter = ',')]
     allow_network: Vec<Network>,
+    /// How long a request with "audit": true waits for its audit
+    #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = humantime::parse_duration)]
+    audit_timeout: Duration,
     /// Where to serve the API, under /v1
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
     listen: SocketAddr,
@@ -84,7 +88,15 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
         let (seed, on_purchase) = (tollgate_wire::random(), publish_purchases(probes));
         let gateway = Gateway::open(
             client.clone(),
-            Config { buyer, tokenizer, users, ceiling, seed, on_purchase },
+            Config {
+                buyer,
+                tokenizer,
+                users,
+                ceiling,
+                audit_timeout: args.audit_timeout,
+                seed,
+                on_purchase,
+            },
         )
         .await;
 
@@ -92,6 +104,8 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
         probes.gauge("servers", "Servers that offer the model and answer", move || {
             counted.servers() as f64
         });
+        let staffed = gateway.clone();
+        probes.gauge("auditors", "Seats for the model's audits", move || staffed.auditors().into());
         probes.gauge("requests", "Requests under way", move || busy.requests() as f64);
         probes.ready_when(move || {
             account::readiness(&client)?;
@@ -127,7 +141,15 @@ fn publish_purchases(probes: &Probes) -> Observer {
             Ok(_) => "bought",
             Err(Failure::Declined(_) | Failure::Spent { .. }) => "declined",
             Err(Failure::Unserved | Failure::JudgeAway) => "unserved",
-            Err(Failure::Contradicted | Failure::Overturned | Failure::Diverged) => "cheated",
+            Err(Failure::NoAuditor | Failure::AuditOverdue { .. } | Failure::Unaudited { .. }) => {
+                "unaudited"
+            }
+            Err(
+                Failure::Contradicted
+                | Failure::Overturned
+                | Failure::Diverged
+                | Failure::Challenged { .. },
+            ) => "cheated",
         };
         purchases.get_or_create(&[("outcome", outcome)]).inc();
     })

@@ -53,6 +53,9 @@ pub struct Args {
     /// The share of answers that a watcher checks, besides those that it is to challenge
     #[arg(long, value_name = "SHARE", default_value = "1", value_parser = crate::watcher::share)]
     checked_share: f64,
+    /// The threads of each watcher, to give it more than it can replay [default: all]
+    #[arg(long, value_name = "N", requires = "shipped")]
+    watcher_threads: Option<NonZeroU32>,
     /// Processes that make the purchases; with --shipped, each has a gateway
     #[arg(long, value_name = "N", default_value = "1")]
     user_shares: NonZeroU32,
@@ -132,6 +135,7 @@ impl Args {
             },
             conduct: Conduct {
                 cache_mib: self.cache_mib,
+                watcher_threads: self.watcher_threads,
                 checked_share: self.checked_share,
                 hold_back: self.hold_back,
                 mob_connections: self.mob_connections,

@@ -53,8 +53,8 @@ impl Obligations {
                  under another key"
             }
             Side::Challenger => {
-                "Run that model with --share 0 until they are over, and meanwhile watch this one \
-                 under another key"
+                "Run that model with --share 0 --no-seat until they are over, and meanwhile watch \
+                 this one under another key"
             }
         };
         Err(WouldAbandon { model: model.name.clone(), left, advice })
@@ -71,6 +71,11 @@ impl Obligations {
     /// Waits for `stop`, and then warns of whatever is open.
     pub async fn warn_at(&self, stop: Stop) {
         stop.await;
+        self.warn().await;
+    }
+
+    /// Warns of whatever is open, for a process that is stopping.
+    pub async fn warn(&self) {
         let allowance = rough_span(self.client.genesis().settings.allowance_ms);
         let left = match tokio::time::timeout(PARTING_TIMEOUT, self.open()).await {
             Ok(None) => return,

@@ -151,6 +151,29 @@ fn the_shipped_roles_keep_every_promise_through_a_restart_of_the_judge_and_of_a_
 }
 
 #[test]
+fn every_drawn_lie_falls_to_its_auditor_though_nobody_is_planned_to_challenge() {
+    let faults = json!([{ "at_s": 1, "do": "kill", "on": "watchers", "for_s": 1 }]);
+    let mut workload = smoke_with(json!({
+        "servers": 3, "users": 10, "watchers": 2, "backlog": 10, "rate": [[2, 10]],
+        "challenge_window_s": 1, "max_cutoff_s": 30, "limit_s": 120, "faults": faults,
+        "audit_share": 1,
+    }));
+    workload["storms"][0]["honest_challengers"] = 0.into();
+    workload["storms"][0]["false_challengers"] = 0.into();
+    for flags in [&[][..], &["--shipped"]] {
+        let bench = Bench::new();
+        bench.succeed(bench.load(&workload).args(flags));
+        let report = bench.report();
+        let acknowledged = report["answers"]["acknowledged"].as_u64().unwrap();
+        let audits = json!({
+            "drawn": acknowledged, "passed": acknowledged - 15, "wrong": 15, "overturned": 15,
+        });
+        assert_eq!((&report["audits"], &report["verdict_s"]["count"]), (&audits, &json!(15)));
+        assert!(report["gains"]["cheaters"].as_i64() < Some(0), "{report}");
+    }
+}
+
+#[test]
 fn a_backlog_takes_none_of_the_room_under_a_horizon() {
     let mut workload = smoke_with(json!({
         "backlog": 3000, "horizon_s": 1, "faults": [], "rate": [[1, 20]], "challenge_window_s": 60,

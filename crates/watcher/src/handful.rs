@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tollgate_advocate::{Advocate, Prosecution};
+use tollgate_advocate::{Advocate, Check, Prosecution};
 use tollgate_player::Trace;
 use tollgate_protocol::{PartyKey, Transcript};
 
@@ -29,15 +29,16 @@ impl Handful {
     /// Does one batch, and says whether more is left.
     pub fn advance(&mut self) -> bool {
         let Some(transcript) = self.unchecked.pop_front() else { return false };
-        let strategy = &self.advocate.setup().strategy;
-        let mut trace = self.trace.take().unwrap_or_else(|| strategy.trace(&transcript));
-        if trace.advance_to_end() && !trace.refutes_claim() {
-            self.trace = Some(trace);
-            self.unchecked.push_front(transcript);
-        } else if !trace.ends_in(transcript.root) {
-            self.liars.push(transcript.server);
-            self.advocate.keep(transcript.clone(), trace);
-            (self.accuse)(transcript);
+        match self.advocate.check(&transcript, self.trace.take()) {
+            Check::Unfinished(trace) => {
+                self.trace = Some(trace);
+                self.unchecked.push_front(transcript);
+            }
+            Check::Wrong => {
+                self.liars.push(transcript.server);
+                (self.accuse)(transcript);
+            }
+            Check::Right | Check::Audited => {}
         }
         !self.unchecked.is_empty()
     }

@@ -244,7 +244,10 @@ impl<D: Docket + 'static> Side<D> {
                     side.docket.handle_duties(party, &scope, page.items)
                 });
             }
-            Request::Promote(..) | Request::Withdraw(..) | Request::Close(..) => {}
+            Request::Promote(..)
+            | Request::Withdraw(..)
+            | Request::Close(..)
+            | Request::Forget(_) => {}
             Request::Report(_, answer, refusal) => panic!("{answer}: {refusal}"),
         }
     }

@@ -156,6 +156,10 @@ impl Trace for Fork {
         roots.map(|(root, &cut)| if is_after(cut) { Root::from([0; 32]) } else { root }).collect()
     }
 
+    fn cache_children(&mut self) -> [Root; 2] {
+        self.inner.cache_children()
+    }
+
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
         self.inner.prove(node, step)
     }

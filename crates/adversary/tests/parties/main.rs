@@ -1,5 +1,6 @@
 //! Advocates, watchers and adversaries against five real replicas.
 
+mod audits;
 mod order;
 mod town;
 
@@ -55,16 +56,16 @@ async fn watchers_overturn_every_wrong_answer_from_before_and_after_they_start_a
     assert_eq!(advocate.stats().cached_bytes, 0);
 }
 
-/// Many workers, whose jobs the test runs itself.
-struct ByHand(mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>);
+/// So many workers, whose jobs the test runs itself.
+struct ByHand(usize, mpsc::UnboundedSender<Box<dyn FnOnce() + Send>>);
 
 impl Workers for ByHand {
     fn count(&self) -> NonZeroUsize {
-        NonZeroUsize::new(16).unwrap()
+        NonZeroUsize::new(self.0).unwrap()
     }
 
     fn spawn(&self, job: Box<dyn FnOnce() + Send>) {
-        _ = self.0.send(job);
+        _ = self.1.send(job);
     }
 }
 
@@ -74,7 +75,7 @@ async fn a_watcher_that_is_short_of_memory_checks_every_answer_but_one_at_a_time
     let town = Town::new(Settings::default(), vec![]).await;
     let (answers, parties) = (town.sell(0..8).await, town.enlist(1).await);
     let (sender, mut jobs) = mpsc::unbounded_channel();
-    let setup = Setup { workers: Arc::new(ByHand(sender)), hand_bytes: 0, ..setup() };
+    let setup = Setup { workers: Arc::new(ByHand(16, sender)), hand_bytes: 0, ..setup() };
     let (watcher, _advocate) = town.watch(&parties, setup);
     for _ in &answers {
         let job = jobs.recv().await.unwrap();

@@ -23,10 +23,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tollgate_player::{Line, Trace};
 use tollgate_protocol::{
-    AnswerNo, Duty, FloorSpeed, Interval, LogTime, SequenceNo, Speed, Transcript,
+    AnswerNo, Duty, FloorSpeed, Interval, LogTime, SequenceNo, Speed, Transcript, Turn,
 };
 
 pub(crate) use self::hands::Hands;
@@ -40,6 +40,9 @@ use crate::cache::{Cache, Form, Need};
 /// being woken, and waiting for the scheduler's lock.
 const WAITING_FOR_SHORT: usize = 8;
 
+/// So many audits are remembered, for checks that come to their answers later.
+const REMEMBERED_AUDITS: usize = 1 << 16;
+
 /// An answer that a worker could take up, after its most urgent move.
 type Candidate = (Urgency, AnswerNo);
 
@@ -50,6 +53,10 @@ pub(crate) struct Scheduler {
     begun: BTreeSet<Candidate>,
     /// Those that a worker has in hand, and that have further duties.
     occupied: BTreeSet<Candidate>,
+    /// The answers of which a check is replaying a batch. Their audits wait for that.
+    in_check: FxHashSet<AnswerNo>,
+    /// The latest answers that have had an audit here.
+    audited: BTreeSet<AnswerNo>,
     pace: Pace,
     hands: Hands,
     cache: Cache,
@@ -89,6 +96,10 @@ pub(crate) struct Job {
 }
 
 impl Entry {
+    fn has_audit(&self) -> bool {
+        self.duties.front().is_some_and(|(_, duty)| duty.turn == Turn::Audit)
+    }
+
     /// Says whether the duty is new.
     fn insert(&mut self, new: (Line, Duty)) -> bool {
         let place = self.duties.binary_search_by_key(&rank(&new), rank);
@@ -111,9 +122,9 @@ impl Job {
 
 impl Scheduler {
     pub fn new(hands: Hands, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
-        let (entries, fresh, begun, occupied, stats) = Default::default();
+        let (entries, fresh, begun, occupied, in_check, audited, stats) = Default::default();
         let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
-        Self { entries, fresh, begun, occupied, pace, hands, cache, stats }
+        Self { entries, fresh, begun, occupied, in_check, audited, pace, hands, cache, stats }
     }
 
     pub fn stats(&self) -> Stats {
@@ -150,6 +161,12 @@ impl Scheduler {
 
     /// Adds a duty. Says whether the answer's transcript must be fetched, once for each answer.
     pub fn add(&mut self, line: Line, duty: Duty) -> bool {
+        if duty.turn == Turn::Audit {
+            self.audited.insert(duty.answer);
+            if self.audited.len() > REMEMBERED_AUDITS {
+                self.audited.pop_first();
+            }
+        }
         let (answer, new) = (duty.answer, (line, duty));
         let entry = self.entries.entry(answer).or_default();
         if entry.transcript.is_none() {
@@ -208,6 +225,33 @@ impl Scheduler {
         if self.cache.transcript(transcript.answer).is_none() {
             self.cache.put(transcript, trace, Need::Possible);
         }
+    }
+
+    /// Says whether a check should replay a batch of `answer`. If so, it must [end](Self::end_check) that.
+    pub fn begin_check(&mut self, answer: AnswerNo) -> bool {
+        let is_needed = !self.audited.contains(&answer);
+        self.in_check.extend(is_needed.then_some(answer));
+        is_needed
+    }
+
+    /// Gives the check its trace back, unless an audit has been waiting for it.
+    pub fn end_check(
+        &mut self,
+        transcript: &Arc<Transcript>,
+        trace: Box<dyn Trace>,
+    ) -> Option<Box<dyn Trace>> {
+        self.in_check.remove(&transcript.answer);
+        if !self.entries.get(&transcript.answer).is_some_and(Entry::has_audit) {
+            return Some(trace);
+        }
+        self.cache.put(transcript.clone(), trace, Need::Likely);
+        self.supply(transcript.clone());
+        None
+    }
+
+    /// Whether the most urgent move that waits is an audit.
+    pub fn is_audit_next(&self) -> bool {
+        self.most_urgent().is_some_and(|(_, answer)| self.entries[&answer].has_audit())
     }
 
     /// Forgets an answer, and has any worker that is replaying it stop. Its trace is returned, to be
@@ -349,6 +393,7 @@ impl Scheduler {
         if let Some(entry) = self.entries.get_mut(&answer)
             && let Some((urgency, ..)) = entry.duties.front().map(rank)
             && entry.transcript.is_some()
+            && !(entry.has_audit() && self.in_check.contains(&answer))
             && (entry.in_hand.is_empty() || self.pace.is_above_floor())
         {
             entry.listed_at = Some(urgency);

@@ -24,6 +24,10 @@ impl Trace for Ballast {
         unreachable!()
     }
 
+    fn cache_children(&mut self) -> [Root; 2] {
+        unreachable!()
+    }
+
     fn prove(&mut self, _: NodeIndex, _: StepIndex) -> Vec<u8> {
         unreachable!()
     }

@@ -1,5 +1,6 @@
 //! The checks, under the names by which `docs/promises.md` knows them.
 
+mod audits;
 mod clock;
 mod durability;
 mod feed;
@@ -15,7 +16,7 @@ use crate::report::Finding;
 
 type Check = fn(&Evidence, &mut Finding);
 
-pub const ALL: [(&str, Check); 28] = [
+pub const ALL: [(&str, Check); 33] = [
     ("receipts-agree", durability::receipts_agree),
     ("claims-survive", durability::claims_survive),
     ("moves-survive", durability::moves_survive),
@@ -44,4 +45,9 @@ pub const ALL: [(&str, Check); 28] = [
     ("collateral", money::collateral),
     ("refunds", money::refunds),
     ("pays-once", money::pays_once),
+    ("audit-share", audits::share),
+    ("drawn-falls", audits::drawn_falls),
+    ("audit-finality", audits::finality_waits),
+    ("audit-seats", audits::seats),
+    ("audit-pay", audits::pay),
 ];

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::dossier::Dossier;
 use crate::evidence::Evidence;
-use crate::line::{Account, By, Deed, Overview, Role, Sale, Side, Status, View};
+use crate::line::{Account, AuditStatus, By, Deed, Overview, Role, Sale, Side, Status, View};
 use crate::report::{Finding, require};
 
 /// The tokens that were delivered are the ones that can be challenged.
@@ -41,12 +41,14 @@ pub fn conservation(evidence: &Evidence, finding: &mut Finding) {
     }
     if totals.paid.checked_add(totals.overturned) == Some(totals.claimed) && totals.open_games == 0
     {
+        let tied = tied.abs_diff(sum(|it| it.seat_bonds));
         require!(finding, tied == 0, "all is settled, and {tied} credits are still tied up");
     }
 }
 
 /// What the judge shows as an answer's collateral is at least the terms' multiple of its price. It is
-/// what the server has locked while the answer is pending, and what it has lost if the answer fell.
+/// what the server has locked while the answer is pending, and what it has lost if the answer fell. Only a
+/// drawn audit's pass takes anything out of it.
 pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
     let (multiple, end_us) =
         (evidence.history.run.genesis.terms.collateral_multiple, evidence.history.end_us);
@@ -55,7 +57,8 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
         let Some(view) = dossier.last_views(end_us).last() else { continue };
         let Some(collateral) = view.collateral else { return };
         let least = u128::from(view.receipt.price) * u128::from(multiple);
-        let is_steady = dossier.views.iter().all(|(_, it)| it.collateral == view.collateral);
+        let whole = |it: &View| it.collateral.map(|left| left.saturating_add(it.paid_for_audit()));
+        let is_steady = dossier.views.iter().all(|(_, it)| whole(it) == whole(view));
         let holds = is_steady && u128::from(collateral) >= least;
         require!(finding, holds, "answer {answer}'s collateral changed, or is under {least}");
         let has_won = dossier.games().any(|game| game.winner == Some(Side::Server));
@@ -87,9 +90,9 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
             "{key} has {locked} locked, and not {at_risk}"
         );
         let earned = sum(Status::Final, |it| it.receipt.price)
-            - sum(Status::Overturned, |it| it.collateral.unwrap_or(0));
-        let held: i128 = [account.balance, account.stake, *locked].map(i128::from).iter().sum();
-        let gained = held - i128::from(account.total_issued);
+            - sum(Status::Overturned, |it| it.collateral.unwrap_or(0))
+            - sales.iter().map(|(it, _)| i128::from(it.paid_for_audit())).sum::<i128>();
+        let gained = account.gain();
         // A challenger that loses pays the server too.
         let holds =
             gained == earned || (gained > earned && sales.iter().any(|(_, has_won)| *has_won));
@@ -98,10 +101,9 @@ pub fn collateral(evidence: &Evidence, finding: &mut Finding) {
 }
 
 /// A user is charged once for each answer that stands, unless a challenger has bought it, and for no
-/// other. One who contradicts an answer with no game in play gets what is not burned of its collateral.
+/// other. One who contradicts an answer with no game or audit in play gets what is not burned of its collateral.
 pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
     let (run, log) = (&evidence.history.run, &evidence.log);
-    let Some(totals) = log.overviews.last() else { return };
     let (mut owed, mut read) = (BTreeMap::<_, i128>::new(), BTreeSet::new());
     for dossier in evidence.answers.values() {
         let Some(view) = dossier.last_views(evidence.history.end_us).last() else { continue };
@@ -109,7 +111,9 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
         let burned = collateral * i128::from(run.genesis.terms.burn_percent) / 100;
         let games =
             || dossier.last_games(evidence.history.end_us).unwrap_or_default().into_values();
-        let has_finder = || games().any(|game| game.by == Some(By::Contradiction));
+        let had_auditor =
+            view.audit.is_some_and(|it| it.status == AuditStatus::Failed && it.auditor.is_some());
+        let has_finder = || had_auditor || games().any(|game| game.by == Some(By::Contradiction));
         early_refund(evidence, dossier, view, finding);
         read.insert(view.receipt.id);
         *owed.entry(view.user).or_default() += match (view.status, view.by) {
@@ -120,8 +124,7 @@ pub fn refunds(evidence: &Evidence, finding: &mut Finding) {
         };
     }
     // A purchase that failed may have been claimed all the same, if the judge has claims to spare.
-    let unsampled = run.workload.backlog.saturating_sub(log.backlog.len() as u64);
-    let is_all = totals.claimed.checked_sub(unsampled) == Some(read.len() as u64);
+    let is_all = evidence.has_read_every_answer();
     let unread = log.purchases.iter().filter(|it| !is_all && !read.contains(&it.id));
     let in_doubt: BTreeSet<_> = unread.map(|purchase| purchase.user).collect();
     let users = log.accounts.iter().filter(|account| !log.parties.contains_key(&account.key));

@@ -28,7 +28,8 @@ pub fn forward(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
-/// An answer is final when, and only when, its window has closed and every game on it is lost.
+/// An answer is final when, and only when, its window has closed, every game on it is lost and no
+/// audit of it is open.
 pub fn finality(evidence: &Evidence, finding: &mut Finding) {
     for (answer, dossier) in &evidence.answers {
         let Some(closes) = dossier.receipt().map(|it| it.window_closes_at_ms) else { continue };
@@ -40,7 +41,9 @@ pub fn finality(evidence: &Evidence, finding: &mut Finding) {
                 Status::Final => now >= closes && !has_open && !has_won,
                 Status::Overturned => !has_open,
                 Status::Pending => {
-                    !has_won && (now < closes || has_open || !view.lists_every_game())
+                    let is_in_audit = view.audit.is_some_and(|audit| audit.status.is_open());
+                    !has_won
+                        && (now < closes || has_open || is_in_audit || !view.lists_every_game())
                 }
             };
             require!(
@@ -64,6 +67,7 @@ pub fn finality(evidence: &Evidence, finding: &mut Finding) {
 }
 
 /// The window is as long as was set, and a challenge is late when, and only when, it has closed.
+/// Its auditor is not bound by that.
 pub fn challenge_window(evidence: &Evidence, finding: &mut Finding) {
     for (answer, dossier) in &evidence.answers {
         let Some(receipt) = dossier.receipt() else { continue };
@@ -77,7 +81,9 @@ pub fn challenge_window(evidence: &Evidence, finding: &mut Finding) {
             let span = attempt.batch.span;
             if attempt.is_accepted() {
                 let now = evidence.earliest(span);
-                require!(finding, now < closes, "answer {answer} was challenged after {now} ms");
+                let is_auditor = dossier.audits().any(|it| it.auditor == attempt.batch.signer);
+                let holds = now < closes || is_auditor;
+                require!(finding, holds, "answer {answer} was challenged after {now} ms");
             } else if attempt.refusal() == Some(Refusal::Late)
                 || attempt.act.status == Some(Status::Final)
             {

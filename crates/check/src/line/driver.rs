@@ -17,6 +17,8 @@ pub struct Run {
 pub struct Workload {
     pub max_cutoff_s: f64,
     pub backlog: u64,
+    #[serde(default)]
+    pub audit_share: f64,
 }
 
 #[derive(Deserialize)]
@@ -29,6 +31,8 @@ pub struct Genesis {
 pub struct Terms {
     pub burn_percent: u8,
     pub collateral_multiple: u32,
+    #[serde(default)]
+    pub audit_wait_ms: LogTime,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -114,4 +118,17 @@ pub struct Account {
     pub total_issued: u64,
     #[serde(default)]
     pub unread_price: u64,
+    /// The part of `locked` that its seats hold.
+    #[serde(default)]
+    pub seat_bonds: u64,
+    #[serde(default)]
+    pub seats_lost: u64,
+}
+
+impl Account {
+    /// What it holds outside escrow, less what it was issued.
+    pub fn gain(&self) -> i128 {
+        let held: i128 = [self.balance, self.stake, self.locked].map(i128::from).iter().sum();
+        held - i128::from(self.total_issued)
+    }
 }

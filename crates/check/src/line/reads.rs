@@ -35,6 +35,7 @@ pub struct View {
     /// Older histories lack it.
     pub collateral: Option<u64>,
     pub refunded_by: Option<Name>,
+    pub audit: Option<Audit>,
     pub log_time_ms: LogTime,
     pub games: Box<[Game]>,
     pub games_from: u64,
@@ -44,6 +45,45 @@ pub struct View {
 impl View {
     pub fn lists_every_game(&self) -> bool {
         self.games_from == 0 && self.games_next.is_none()
+    }
+
+    /// What has gone out of its collateral to an auditor.
+    pub fn paid_for_audit(&self) -> u64 {
+        let drawn = self.audit.filter(|it| it.status == AuditStatus::Passed && !it.ordered);
+        drawn.map_or(0, |audit| audit.price)
+    }
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct Audit {
+    pub status: AuditStatus,
+    pub auditor: Option<Name>,
+    pub ordered: bool,
+    pub price: u64,
+    pub deadline_ms: Option<LogTime>,
+}
+
+impl Audit {
+    pub fn is_drawn(&self) -> bool {
+        self.status != AuditStatus::Undrawn
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditStatus {
+    Undrawn,
+    Waiting,
+    Owed,
+    Challenged,
+    Passed,
+    Failed,
+    Unaudited,
+}
+
+impl AuditStatus {
+    pub fn is_open(self) -> bool {
+        !matches!(self, Self::Passed | Self::Failed | Self::Unaudited)
     }
 }
 
@@ -91,6 +131,7 @@ pub enum News {
         challenger: Name,
         by: By,
     },
+    Audit(Audit),
     Settled {
         status: Status,
         by: Option<By>,

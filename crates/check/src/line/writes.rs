@@ -84,6 +84,9 @@ pub enum Deed {
     Prove {
         answer: AnswerNo,
     },
+    Pass {
+        answer: AnswerNo,
+    },
     Contradict {
         answer: AnswerNo,
     },

@@ -23,7 +23,17 @@ fn a_real_history_passes_in_any_order_and_puts_the_checks_to_the_test() {
     let report = history.report();
     assert!(report.violations.is_empty(), "{report}");
     let idle = report.checks.iter().filter(|it| it.cases == 0).map(|it| it.name);
-    assert_eq!(Vec::from_iter(idle), ["refusals-hold", "collateral"]);
+    assert_eq!(
+        Vec::from_iter(idle),
+        [
+            "refusals-hold",
+            "collateral",
+            "drawn-falls",
+            "audit-finality",
+            "audit-seats",
+            "audit-pay"
+        ]
+    );
 }
 
 #[test]

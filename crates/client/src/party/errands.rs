@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::sync::mpsc;
 use tollgate_protocol::{
-    Act, Claim, Credits, Done, Manifest, Offer, Outcome, PartyKey, Receipt, Refusal, Signed, Speed,
-    Token,
+    Act, Claim, Credits, Done, Manifest, Offer, Outcome, PartyKey, Receipt, Refusal, Root, Signed,
+    Speed, Terms, Token,
 };
 
 use super::{Listener, Party};
@@ -102,6 +102,18 @@ impl Party {
         self.ensure(Act::Register(Box::new(manifest))).await
     }
 
+    /// As the operator, sees that the terms are ones that `change` leaves as they are.
+    pub async fn amend(&self, change: impl Fn(Terms) -> Terms) -> Result<(), Refusal> {
+        loop {
+            let overview = self.client().overview().await;
+            let terms = Box::new(change(overview.terms));
+            if *terms == overview.terms {
+                return Ok(());
+            }
+            self.ensure(Act::Amend { version: overview.terms_version + 1, terms }).await?;
+        }
+    }
+
     /// Sees that the party's listing is `offer`, and gives that a whole lifetime from now.
     pub async fn offer(&self, offer: Option<Offer>) -> Result<(), Refusal> {
         let mut is_posted = false;
@@ -146,6 +158,19 @@ impl Party {
                 return Ok(());
             }
             self.ensure(Act::NameStandby { version: version.saturating_add(1), standby }).await?;
+        }
+    }
+
+    /// Sees that the party has a seat for the audits of `model`, or that it has left it.
+    pub async fn seat(&self, model: Root, is_taken: bool) -> Result<(), Refusal> {
+        loop {
+            let account = self.client().account(self.key()).await;
+            let seat = account.into_iter().flat_map(|it| it.seats).find(|it| it.model == model);
+            let (version, was_taken) = seat.map_or((0, false), |it| (it.version, it.is_taken));
+            if was_taken == is_taken {
+                return Ok(());
+            }
+            self.ensure(Act::Seat { version: version.saturating_add(1), model, is_taken }).await?;
         }
     }
 

@@ -25,7 +25,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Buying<'a, R> {
     buyer: &'a Buyer,
-    purchase: Purchase<R>,
+    purchase: &'a Purchase<R>,
     task: Task,
     evidence: Evidence,
     /// What has gone down the purchase's stream, and cannot be taken back.
@@ -44,18 +44,25 @@ enum Attempt {
 }
 
 impl<'a, R: Route> Buying<'a, R> {
-    pub fn new(buyer: &'a Buyer, purchase: Purchase<R>) -> Result<Self, Failure> {
+    pub fn new(buyer: &'a Buyer, purchase: &'a Purchase<R>) -> Result<Self, Failure> {
         let task = purchase.task();
         let admitted =
             buyer.manifest.admits(&task).and(buyer.manifest.admits_tokens(&purchase.prompt));
         admitted.map_err(|refusal| Failure::Declined(refusal.into()))?;
         let (client, user) = (buyer.client.clone(), purchase.user.clone());
-        let evidence = Evidence { client, user, id: buyer.id(&purchase), excerpts: vec![] };
+        let evidence = Evidence { client, user, id: buyer.id(purchase), excerpts: vec![] };
         let (streamed, last_expiry) = (vec![], LogTime(0));
         Ok(Self { buyer, purchase, task, evidence, streamed, last_expiry, is_in_doubt: false })
     }
 
-    pub async fn run(mut self) -> Result<Bought, Failure> {
+    /// If it `is_retry`, the judge may have the answer already.
+    pub async fn run(mut self, is_retry: bool) -> Result<Bought, Failure> {
+        if is_retry && let Some(bought) = self.ask_judge().await? {
+            return Ok(bought);
+        }
+        if self.purchase.audit.is_some() && patiently(self.buyer.auditors()).await? == 0 {
+            return Err(Failure::NoAuditor);
+        }
         let result = self.go_round().await;
         let may_be_claimed =
             matches!(result, Err(Failure::Declined(_) | Failure::Unserved | Failure::JudgeAway));
@@ -123,7 +130,7 @@ impl<'a, R: Route> Buying<'a, R> {
         Err(match self.order_from(listing).await? {
             Attempt::Confirmed(signed, output) if output.starts_with(&self.streamed) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
-                return Ok(Bought { server, output, receipt, signed: Some(*signed) });
+                return Ok(Bought { server, output, receipt, signed: Some(*signed), audit: None });
             }
             Attempt::Confirmed(..) => Failure::Diverged,
             Attempt::Declined(Decline::Refused(Refusal::Superseded { by })) => {
@@ -150,7 +157,11 @@ impl<'a, R: Route> Buying<'a, R> {
         let account = patiently(self.buyer.client.account(self.purchase.user.key())).await?;
         let available = account.map_or(Credits::ZERO, |account| account.funds.balance);
         let longest = Lengths { prompt: self.task.prompt_len, output: self.task.max_tokens };
-        let needed = listing.tariff.price(longest);
+        let mut needed = listing.tariff.price(longest);
+        if self.purchase.audit.is_some() {
+            let terms = patiently(self.buyer.client.overview()).await?.terms;
+            needed += tollgate_rules::audit_price(terms, &self.buyer.manifest, longest);
+        }
         Ok(if available < needed {
             Failure::Declined(Decline::Unfunded { needed, available })
         } else {
@@ -159,7 +170,7 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     /// The answer as the judge has it, if it has been claimed.
-    pub async fn ask_judge(&mut self) -> Result<Option<Bought>, Failure> {
+    async fn ask_judge(&mut self) -> Result<Option<Bought>, Failure> {
         let Some((view, output)) = patiently(self.evidence.examine()).await?? else {
             return Ok(None);
         };
@@ -167,11 +178,17 @@ impl<'a, R: Route> Buying<'a, R> {
             return Err(Failure::Diverged);
         }
         self.stream(&output);
-        Ok(Some(Bought { server: view.server, output, receipt: view.receipt, signed: None }))
+        Ok(Some(Bought {
+            server: view.server,
+            output,
+            receipt: view.receipt,
+            signed: None,
+            audit: None,
+        }))
     }
 
     async fn order_from(&mut self, listing: &Listing) -> Result<Attempt, Failure> {
-        let Buyer { client, sellers, manifest } = self.buyer;
+        let Buyer { client, sellers, manifest, .. } = self.buyer;
         patiently(client.ready()).await?;
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
@@ -203,7 +220,7 @@ impl<'a, R: Route> Buying<'a, R> {
             task: self.task.clone(),
             tariff,
             expires_at: self.buyer.client.now().after(lifetime_ms),
-            audit: false,
+            audit: self.purchase.audit.is_some(),
         }
     }
 

@@ -4,6 +4,7 @@
 //! share an id. That is what makes it safe to turn to another server at any moment, even in
 //! mid-stream and without knowing whether the first will claim after all.
 
+mod audit;
 mod buying;
 mod evidence;
 mod probe;
@@ -16,11 +17,13 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, Decline, Identity, Manifest, PartyKey, Receipt, Sampling, Signed, Task, Token,
+    AnswerId, AuditView, Decline, Identity, Manifest, PartyKey, Receipt, Sampling, Signed, Task,
+    Token,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Sellers;
 
+use self::audit::AuditFeed;
 use self::buying::Buying;
 pub use self::route::{Listing, Route, Service};
 
@@ -30,6 +33,7 @@ pub struct Buyer {
     client: Client,
     sellers: Arc<dyn Sellers>,
     manifest: Arc<Manifest>,
+    audits: Arc<AuditFeed>,
 }
 
 /// What a user wants, and from whom.
@@ -53,6 +57,9 @@ pub struct Purchase<R = Vec<Listing>> {
     pub retry_for: Duration,
     /// Gets each token once, as soon as a server has signed it and so before there is a receipt.
     pub stream: Option<mpsc::UnboundedSender<Vec<Token>>>,
+    /// Orders an audit, and waits so long for it to pass. Unless it is streamed, an answer that fails is
+    /// bought again from another server, and so has another id.
+    pub audit: Option<Duration>,
 }
 
 /// An answer whose claim the judge holds, and whose claimed tokens are the ones delivered.
@@ -67,6 +74,8 @@ pub struct Bought {
     /// The same under the judge's signature, unless the server failed to pass that on and the
     /// receipt had to be read from the judge.
     pub signed: Option<Signed<Receipt>>,
+    /// The audit that it has passed, if the purchase waited for one.
+    pub audit: Option<AuditView>,
 }
 
 /// Why a purchase has no answer to show.
@@ -96,6 +105,27 @@ pub enum Failure {
         /// The answer that it bought.
         by: AnswerId,
     },
+    /// The model has no seat, so an audit could only wait. Nothing has been ordered.
+    #[error("this model has no auditor; ask the operator for one, or buy without an audit")]
+    NoAuditor,
+    /// Its auditor has challenged it, or it has been overturned.
+    #[error("it has failed its audit; discard it. You are refunded now, or when it is overturned")]
+    Challenged {
+        /// The answer.
+        id: AnswerId,
+    },
+    /// It is paid for, and its audit is still open.
+    #[error("it is bought, but its audit has not ended in time")]
+    AuditOverdue {
+        /// The answer.
+        id: AnswerId,
+    },
+    /// It was first bought without an audit, or no seat took that in time.
+    #[error("it is bought, but will not be audited; buy it anew")]
+    Unaudited {
+        /// The answer.
+        id: AnswerId,
+    },
 }
 
 impl<R> Purchase<R> {
@@ -113,12 +143,18 @@ impl<R> Purchase<R> {
 impl Buyer {
     /// A buyer of the model that `manifest` describes.
     pub fn new(client: Client, sellers: Arc<dyn Sellers>, manifest: Manifest) -> Self {
-        Self { client, sellers, manifest: Arc::new(manifest) }
+        Self { client, sellers, manifest: Arc::new(manifest), audits: Arc::default() }
     }
 
     /// The model that it buys.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// How many seats the model's audits are drawn among.
+    pub async fn auditors(&self) -> u32 {
+        let staffing = self.client.staffing().await;
+        staffing.iter().find(|it| it.model == self.manifest.root()).map_or(0, |it| it.seats)
     }
 
     /// The id that the answer will have, whoever serves it.
@@ -133,16 +169,23 @@ impl Buyer {
     /// Makes a new purchase. Once signed, an order may be claimed whether or not anyone waits for
     /// it, so the caller should drive this to its end.
     pub async fn buy(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {
-        Buying::new(self, purchase)?.run().await
+        self.make(purchase, false).await
     }
 
     /// Like [`buy`](Self::buy) for a purchase that may have been made before. If it was, the judge
     /// has the answer, and no server need run it again unpaid.
     pub async fn buy_again(&self, purchase: Purchase<impl Route>) -> Result<Bought, Failure> {
-        let mut buying = Buying::new(self, purchase)?;
-        match buying.ask_judge().await? {
-            Some(bought) => Ok(bought),
-            None => buying.run().await,
+        self.make(purchase, true).await
+    }
+
+    async fn make(
+        &self,
+        purchase: Purchase<impl Route>,
+        is_retry: bool,
+    ) -> Result<Bought, Failure> {
+        match purchase.audit {
+            Some(patience) => self.buy_audited(purchase, is_retry, patience).await,
+            None => Buying::new(self, &purchase)?.run(is_retry).await,
         }
     }
 }

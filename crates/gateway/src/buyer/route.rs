@@ -20,6 +20,9 @@ pub trait Route: Send + Sync {
     /// The server to order from after those that this round has `tried`. None ends the round.
     fn next(&self, tried: &[PartyKey]) -> Option<Listing>;
 
+    /// Gives `server` no more of this purchase. Says whether any other is left.
+    fn shun(&mut self, server: PartyKey) -> bool;
+
     /// The order to a server that [`next`](Self::next) gave is over, and it `took` this long.
     fn ended(&self, server: PartyKey, service: Service, took: Duration);
 }
@@ -41,6 +44,11 @@ pub enum Service {
 impl Route for Vec<Listing> {
     fn next(&self, tried: &[PartyKey]) -> Option<Listing> {
         self.get(tried.len()).cloned()
+    }
+
+    fn shun(&mut self, server: PartyKey) -> bool {
+        self.retain(|listing| listing.server != server);
+        !self.is_empty()
     }
 
     fn ended(&self, _: PartyKey, _: Service, _: Duration) {}

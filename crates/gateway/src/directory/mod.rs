@@ -47,6 +47,8 @@ struct State {
     /// See [`Draw::newcomer_doubt`]. A fresh key wipes out a server's own failures, but not these.
     newcomer_doubt: f64,
     random: ChaCha8Rng,
+    /// The seats for the model's audits.
+    auditors: u32,
 }
 
 #[derive(Debug)]
@@ -87,6 +89,7 @@ pub enum NoRoute {
 pub struct Lottery {
     directory: Directory,
     named: Option<Vec<PartyKey>>,
+    shunned: Vec<PartyKey>,
     lengths: Lengths,
     tolerance: f64,
 }
@@ -94,7 +97,7 @@ pub struct Lottery {
 impl Directory {
     fn new(model: Root, ceiling: Tariff, seed: [u8; 32]) -> Self {
         let random = ChaCha8Rng::from_seed(blake3::derive_key("tollgate 1 routing", &seed));
-        let state = State { entries: BTreeMap::new(), newcomer_doubt: 0.0, random };
+        let state = State { entries: BTreeMap::new(), newcomer_doubt: 0.0, random, auditors: 0 };
         Self { model, ceiling, state: Arc::new(state.into()) }
     }
 
@@ -109,7 +112,8 @@ impl Directory {
             None if state.candidates(None).next().is_none() => return Err(NoRoute::AllShunned),
             None => None,
         };
-        Ok(Lottery { directory: self.clone(), named, lengths, tolerance: state.random.random() })
+        let (shunned, tolerance) = (vec![], state.random.random());
+        Ok(Lottery { directory: self.clone(), named, shunned, lengths, tolerance })
     }
 
     /// What `server` calls itself, or else its key.
@@ -121,6 +125,11 @@ impl Directory {
     /// How many of the listed servers answered when they were last called.
     pub fn answering(&self) -> usize {
         self.state.lock().listed().filter(|entry| entry.reputation.answers()).count()
+    }
+
+    /// How many seats the model's audits had when the judge was last asked.
+    pub fn auditors(&self) -> u32 {
+        self.state.lock().auditors
     }
 
     /// Replaces the offers with those among `accounts`.
@@ -200,6 +209,11 @@ impl State {
         chosen.filter(|entry| entry.is_listed).chain(others.into_iter().flatten())
     }
 
+    fn candidates_of(&self, lottery: &Lottery) -> impl Iterator<Item = &Entry> {
+        let candidates = self.candidates(lottery.named.as_deref());
+        candidates.filter(|entry| !lottery.shunned.contains(&entry.listing.server))
+    }
+
     /// Anyone can take any name, so a name that two servers share chooses neither, and what reads as
     /// a key is never taken for a name.
     fn find(&self, name: &str) -> Result<PartyKey, NoRoute> {
@@ -217,7 +231,7 @@ impl State {
 
     /// The servers among which the next order is drawn, with their weights.
     fn pool(&self, draw: &Draw, lottery: &Lottery, tried: &[PartyKey]) -> Vec<(PartyKey, f64)> {
-        let candidates = self.candidates(lottery.named.as_deref());
+        let candidates = self.candidates_of(lottery);
         let mut ranked: Vec<_> = candidates.map(|entry| (draw.standing(entry), entry)).collect();
         let is_any_usable = ranked.iter().any(|(standing, _)| *standing < Standing::Unknown);
         ranked.retain(|(standing, entry)| {
@@ -249,6 +263,11 @@ impl Route for Lottery {
         let entry = state.entries.get_mut(server)?;
         entry.reputation.in_flight += 1;
         Some(entry.listing.clone())
+    }
+
+    fn shun(&mut self, server: PartyKey) -> bool {
+        self.shunned.push(server);
+        self.directory.state.lock().candidates_of(self).next().is_some()
     }
 
     fn ended(&self, server: PartyKey, service: Service, took: Duration) {

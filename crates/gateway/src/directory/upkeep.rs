@@ -23,7 +23,8 @@ impl Directory {
     pub async fn open(client: Client, buyer: Buyer, ceiling: Tariff, seed: [u8; 32]) -> Self {
         let directory = Self::new(buyer.manifest().root(), ceiling, seed);
         directory.update(client.offers().await);
-        tokio::spawn(follow_offers(client, directory.downgrade()));
+        directory.state.lock().auditors = buyer.auditors().await;
+        tokio::spawn(follow_offers(client, buyer.clone(), directory.downgrade()));
         tokio::spawn(probe(buyer, directory.downgrade()));
         directory
     }
@@ -36,14 +37,15 @@ impl Directory {
     }
 }
 
-async fn follow_offers(client: Client, directory: impl Fn() -> Option<Directory>) {
+async fn follow_offers(client: Client, buyer: Buyer, directory: impl Fn() -> Option<Directory>) {
     let mut pause = REFRESH;
     loop {
         sleep(pause).await;
-        let offers = client.offers().await;
+        let (offers, auditors) = (client.offers().await, buyer.auditors().await);
         pause = REFRESH.max(REFRESH_PER_OFFER * offers.len() as u32);
         let Some(directory) = directory() else { return };
         directory.update(offers);
+        directory.state.lock().auditors = auditors;
     }
 }
 

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerRef, Funds};
+use tollgate_protocol::{AnswerRef, AuditStatus, Funds};
 
 use super::Gateway;
 use super::error::ApiError;
@@ -33,6 +33,8 @@ pub async fn answer(
         "object": "answer",
         "status": view.status.to_string(),
         "refunded": view.is_refunded(),
+        "audited": view.audit.is_some_and(|audit| audit.status == AuditStatus::Passed),
+        "audit": view.audit.map(|audit| audit.status.to_string()),
         "price": view.receipt.price,
     })))
 }

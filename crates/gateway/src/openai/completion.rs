@@ -74,6 +74,7 @@ impl Completion {
             servers: gateway.directory.route(request.only.as_deref(), lengths)?,
             retry_for: RETRY_FOR,
             stream: sender,
+            audit: request.audit.then_some(gateway.audit_timeout),
             user,
         };
         let heading = Heading {
@@ -138,10 +139,17 @@ impl Completion {
         let result = (&mut self.purchase).await.unwrap_or(Err(Failure::Unserved));
         if matches!(
             result,
-            Ok(_) | Err(Failure::Contradicted | Failure::Overturned | Failure::Spent { .. })
+            Ok(_)
+                | Err(Failure::Contradicted
+                    | Failure::Overturned
+                    | Failure::Spent { .. }
+                    | Failure::Challenged { .. }
+                    | Failure::Unaudited { .. })
         ) {
             self.ticket.finish();
         }
+        // An answer that was bought in place of one that failed its audit has another id.
+        self.heading.id = result.as_ref().map_or(self.heading.id, |bought| bought.receipt.id);
         result.map_err(|failure| ApiError::of_purchase(self.heading.id, &failure))
     }
 

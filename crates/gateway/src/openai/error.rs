@@ -45,6 +45,12 @@ impl ApiError {
 
     /// What a failed purchase of answer `id` is to an HTTP client.
     pub fn of_purchase(id: AnswerId, failure: &Failure) -> Self {
+        let id = match *failure {
+            Failure::Challenged { id }
+            | Failure::AuditOverdue { id }
+            | Failure::Unaudited { id } => id,
+            _ => id,
+        };
         let about_answer = format!("answer {id}: {failure}");
         match failure {
             Failure::Declined(decline) => Self::of_decline(decline),
@@ -53,6 +59,16 @@ impl ApiError {
             }
             Failure::Contradicted => Self::new(StatusCode::BAD_GATEWAY, "overturned", about_answer),
             Failure::Diverged => Self::new(StatusCode::BAD_GATEWAY, "diverged", about_answer),
+            Failure::NoAuditor => Self::unavailable("no_auditor", failure),
+            Failure::Challenged { .. } => {
+                Self::new(StatusCode::BAD_GATEWAY, "audit_failed", about_answer)
+            }
+            Failure::AuditOverdue { .. } => Self::new(
+                StatusCode::GATEWAY_TIMEOUT,
+                "audit_timeout",
+                format!("{about_answer}; {PAY_ONCE}"),
+            ),
+            Failure::Unaudited { .. } => Self::new(StatusCode::GONE, "unaudited", about_answer),
             // Neither is a 409 or a 5xx, which the SDKs would retry with the same key, in vain.
             Failure::Overturned => Self::new(StatusCode::GONE, "overturned", about_answer),
             Failure::Spent { .. } => Self::new(

@@ -54,6 +54,8 @@ pub struct Config {
     pub users: BTreeMap<String, Identity>,
     /// The most that it pays.
     pub ceiling: Tariff,
+    /// How long a request waits for an audit.
+    pub audit_timeout: Duration,
     /// Random, and new at each start.
     pub seed: [u8; 32],
     /// For metrics.
@@ -69,6 +71,7 @@ pub struct Gateway {
     users: BTreeMap<[u8; 32], Identity>,
     directory: Directory,
     nonces: Nonces,
+    audit_timeout: Duration,
     requests: Arc<Semaphore>,
     /// For parsing and tokenising, which can take a core for a second.
     reading: FairSemaphore,
@@ -78,7 +81,7 @@ pub struct Gateway {
 impl Gateway {
     /// Reads the servers' offers, and goes on reading them for as long as it lives.
     pub async fn open(client: Client, config: Config) -> Arc<Self> {
-        let Config { buyer, tokenizer, users, ceiling, seed, on_purchase } = config;
+        let Config { buyer, tokenizer, users, ceiling, audit_timeout, seed, on_purchase } = config;
         let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Arc::new(Self {
@@ -90,6 +93,7 @@ impl Gateway {
             buyer,
             tokenizer,
             directory,
+            audit_timeout,
             on_purchase,
         })
     }
@@ -116,6 +120,11 @@ impl Gateway {
     /// How many servers offer its model, and answer.
     pub fn servers(&self) -> usize {
         self.directory.answering()
+    }
+
+    /// How many seats its model's audits have.
+    pub fn auditors(&self) -> u32 {
+        self.directory.auditors()
     }
 
     /// How many requests are under way.
@@ -148,7 +157,8 @@ impl Gateway {
             return Err(ApiError { status: StatusCode::NOT_FOUND, ..error });
         }
         Ok(json!({"id": name, "object": "model", "created": 0, "owned_by": "tollgate",
-            "root": manifest.root().to_string(), "context_length": manifest.context}))
+            "root": manifest.root().to_string(), "context_length": manifest.context,
+            "auditors": self.auditors()}))
     }
 }
 

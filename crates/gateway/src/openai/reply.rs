@@ -78,8 +78,15 @@ impl Heading {
 }
 
 fn with_receipt(mut body: Value, ending: &Ending) -> Value {
-    let Bought { receipt, signed, server, output } = &ending.bought;
+    let Bought { receipt, signed, server, output, audit } = &ending.bought;
     body["provider"] = ending.provider.as_str().into();
+    if let Some(audit) = audit {
+        body["audit"] = json!({
+            "status": audit.status.to_string(),
+            "auditor": audit.auditor,
+            "price": audit.price,
+        });
+    }
     body["receipt"] = json!({
         "server": server,
         "tokens": output,

@@ -26,6 +26,7 @@ async fn gateway(square: &Square, user: &Identity) -> Router {
         tokenizer: Catalog::from_env().tokenizer(&ModelName::Tiny).unwrap(),
         users: [("sk-test".to_owned(), user.clone())].into(),
         ceiling: TARIFF,
+        audit_timeout: std::time::Duration::from_secs(2),
         seed: tollgate_wire::random(),
         on_purchase: Box::new(|_| {}),
     };

@@ -33,15 +33,20 @@ impl Route for Recorder {
         self.0.next(tried)
     }
 
+    fn shun(&mut self, server: PartyKey) -> bool {
+        self.0.shun(server)
+    }
+
     fn ended(&self, _: PartyKey, service: Service, _: Duration) {
         self.1.lock().unwrap().push(service);
     }
 }
 
 fn routed<R>(purchase: Purchase, servers: R) -> Purchase<R> {
-    let Purchase { user, nonce, prompt, sampling, stop, max_tokens, retry_for, stream, .. } =
-        purchase;
-    Purchase { user, nonce, prompt, sampling, stop, max_tokens, servers, retry_for, stream }
+    let Purchase {
+        user, nonce, prompt, sampling, stop, max_tokens, retry_for, stream, audit, ..
+    } = purchase;
+    Purchase { user, nonce, prompt, sampling, stop, max_tokens, servers, retry_for, stream, audit }
 }
 
 impl Square {

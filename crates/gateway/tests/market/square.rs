@@ -205,6 +205,7 @@ pub fn purchase(user: &Identity, servers: &[&Listing]) -> Purchase {
         servers: servers.iter().copied().cloned().collect(),
         retry_for: Duration::ZERO,
         stream: None,
+        audit: None,
     }
 }
 

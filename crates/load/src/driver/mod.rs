@@ -1,6 +1,6 @@
 //! The process that sets a run up, makes its faults and passes judgement on it.
 
-mod audit;
+mod audits;
 mod backlog;
 mod census;
 mod faults;
@@ -11,6 +11,7 @@ mod hub;
 mod monitor;
 mod options;
 mod prepare;
+mod readback;
 mod report;
 mod sampler;
 mod surge;
@@ -111,13 +112,14 @@ pub async fn drive(workload: Workload, options: Options) -> Result<Report> {
     run.monitor.lock().forget_cpu();
     run.phase.send_modify(|phase| phase.zero = Some(zero));
     tasks.spawn(run.clone().sample_reads());
+    tasks.spawn(run.clone().follow_audits());
     let ended = run.see_through(zero).await;
     let judge = run.monitor.lock().report();
     run.dismiss_shares().await;
     tasks.shutdown().await;
 
     eprintln!("reading back every acknowledged answer");
-    let findings = run.audit(&backlog).await;
+    let findings = run.read_back(&backlog).await;
     ensure!(run.scribe.flush().await, "cannot write the history; is the disk full?");
     Ok(run.report(zero, ended, judge, findings))
 }
@@ -224,11 +226,14 @@ impl Run {
         let end = async {
             let parties = async {
                 self.until(Tally::storms_are_settled).await;
+                self.until_lies_are_drawn().await;
+                self.until(Tally::storms_are_settled).await;
                 self.phase.send_modify(|phase| phase.storms_are_settled = true);
                 self.until(|tally| tally.done_buying == self.split.users.get()).await;
                 Ok(())
             };
             tokio::try_join!(self.make_faults(zero), self.surge(zero), parties)?;
+            self.until_audits_end().await;
             let last = self.tally.lock().last_answer();
             while self.plan.workload.outlasts_windows()
                 && Some(self.client.overview().await.first_open) <= last

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tollgate_client::Client;
-use tollgate_protocol::{Course, Credits, Identity, Lengths, PartyKey, Speed, Tariff};
+use tollgate_protocol::{Course, Credits, Identity, Lengths, PartyKey, Speed, Tariff, Terms};
 use tollgate_rules::default_tariff;
 
 use super::Run;
@@ -45,7 +45,11 @@ impl Run {
         let members = stream::iter(self.members());
         let funded = members.map(Ok).try_for_each_concurrent(FUNDED_AT_ONCE, fund).await;
         funded.context("cannot fund the parties")?;
-        self.load_backlog(&client).await
+        let unaudited = operator.amend(|terms| Terms { audit_share_ppm: 0, ..terms }).await;
+        unaudited.context("cannot stop audits for the backlog")?;
+        let backlog = self.load_backlog(&client).await?;
+        self.start_audits(&operator).await?;
+        Ok(backlog)
     }
 
     fn members(&self) -> impl Iterator<Item = Member> + use<> {
@@ -147,7 +151,7 @@ impl Run {
         };
         record_overview().await;
         let members = stream::iter(self.members());
-        members.for_each_concurrent(super::audit::READS_AT_ONCE, record_account).await;
+        members.for_each_concurrent(super::readback::READS_AT_ONCE, record_account).await;
         record_overview().await;
     }
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
-use tollgate_protocol::MAX_ACT_BYTES;
+use tollgate_protocol::{AuditStatus, MAX_ACT_BYTES};
 
 use super::Run;
-use super::audit::Findings;
 use super::figures::{Figure, Spread, Wait, longest_outage_s};
 use super::monitor::JudgeReport;
+use super::readback::{Audits, Findings, Gains};
 use super::tally::{Beat, Fight, Life, Tally};
 use super::transfer::Transfers;
 use super::violations::Broken;
@@ -26,6 +26,8 @@ pub struct Report {
     pub violations: Vec<String>,
     answers: Answers,
     games: u64,
+    audits: Audits,
+    gains: Gains,
     honest_forfeits: usize,
     wrong_verdicts: usize,
     verdict_s: Spread,
@@ -92,6 +94,8 @@ impl Run {
             violations: tally.violations.list(),
             answers: self.count_answers(tally, findings),
             games: findings.games,
+            audits: findings.audits,
+            gains: findings.gains,
             honest_forfeits: tally.violations.count(Broken::HonestForfeit),
             wrong_verdicts: tally.violations.count(Broken::WrongVerdict),
             verdict_s: Spread::of(
@@ -228,9 +232,13 @@ fn is_caught_at_purchase(tally: &Tally, Fight { contest, .. }: &Fight) -> bool {
 }
 
 fn verdict(tally: &Tally, fight: &Fight, zero: Moment) -> Option<Wait> {
-    let until = fight.verdict.and_then(|(at, is_overturned)| is_overturned.then_some(at));
-    let counts = !fight.contest.watchers.is_empty() && !is_caught_at_purchase(tally, fight);
-    counts.then_some(Wait { from: zero + fight.contest.honest_challenges_at, until })
+    let told = fight.verdict.and_then(|(at, is_overturned)| is_overturned.then_some(at));
+    // An auditor that was restarted in mid-game tells the driver nothing.
+    let failed = fight.audited.and_then(|(at, how)| (how == AuditStatus::Failed).then_some(at));
+    let due =
+        (!fight.contest.watchers.is_empty()).then(|| zero + fight.contest.honest_challenges_at);
+    let from = due.into_iter().chain(fight.drawn).min()?;
+    (!is_caught_at_purchase(tally, fight)).then_some(Wait { from, until: told.or(failed) })
 }
 
 /// The verdict refunds a user whom no challenger has, and stands in if the user's feed had a gap.
@@ -257,6 +265,12 @@ impl fmt::Display for Report {
             "answers            {acknowledged} acknowledged, {refused} refusals, {paid} final"
         )?;
         writeln!(f, "disputes           {wrong} wrong, {overturned} overturned, {games} games")?;
+        if let Audits { drawn: drawn @ 1.., passed, wrong, overturned } = self.audits {
+            let lies = format!("{wrong} wrong, {overturned} overturned");
+            writeln!(f, "audits             {drawn} drawn, {passed} passed, {lies}")?;
+            let Gains { watchers, cheaters } = self.gains;
+            writeln!(f, "gains, credits     watchers {watchers}, cheaters {cheaters}")?;
+        }
         writeln!(f, "verdict, s         {}", self.verdict_s)?;
         if let Some(Figure(seconds)) = self.after_first_move_s {
             writeln!(f, "  after first move {seconds:.2}")?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use tollgate_protocol::{AnswerId, AnswerNo};
+use tollgate_protocol::{AnswerId, AnswerNo, AuditStatus};
 
 use super::figures::Wait;
 use super::monitor::Usage;
@@ -70,12 +70,17 @@ pub struct Fight {
     pub refunded: Option<Moment>,
     /// When the false challengers learned that their games were over.
     pub cleared: Option<Moment>,
+    /// When the driver heard that it is drawn for an audit, if it is wrong.
+    pub drawn: Option<Moment>,
+    /// And that the audit is over.
+    pub audited: Option<(Moment, AuditStatus)>,
 }
 
 impl Tally {
     pub fn new(plan: &Plan, split: Split) -> Self {
         let fight = |contest: Contest| {
-            (contest.ticket, Fight { contest, verdict: None, refunded: None, cleared: None })
+            let (verdict, refunded, cleared, drawn, audited) = Default::default();
+            (contest.ticket, Fight { contest, verdict, refunded, cleared, drawn, audited })
         };
         let fights: BTreeMap<_, _> = plan.contests().map(fight).collect();
         let (shares, unsettled) =
@@ -139,6 +144,14 @@ impl Tally {
         }
     }
 
+    pub fn handle_audit(&mut self, ticket: Ticket, status: AuditStatus, now: Moment) {
+        self.unsettled.insert(ticket);
+        self.update(ticket, |fight| {
+            fight.drawn.get_or_insert(now);
+            fight.audited = fight.audited.or((!status.is_open()).then_some((now, status)));
+        });
+    }
+
     pub fn acknowledge(&mut self, id: AnswerId, stub: Stub) {
         match self.stubs.insert(id, stub) {
             None => self.acknowledged.push(id),
@@ -159,14 +172,15 @@ impl Tally {
 
     /// When all the games on one of a storm's answers were known to have ended.
     pub fn settled_at(&self, ticket: Ticket) -> Option<Moment> {
-        let (Fight { contest, verdict, cleared, .. }, purchase) =
+        let (Fight { contest, verdict, cleared, drawn, audited, .. }, purchase) =
             (&self.fights[&ticket], self.purchases.get(&ticket)?);
         let games_ended = match purchase.ending {
             Ending::Bought(_) if !contest.watchers.is_empty() => verdict.map(|(at, _)| at)?,
             Ending::Bought(_) if !contest.false_plays.is_empty() => (*cleared)?,
             _ => purchase.ended,
         };
-        Some(games_ended.max(purchase.ended))
+        let audit_ended = if drawn.is_some() { audited.map(|(at, _)| at)? } else { games_ended };
+        Some(games_ended.max(audit_ended).max(purchase.ended))
     }
 
     pub fn storms_are_settled(&self) -> bool {

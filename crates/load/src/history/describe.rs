@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 use tollgate_protocol::{
-    AccountView, Act, AnswerRef, Batch, ClusterId, Done, Event, GameView, Interval, Outcome,
-    Overview, Receipt, Refusal, Reply, Status, Topics, encoded_len,
+    AccountView, Act, AnswerRef, AuditView, Batch, ClusterId, Done, Event, GameView, Interval,
+    Outcome, Overview, Receipt, Refusal, Reply, Status, Topics, encoded_len,
 };
 use tollgate_wire::{Bulletin, Cursor, Response, Unavailable};
 
@@ -78,6 +78,7 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
         Act::Prove { answer, node, step, .. } => {
             json!({ "act": "prove", "answer": answer, "node": node.0, "step": step.0 })
         }
+        Act::Pass { answer, .. } => json!({ "act": "pass", "answer": answer }),
         Act::Contradict(evidence) => json!({ "act": "contradict", "answer": evidence.answer }),
         Act::ChallengeMany { .. }
         | Act::Stake { .. }
@@ -87,7 +88,6 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
         | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)
-        | Act::Pass { .. }
         | Act::Seat { .. }
         | Act::Permit { .. }
         | Act::Prune { .. }
@@ -188,6 +188,7 @@ pub fn read(
                 "server": view.server,
                 "collateral": view.collateral,
                 "refunded_by": view.refunded_by,
+                "audit": view.audit.as_ref().map(audit),
                 "log_time_ms": view.now,
                 "games_next": view.games.next,
             });
@@ -200,6 +201,16 @@ pub fn read(
     merge(json!({ "kind": "read", "sent_us": sent, "games_from": games_from }), merge(asked, got))
 }
 
+fn audit(audit: &AuditView) -> Value {
+    json!({
+        "status": audit.status.to_string(),
+        "auditor": audit.auditor,
+        "ordered": audit.is_ordered,
+        "price": audit.price,
+        "deadline_ms": audit.deadline,
+    })
+}
+
 fn game(game: &GameView) -> Value {
     json!({
         "challenger": game.challenger,
@@ -210,9 +221,10 @@ fn game(game: &GameView) -> Value {
 }
 
 pub fn topics(topics: &Topics) -> Vec<&'static str> {
-    let Topics { claims, games, settlements, refunds, servers, dissections, .. } = topics;
-    let named = ["claims", "games", "settlements", "refunds", "servers", "dissections"];
-    let wanted = [*claims, *games, *settlements, *refunds, !servers.is_empty(), *dissections];
+    let Topics { claims, games, settlements, refunds, audits, servers, dissections, .. } = topics;
+    let named = ["claims", "games", "settlements", "refunds", "audits", "servers", "dissections"];
+    let wanted =
+        [*claims, *games, *settlements, *refunds, *audits, !servers.is_empty(), *dissections];
     named
         .into_iter()
         .zip(wanted)
@@ -248,9 +260,9 @@ fn event(event: &Event) -> Value {
         Event::Refunded { answer, challenger, .. } => {
             json!({ "event": "refunded", "answer": answer, "challenger": challenger })
         }
-        Event::Audit { answer, audit, .. } => json!({
-            "event": "audit", "answer": answer, "status": audit.status.to_string(), "auditor": audit.auditor,
-        }),
+        Event::Audit { answer, audit: it, .. } => {
+            merge(json!({ "event": "audit", "answer": answer }), audit(it))
+        }
         Event::Called { answer, .. } => json!({ "event": "called", "answer": answer }),
         Event::Cleared { answer, .. } => json!({ "event": "cleared", "answer": answer }),
         Event::Settled { answer, status: it, .. } => {
@@ -280,7 +292,7 @@ pub fn overview(at: Moment, overview: &Overview) -> Value {
     })
 }
 
-pub fn account(AccountView { key, funds, allowance_ms, .. }: &AccountView) -> Value {
+pub fn account(AccountView { key, funds, allowance_ms, seats, record, .. }: &AccountView) -> Value {
     json!({
         "kind": "account",
         "key": key,
@@ -290,5 +302,7 @@ pub fn account(AccountView { key, funds, allowance_ms, .. }: &AccountView) -> Va
         "locked": funds.locked,
         "total_issued": funds.total_issued,
         "allowance_ms": allowance_ms,
+        "seat_bonds": seats.iter().map(|seat| seat.bond.0).sum::<u64>(),
+        "seats_lost": record.seats_lost,
     })
 }

@@ -1,7 +1,7 @@
 //! Watchers and false challengers.
 //!
 //! The plan tells a watcher only when to challenge. It checks answers that the feed brings, and
-//! challenges none that it has not found wrong itself.
+//! challenges none that it has not found wrong itself. Its audits are not planned at all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +15,6 @@ use tollgate_watcher::{Config, Watcher, secret_share};
 
 use super::targets::Targets;
 use super::{Stage, Troupe};
-use crate::control::Note;
 use crate::plan::{Contest, Member};
 
 pub async fn start_watchers(stage: &Arc<Stage>) -> Troupe {
@@ -62,15 +61,10 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
         let targets = targets.clone();
         move |transcript: &Transcript| targets.meet(transcript).is_some() || select(transcript)
     };
-    let wrong = targets.stage.contests(|contest| contest.cheat.is_some());
-    let wrong = BTreeSet::from_iter(wrong.into_keys());
     let (targets, runtime) = (targets.clone(), tokio::runtime::Handle::current());
     let accuse = move |transcript: Arc<Transcript>| {
         let id = transcript.id;
-        if !wrong.contains(&id) {
-            let violation = format!("a watcher's replay differs from right answer {id}");
-            targets.stage.scribe.note(Note::Violation(violation));
-        } else if targets.contests.contains_key(&id) {
+        if targets.confirm_wrong(id) && targets.contests.contains_key(&id) {
             let (targets, accuse) = (targets.clone(), accuse.clone());
             runtime.spawn(async move {
                 targets.until_due(id).await;

@@ -176,7 +176,7 @@ impl Gateway {
             }
         };
         anyhow::ensure!(receipt.id == id, "it has the receipt of another answer");
-        Ok(Bought { server, output: tokens, receipt, signed })
+        Ok(Bought { server, output: tokens, receipt, signed, audit: None })
     }
 }
 

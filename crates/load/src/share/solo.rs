@@ -78,6 +78,7 @@ impl Solo {
             }
             _ => base("watcher", Role::Watcher)?
                 .flag("data", options.data.display())
+                .optional_flag("threads", briefing.conduct.watcher_threads)
                 .flag("share", briefing.conduct.checked_share),
         })
     }

@@ -11,7 +11,7 @@ use tollgate_protocol::{AnswerId, AnswerNo, AnswerRef, PartyKey, Status, Transcr
 
 use super::Stage;
 use crate::control::Note;
-use crate::plan::Contest;
+use crate::plan::{Contest, Ticket};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const STILL_SWEEPS: u32 = 10;
@@ -22,6 +22,8 @@ pub struct Targets {
     pub stage: Arc<Stage>,
     is_honest: bool,
     pub contests: BTreeMap<AnswerId, Contest>,
+    /// Every wrong answer, for any of which an honest share may be drawn.
+    wrong: BTreeMap<AnswerId, Ticket>,
     open: Mutex<Open>,
 }
 
@@ -39,7 +41,9 @@ impl Targets {
     ) -> Arc<Self> {
         let dismissed = contests.keys().map(|id| (*id, BTreeSet::new())).collect();
         let open = Mutex::new(Open { ids: BTreeMap::new(), dismissed });
-        Arc::new(Self { stage: stage.clone(), is_honest, contests, open })
+        let wrong = stage.contests(|contest| is_honest && contest.cheat.is_some());
+        let wrong = wrong.into_iter().map(|(id, contest)| (id, contest.ticket)).collect();
+        Arc::new(Self { stage: stage.clone(), is_honest, contests, wrong, open })
     }
 
     pub fn prosecute(self: &Arc<Self>, setup: Setup) -> Advocate<Prosecution> {
@@ -66,8 +70,19 @@ impl Targets {
         Some(contest)
     }
 
+    /// Whether a watcher's replay is right to have found this answer wrong. If not, the driver is told.
+    pub fn confirm_wrong(&self, id: AnswerId) -> bool {
+        let is_wrong = self.wrong.contains_key(&id);
+        if !is_wrong {
+            let violation = format!("a watcher's replay differs from right answer {id}");
+            self.stage.scribe.note(Note::Violation(violation));
+        }
+        is_wrong
+    }
+
     fn due(&self, id: AnswerId) -> Duration {
-        let contest = &self.contests[&id];
+        // An audit is due at once.
+        let Some(contest) = self.contests.get(&id) else { return Duration::ZERO };
         if self.is_honest { contest.honest_challenges_at } else { contest.false_challenges_at }
     }
 
@@ -89,7 +104,14 @@ impl Targets {
             Notice::Refused(answer, _, refusal) if self.is_honest => {
                 tracing::warn!(%answer, %refusal, "an honest challenger was refused");
             }
-            Notice::Refused(..) => {}
+            Notice::Audited { transcript, is_right: false }
+                if self.confirm_wrong(transcript.id) =>
+            {
+                let open = &mut self.open.lock();
+                open.ids.insert(transcript.answer, transcript.id);
+                open.dismissed.entry(transcript.id).or_default();
+            }
+            Notice::Refused(..) | Notice::Audited { .. } => {}
         }
     }
 
@@ -107,7 +129,8 @@ impl Targets {
         if self.open.lock().dismissed.remove(&id).is_none() {
             return;
         }
-        let (ticket, at) = (self.contests[&id].ticket, self.stage.clock.now());
+        let ticket = self.contests.get(&id).map_or_else(|| self.wrong[&id], |it| it.ticket);
+        let at = self.stage.clock.now();
         self.stage.scribe.note(if self.is_honest {
             Note::Verdict { ticket, at, is_overturned: matches!(status, Status::Overturned(_)) }
         } else {

@@ -179,6 +179,7 @@ impl Users {
             servers: self.servers(wish.server),
             retry_for: self.stage.plan.workload.limit_s.0,
             stream: None,
+            audit: None,
         };
         let mut result = buyer.buy(purchase.clone()).await;
         while result == Err(Failure::JudgeAway) {

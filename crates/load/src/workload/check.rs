@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use tollgate_adversary::Play;
 use tollgate_catalog::ModelName;
+use tollgate_protocol::MOST_SEATS;
 use tollgate_wire::REPLICAS;
 
 use super::{Fault, Harm, LengthLaw, Storm, Target, Workload};
@@ -20,6 +21,9 @@ impl Workload {
         let shapes = [self.burst_cv, self.server_zipf, self.user_zipf];
         let has_shapes = shapes.iter().all(|shape| (0.0..=100.0).contains(shape));
         ensure!(has_shapes, "`burst_cv`, `server_zipf` and `user_zipf` go from 0 to 100");
+        ensure!((0.0..=1.0).contains(&self.audit_share), "`audit_share` goes from 0 to 1");
+        let has_seats = self.audit_share == 0.0 || self.watchers <= MOST_SEATS;
+        ensure!(has_seats, "with an `audit_share` there are at most {MOST_SEATS} `watchers`");
         for LengthLaw(median, sigma, max) in [self.prompt_tokens, self.output_tokens] {
             ensure!(median > 0.0 && sigma >= 0.0 && max > 0, "a length is [median, sigma, max]");
         }
@@ -125,6 +129,7 @@ mod tests {
         let pause = r#""do": "pause", "on": "leader", "for_s": 3"#;
         for (from, to, hint) in [
             ("\"backlog\"", "\"backlogs\"", "backlogs"),
+            ("\"backlog\"", "\"audit_share\": 2, \"backlog\"", "audit_share"),
             ("anywhere", "somewhere", "somewhere"),
             ("\"limit_s\": 28", "\"limit_s\": -1", "seconds"),
             ("\"server_play\": [\"prompt\"]", "\"server_play\": [\"throw\"]", "throw"),

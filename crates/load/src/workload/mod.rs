@@ -9,7 +9,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tollgate_adversary::{Lie, Play};
 use tollgate_catalog::ModelName;
-use tollgate_protocol::Settings;
+use tollgate_protocol::{MILLION, Settings};
 
 /// A description of one run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Workload {
     pub(crate) max_cutoff_s: Seconds,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) horizon_s: Option<Seconds>,
+    #[serde(default)]
+    pub(crate) audit_share: f64,
     pub(crate) limit_s: Seconds,
     #[serde(default)]
     pub(crate) storms: Vec<Storm>,
@@ -194,6 +196,10 @@ impl Workload {
             horizon_ms: self.horizon_s.map_or(settings.horizon_ms, ms),
             ..settings
         }
+    }
+
+    pub(crate) fn audit_share_ppm(&self) -> u32 {
+        (self.audit_share * f64::from(MILLION)).round() as u32
     }
 
     /// When the last step of `rate` ends, counted from time 0.

@@ -45,6 +45,8 @@ pub enum Request {
     Reread(PartyNo, Scope),
     /// Drop all work on an answer. Its status comes along if the judge has given it.
     Close(AnswerNo, Option<Status>),
+    /// Drop all work on an answer whose audit is over, and that has no game.
+    Forget(AnswerNo),
     /// Tell someone that an act on an answer was refused, and not for being late or needless.
     Report(PartyNo, AnswerNo, Refusal),
 }
@@ -69,7 +71,7 @@ pub trait Docket: Send {
     /// All the pages of the judge's reply to a [`Request::Reread`].
     fn handle_duties(&mut self, party: PartyNo, scope: &Scope, duties: Vec<Duty>);
 
-    /// The move for a [`Request::Respond`] at `interval`.
+    /// The move for a [`Request::Respond`] at `interval`. That of an audit comes with the whole run's.
     fn handle_move(&mut self, line: Line, interval: Interval, act: Act);
 
     /// What became of an act from [`poll_acts`](Self::poll_acts). Each must come back exactly once;

@@ -70,6 +70,11 @@ impl Trace for PacedTrace {
         self.trace.roots(interval, cuts)
     }
 
+    fn cache_children(&mut self) -> [Root; 2] {
+        self.replay(STRETCHES);
+        self.trace.cache_children()
+    }
+
     fn prove(&mut self, node: NodeIndex, step: StepIndex) -> Vec<u8> {
         self.make_move(step.0 + 1);
         self.trace.prove(node, step)

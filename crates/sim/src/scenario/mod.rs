@@ -256,6 +256,7 @@ impl Scenario {
             servers: sellers.map(listing).into(),
             retry_for: Duration::from_millis(luck.choose(&[0, 3000])),
             stream: None,
+            audit: None,
         };
         Errand { at_ms: luck.within(0..=TROUBLE_MS * 3 / 4), purchase }
     }

@@ -8,8 +8,8 @@ use serde::Serialize;
 use tollgate_catalog::Catalog;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, By, Credits, GameView, LogTime, Manifest, PartyKey, Side,
-    Status, Story, Token,
+    AnswerId, AnswerNo, AnswerRef, AuditStatus, AuditView, By, Credits, GameView, LogTime,
+    Manifest, PartyKey, Side, Status, Story, Token,
 };
 use tollgate_story::{Legend, SavedStep, precedence, settlement};
 
@@ -48,6 +48,10 @@ pub struct Report {
     collateral: Credits,
     refunded: bool,
     refunded_by: Option<PartyKey>,
+    /// Whether it has passed an audit.
+    audited: bool,
+    /// None if no audit was ordered or drawn.
+    audit: Option<Audit>,
     claimed_at_ms: LogTime,
     window_closes_at_ms: LogTime,
     log_time_ms: LogTime,
@@ -57,6 +61,16 @@ pub struct Report {
     pub games: Vec<Game>,
     /// Whether the judge has forgotten any games that it had.
     pruned: bool,
+}
+
+#[derive(Serialize)]
+struct Audit {
+    status: String,
+    ordered: bool,
+    auditor: Option<PartyKey>,
+    price: Credits,
+    #[serde(skip)]
+    standing: AuditStatus,
 }
 
 #[derive(Serialize)]
@@ -129,6 +143,8 @@ impl Report {
             collateral: view.collateral,
             refunded,
             refunded_by: view.refunded_by,
+            audited: view.audit.is_some_and(|audit| audit.status == AuditStatus::Passed),
+            audit: view.audit.map(Audit::from),
             claimed_at_ms: receipt.claimed_at,
             window_closes_at_ms: receipt.window_closes_at,
             log_time_ms: view.now,
@@ -142,7 +158,7 @@ impl Report {
     /// Where it stands, and what that means for the money.
     pub fn verdict(&self) -> String {
         let pending = || match self.window_closes_at_ms.since(self.log_time_ms) {
-            0 => "Pending: its window has closed, but a game is open.".to_owned(),
+            0 => "Pending: its window has closed, but a game or its audit is open.".to_owned(),
             left_ms => {
                 format!("Pending: it can be challenged for another {}.", rough_span(left_ms))
             }
@@ -152,6 +168,28 @@ impl Report {
         match self.refunded_by {
             Some(by) => format!("{verdict} The user had the price back from challenger {by:.12}."),
             None => verdict,
+        }
+    }
+}
+
+impl From<AuditView> for Audit {
+    fn from(AuditView { status, is_ordered, auditor, price, .. }: AuditView) -> Self {
+        Self { status: status.to_string(), ordered: is_ordered, auditor, price, standing: status }
+    }
+}
+
+impl fmt::Display for Audit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let how = if self.ordered { "Ordered" } else { "Drawn" };
+        let auditor = self.auditor.map(|key| format!("{key:.12}")).unwrap_or_default();
+        match self.standing {
+            AuditStatus::Undrawn => write!(f, "Its draw is about to be made."),
+            AuditStatus::Waiting => write!(f, "{how}, and waiting: the model has no auditor."),
+            AuditStatus::Owed => write!(f, "{how}. Auditor {auditor} has yet to replay it."),
+            AuditStatus::Challenged => write!(f, "{how}. Auditor {auditor} has challenged it."),
+            AuditStatus::Passed => write!(f, "{how}. Auditor {auditor} has passed it."),
+            AuditStatus::Failed => write!(f, "{how}, and failed."),
+            AuditStatus::Unaudited => write!(f, "{how}, but unaudited: no auditor came in time."),
         }
     }
 }
@@ -187,6 +225,7 @@ impl fmt::Display for Report {
                 writeln!(f, "{label}  {}", harmless(text.trim()).replace('\n', "\n        "))?;
             }
         }
+        self.audit.iter().try_for_each(|audit| writeln!(f, "Audit   {audit}"))?;
         self.games.iter().take(STORIES).try_for_each(|game| writeln!(f, "\n{game}"))?;
         if self.games.len() > STORIES {
             writeln!(f, "\nIt has {} more games; --json lists them.", self.games.len() - STORIES)?;

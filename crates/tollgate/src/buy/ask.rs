@@ -40,6 +40,9 @@ pub struct Question {
     /// Fixes the draws, so that the same question gets the same answer [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
+    /// Pay for an audit too, and end only once the answer has passed it
+    #[arg(long)]
+    pub audit: bool,
 }
 
 /// A completion whose receipt the gateway has checked.
@@ -51,6 +54,8 @@ pub struct Answer {
     server: String,
     usage: Value,
     receipt: Value,
+    /// Null unless one was ordered.
+    audit: Value,
 }
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
@@ -103,6 +108,7 @@ impl Question {
             "temperature": self.temperature,
             "seed": self.seed,
             "provider": self.server.as_ref().map(|server| json!({"only": [server]})),
+            "audit": self.audit,
             "stream": true,
             "stream_options": {"include_usage": true},
         });
@@ -139,6 +145,7 @@ impl Answer {
             finish_reason: ending["choices"][0]["finish_reason"].clone(),
             server: serde_json::from_value(ending["provider"].take())?,
             receipt: ending["receipt"].take(),
+            audit: ending["audit"].take(),
             text,
             usage,
         })
@@ -148,7 +155,7 @@ impl Answer {
 /// What follows the text.
 impl fmt::Display for Answer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { receipt, usage, .. } = self;
+        let Self { receipt, usage, audit, .. } = self;
         let ms = |key: &str| receipt[key].as_u64().unwrap_or_default();
         write!(
             f,
@@ -158,6 +165,14 @@ impl fmt::Display for Answer {
             usage["prompt_tokens"],
             usage["completion_tokens"],
             rough_span(ms("window_closes_at_ms").saturating_sub(ms("claimed_at_ms"))),
-        )
+        )?;
+        audit["auditor"].as_str().map_or(Ok(()), |auditor| {
+            write!(
+                f,
+                "\nAuditor {:.12} has passed it, for {} credits.",
+                harmless(auditor),
+                audit["price"]
+            )
+        })
     }
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use tollgate_catalog::Catalog;
 use tollgate_client::Client;
 use tollgate_cluster::{Layout, Node, Ports, Role, Roster, Supervisor};
-use tollgate_protocol::{Credits, Manifest, Terms};
+use tollgate_protocol::{Credits, MILLION, Manifest, Terms};
 use tollgate_wire::Founding;
 
 use super::plan::{Plan, Wishes};
@@ -63,6 +63,12 @@ impl Local {
         let client = Client::connect(layout.cluster());
         let parties = parties(&layout, &plan, &mut ports)?;
         endow(&client, &layout, manifest, &parties).await?;
+        if let Some(share) = wishes.audit_share {
+            let audit_share_ppm = (share * f64::from(MILLION)).round() as u32;
+            let operator = client.party(layout.operator()?);
+            let amended = operator.amend(|terms| Terms { audit_share_ppm, ..terms }).await;
+            amended.context("cannot set the audit share")?;
+        }
         let (gateway_url, pages) = (format!("http://{api}/v1"), ports.take()?);
         let explorer = explorer(&layout, &plan, ports.take()?)?;
         start(parties)?;

@@ -22,7 +22,7 @@ pub struct Wishes {
     /// Further servers, which lie in every answer [default: 0]
     #[arg(long, value_name = "N")]
     pub cheaters: Option<u8>,
-    /// Watchers, each of which checks every answer [default: 1]
+    /// Watchers, each of which checks every answer and has a seat for audits [default: 1]
     #[arg(long, value_name = "N")]
     pub watchers: Option<u8>,
     /// How long an answer can be challenged [default: 60s]
@@ -38,6 +38,9 @@ pub struct Wishes {
     /// [default: twice the challenge window]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub horizon: Option<Duration>,
+    /// The share of answers that the judge draws for an audit, from 0 to 1 [default: 0]
+    #[arg(long, value_name = "X", value_parser = crate::watcher::share)]
+    pub audit_share: Option<f64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
-//! `tollgate watcher`: checks answers, and challenges the wrong ones.
+//! `tollgate watcher`: does its audits, checks other answers, and challenges the wrong ones.
 
 mod bookmark;
+mod seat;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -13,11 +14,12 @@ use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Speeds};
 use tollgate_catalog::ModelName;
 use tollgate_client::Party;
 use tollgate_node::Probes;
-use tollgate_protocol::{Credits, Refusal, Side, Speed, Status, Transcript};
+use tollgate_protocol::{AccountView, By, Credits, Refusal, Side, Speed, Status, Transcript};
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{MirrorUrl, read_key};
 
 use self::bookmark::Bookmark;
+use self::seat::Seat;
 use crate::account::Account;
 use crate::device::Hardware;
 use crate::hooks::Hooks;
@@ -51,9 +53,13 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
 
-    /// The share of answers to check, from 0 to 1. Which ones is secret
+    /// The share of answers to check besides its audits, from 0 to 1. Which ones is secret
     #[arg(long, default_value = "1", value_parser = share)]
     share: f64,
+
+    /// Take no seat for the model's audits, and leave any that this key has
+    #[arg(long)]
+    no_seat: bool,
 
     /// The most credits to have staked, in all. What is left in its balance refunds the buyers of
     /// answers that it challenges [default: nine tenths of its credits, or else the least stake]
@@ -76,10 +82,14 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
 pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     tollgate_node::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
-        let (obligations, watching) = start(args, probes, &*hooks).await?;
+        let (obligations, seat, watching) = start(args, probes, &*hooks).await?;
+        let parting = async move {
+            stop.await;
+            tokio::join!(seat.leave(), obligations.warn());
+        };
         Ok(async move {
             tokio::select! {
-                () = obligations.warn_at(stop) => Ok(()),
+                () = parting => Ok(()),
                 result = watching => result,
             }
         })
@@ -90,7 +100,7 @@ async fn start(
     args: Args,
     probes: &Probes,
     hooks: &dyn Hooks,
-) -> anyhow::Result<(Obligations, impl Future<Output = anyhow::Result<()>> + use<>)> {
+) -> anyhow::Result<(Obligations, Arc<Seat>, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let directory = link::directory(&args.cluster, args.data.as_deref())?;
     let identity = read_key(&args.key)?;
     let client = hooks.connect(&directory.as_party(&identity));
@@ -108,14 +118,15 @@ async fn start(
         args.hardware.open(model.clone(), &manifest, has_duties, probes).await?;
 
     // Games left over from before a restart must be played, whatever else is wrong.
-    setup.notify = Arc::new(listener(bookmark.clone(), probes));
+    let seat = Arc::new(Seat::new(party.clone(), manifest.root(), !args.no_seat));
+    setup.notify = Arc::new(listener(bookmark.clone(), seat.clone(), probes));
     let setup = hooks.adapt_games(&client, &engine, setup);
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
 
     fitness(&model, &manifest, probes).await?;
     stake(&party, args.stake.map(Credits), REFUND_PERCENT, probes).await;
     let speeds = block_in_place(|| Speeds::measure(&engine, advocate.setup(), Side::Challenger));
-    adjust_speed(&party, &advocate, speeds).await;
+    adjust(&party, &advocate, &seat, speeds).await;
     account.refresh();
 
     let (accuser, accused) = (advocate.clone(), bookmark.clone());
@@ -132,19 +143,20 @@ async fn start(
     let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
     publish(probes, account, &watcher, &advocate);
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
+    let held = seat.clone();
     tokio::spawn(async move {
         loop {
             sleep(RETRY).await;
             // What it measured of a device says nothing of the processor that has taken over.
             let speeds = engine.device_failure().map_or(speeds, |_| Speeds::exactly(Speed::FLOOR));
-            adjust_speed(&party, &advocate, speeds).await;
+            adjust(&party, &advocate, &held, speeds).await;
         }
     });
-    Ok((obligations, async move { bookmark.follow(watcher.progress()).await }))
+    Ok((obligations, seat, async move { bookmark.follow(watcher.progress()).await }))
 }
 
-/// Declares what its games call for. It challenges whatever its speed: a lie must not go free.
-async fn adjust_speed(party: &Party, advocate: &Advocate<Prosecution>, speeds: Speeds) {
+/// Declares what its games and audits call for, and sees to its seat. It challenges whatever its speed: a lie must not go free.
+async fn adjust(party: &Party, advocate: &Advocate<Prosecution>, seat: &Seat, speeds: Speeds) {
     let Some(account) = party.client().account(party.key()).await else { return };
     let needed = party.client().genesis().settings.least_speed(account.load);
     let speed = speeds.choose(&account, needed);
@@ -158,17 +170,29 @@ async fn adjust_speed(party: &Party, advocate: &Advocate<Prosecution>, speeds: S
             "its games are at risk: it is held to a speed of {speed}, and has {measured}"
         );
     }
+    seat.review(&AccountView { speed, ..account }, speeds.measured).await;
 }
 
-fn listener(bookmark: Arc<Bookmark>, probes: &Probes) -> impl Fn(Notice) + use<> {
-    let [won, refused] = [(); 2].map(|()| Arc::new(AtomicU64::new(0)));
+fn listener(bookmark: Arc<Bookmark>, seat: Arc<Seat>, probes: &Probes) -> impl Fn(Notice) + use<> {
+    let [won, refused, passed, failed] = [(); 4].map(|()| Arc::new(AtomicU64::new(0)));
     let reader = |count: &Arc<AtomicU64>| {
         let count = count.clone();
         move || count.load(Ordering::Relaxed)
     };
     probes.counter("watcher_overturned", "Answers overturned that it accused", reader(&won));
     probes.counter("watcher_refusals", "Challenges and moves that were refused", reader(&refused));
+    probes.counter("watcher_audits_passed", "Audits that found a right answer", reader(&passed));
+    probes.counter("watcher_audits_failed", "Audits that found a wrong one", reader(&failed));
+    let held = seat.clone();
+    probes
+        .gauge("watcher_seated", "1 while it has a seat", move || u8::from(held.is_taken()).into());
     move |notice| match notice {
+        Notice::Audited { is_right: true, .. } => _ = passed.fetch_add(1, Ordering::Relaxed),
+        Notice::Audited { transcript, is_right: false } => {
+            tracing::info!(id = %transcript.id, answer = %transcript.answer, "fails its audit");
+            failed.fetch_add(1, Ordering::Relaxed);
+            bookmark.hold(transcript.answer);
+        }
         Notice::Settled(answer, status) => {
             if bookmark.release(answer) {
                 won.fetch_add(u64::from(status != Status::Final), Ordering::Relaxed);
@@ -177,6 +201,9 @@ fn listener(bookmark: Arc<Bookmark>, probes: &Probes) -> impl Fn(Notice) + use<>
         }
         Notice::Dismissed(answer, _, by) => {
             bookmark.release(answer);
+            if by == By::Step {
+                seat.handle_lost_step();
+            }
             tracing::error!(%answer, "lost a game by {by}; check this machine and its model file");
         }
         Notice::Refused(answer, _, refusal) => {

@@ -1,5 +1,6 @@
 //! The market as its users meet it: `tollgate up`, and real processes over real sockets.
 
+mod audits;
 mod by_hand;
 mod decoys;
 mod evidence;

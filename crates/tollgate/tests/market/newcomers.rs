@@ -154,7 +154,8 @@ fn a_role_is_ready_only_while_it_can_work_and_stops_cleanly_at_any_point() {
     join(dir, "me.key");
     let [api, pages] = [(); 2].map(|()| format!("listen = '{}'", ports.take().unwrap()));
     let api = format!("{api}\napi-keys = 'api-keys.json'");
-    let roles = [("watcher", "key = 'me.key'"), ("gateway", &api), ("explorer", &pages)];
+    let roles =
+        [("watcher", "key = 'me.key'\nno-seat = true"), ("gateway", &api), ("explorer", &pages)];
     let mut services = roles.map(|(role, more)| Service::start(dir, &mut ports, role, more));
     services.iter_mut().for_each(|service| service.wait_until("ready"));
     assert_eq!(run(dir, "unstake --all --key me.key").unwrap()["balance"], 9_000_000);

@@ -44,6 +44,8 @@ pub struct Request {
     pub ignore_eos: bool,
     pub stream: bool,
     pub include_usage: bool,
+    /// Whether the response ends only once an audit has passed.
+    pub audit: bool,
     /// The names or keys of the servers that may be used; any server if none.
     pub only: Option<Vec<String>>,
 }
@@ -94,6 +96,7 @@ impl Request {
             stream: fields.take("stream", "true or false")?.unwrap_or(false),
             include_usage: fields.inner("stream_options", "include_usage", "true or false")?
                 == Some(true),
+            audit: fields.take("audit", "true or false")?.unwrap_or(false),
             only: fields.inner("provider", "only", "a list of servers' names or keys")?,
         };
         fields.finish().map(|()| request)

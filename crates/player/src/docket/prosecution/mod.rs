@@ -4,8 +4,9 @@
 //! feed. Either can be late or lost, so a game that stands still is looked up at the judge.
 //!
 //! `dispute` is the state, and `planner` moves it along while all goes well. `outcomes` takes in the
-//! acknowledgements, and `review` does the looking up.
+//! acknowledgements, and `review` does the looking up. `audits` are the moves that come before any game.
 
+mod audits;
 mod dispute;
 mod followers;
 mod outcomes;
@@ -26,15 +27,16 @@ use tollgate_protocol::{
 };
 use tollgate_vm::Graph;
 
+use self::audits::Audits;
 use self::dispute::{Dispute, GameState};
 use self::overheard::Dissection;
-use self::planner::Planner;
+use self::planner::{MOST_NAMED_CHALLENGERS, Planner};
 use self::shuffle::{Shuffle, Waiting};
 use super::outbox::Outbox;
 use super::settled::Settled;
 use crate::{Docket, Line, PartyNo, Request, Strategy};
 
-/// The games of a set of challengers on one model.
+/// The games and the audits of a set of challengers on one model.
 pub struct Prosecution {
     keys: Vec<PartyKey>,
     parties: BTreeMap<PartyKey, PartyNo>,
@@ -42,6 +44,7 @@ pub struct Prosecution {
     /// Challenges have an outbox of their own, so that neither they nor moves can crowd the other out.
     challenges: Outbox<Waiting>,
     shuffle: Shuffle,
+    audits: Audits,
     planner: Planner,
     settled: Settled,
     reviewed_at: LogTime,
@@ -63,6 +66,7 @@ impl Prosecution {
             disputes: FxHashMap::default(),
             challenges: Outbox::new(challengers.len()),
             shuffle: Shuffle::new(challengers.first(), &settings),
+            audits: Audits::new(challengers.len()),
             planner: Planner::new(challengers.len(), graph, settings, strategy),
             settled: Settled::default(),
             reviewed_at: LogTime(0),
@@ -76,9 +80,13 @@ impl Prosecution {
         if parties.is_empty() {
             return;
         }
-        let (answer, now) = (transcript.answer, self.planner.now);
         let whole = self.planner.course().whole(transcript.lengths());
-        let waiting = self.shuffle.place(transcript, now);
+        self.enter(self.shuffle.place(transcript, self.planner.now), whole, parties);
+    }
+
+    /// Queues a challenge for each of `parties` that has no game on the answer.
+    fn enter(&mut self, waiting: Waiting, whole: Interval, parties: &[PartyNo]) {
+        let (answer, now) = (waiting.answer, self.planner.now);
         let dispute = self.disputes.entry(answer).or_insert_with(|| self.planner.open(answer));
         dispute.games.reserve_exact(parties.len());
         for &party in parties {
@@ -96,6 +104,7 @@ impl Prosecution {
         if dispute.get().games.is_empty() {
             self.close(answer, None);
         }
+        self.audit_outlives_game(party, answer);
     }
 
     fn close(&mut self, answer: AnswerNo, status: Option<Status>) {
@@ -105,13 +114,16 @@ impl Prosecution {
         }
         self.planner.overheard.forget(answer);
         self.planner.requests.push_back(Request::Close(answer, status));
+        self.audit_outlives_dispute(answer, status.is_some());
     }
 }
 
 impl Docket for Prosecution {
     fn topics(&self) -> Topics {
         let named = self.keys.iter().copied().filter(|_| self.planner.is_told_late);
-        Topics { games: true, challengers: named.collect(), ..Topics::default() }
+        let audits = self.keys.len() > MOST_NAMED_CHALLENGERS;
+        let auditors = self.keys.iter().copied().filter(|_| !audits).collect();
+        Topics { games: true, challengers: named.collect(), audits, auditors, ..Topics::default() }
     }
 
     fn handle_gap(&mut self, now: LogTime) {
@@ -123,6 +135,7 @@ impl Docket for Prosecution {
             dispute.games.iter_mut().for_each(|game| game.is_follower = false);
             self.planner.followers.set_alarm(dispute, now);
         }
+        self.audits.handle_gap();
         self.handle_time(now);
         self.look_for_games();
         // A challenge that we sent before a crash may still be on its way to the log.
@@ -134,6 +147,7 @@ impl Docket for Prosecution {
         self.planner.now = now;
         self.planner.moves.handle_time(now);
         self.challenges.handle_time(now);
+        self.audits.handle_time(now);
         while let Some(answer) = self.planner.followers.poll(now) {
             if let Some(dispute) = self.disputes.get_mut(&answer) {
                 dispute.alarm = None;
@@ -177,7 +191,8 @@ impl Docket for Prosecution {
             Event::Demanded { answer, interval, .. } => {
                 self.disputes.entry(answer).and_modify(|dispute| dispute.demanded = Some(interval));
             }
-            Event::Claimed(_) | Event::Refunded { .. } | Event::Audit { .. } => {}
+            Event::Audit { answer, ref audit, .. } => self.handle_audit(answer, audit),
+            Event::Claimed(_) | Event::Refunded { .. } => {}
         }
     }
 
@@ -186,7 +201,9 @@ impl Docket for Prosecution {
     }
 
     fn handle_move(&mut self, line: Line, interval: Interval, act: Act) {
-        if let Some(answer) = act.answer()
+        if let Act::Pass { answer, .. } | Act::Challenge { answer, .. } = act {
+            self.audit_decided(answer, interval, act);
+        } else if let Some(answer) = act.answer()
             && let Some(dispute) = self.disputes.get_mut(&answer)
             && let Some(place) = dispute.find_place(line, interval)
         {
@@ -202,6 +219,7 @@ impl Docket for Prosecution {
             Act::Pick { answer, .. } | Act::Prove { answer, .. } => {
                 self.handle_moved(party, answer, &act, outcome);
             }
+            Act::Pass { answer, .. } => self.handle_passed(party, answer, outcome),
             _ => {}
         }
     }
@@ -211,7 +229,8 @@ impl Docket for Prosecution {
     }
 
     fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)> {
-        self.planner.poll_moves(&mut self.disputes).or_else(|| {
+        let moves = self.planner.poll_moves(&mut self.disputes);
+        moves.or_else(|| self.audits.poll_passes()).or_else(|| {
             let (party, answers) = self.challenges.poll(|_, Waiting { answer, .. }, answers| {
                 answers.extend(self.disputes.contains_key(&answer).then_some(answer));
             })?;
@@ -222,5 +241,9 @@ impl Docket for Prosecution {
 
     fn open_answers(&self) -> usize {
         self.disputes.len()
+    }
+
+    fn is_idle(&self) -> bool {
+        self.disputes.is_empty() && self.audits.is_empty()
     }
 }

@@ -22,7 +22,7 @@ use crate::docket::outbox::Outbox;
 use crate::{Line, PartyNo, Request, Strategy};
 
 /// A larger crowd is likely to be among the first on any answer, and its keys make a long request.
-const MOST_NAMED_CHALLENGERS: usize = 64;
+pub(super) const MOST_NAMED_CHALLENGERS: usize = 64;
 
 /// A game's place in the outbox. Moves that are owed go first: by when they fell due, and then as the
 /// judge counted them.

@@ -45,6 +45,8 @@ impl Prosecution {
     /// Takes in the judge's reply.
     pub(super) fn reconcile(&mut self, party: PartyNo, scope: &Scope, mut duties: Vec<Duty>) {
         duties.retain(|duty| duty.turn != Turn::Dissect && !self.settled.contains(duty.answer));
+        self.reconcile_audits(party, &duties, matches!(scope, Scope::From(_)));
+        duties.retain(|duty| duty.turn != Turn::Audit);
         // These were asked about because the games had begun, so those with no duty have ended.
         if let Scope::Only(asked) = scope {
             let open: BTreeSet<_> = duties.iter().map(|duty| duty.answer).collect();

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use serde::Serialize;
 use tokio::time::timeout;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, AnswerNo, AnswerRef, AnswerView, By, Course, GameView, PartyKey, Side, Status,
+    AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, By, Course, Funds, GameView, PartyKey,
+    Side, Status,
 };
 
 use super::Run;
@@ -30,6 +32,25 @@ pub struct Findings {
     pub overturned: u64,
     pub finals: u64,
     pub games: u64,
+    pub audits: Audits,
+    pub gains: Gains,
+}
+
+/// The answers that were drawn for an audit.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Audits {
+    pub drawn: u64,
+    pub passed: u64,
+    pub wrong: u64,
+    pub overturned: u64,
+}
+
+/// What the ledger holds for each side at the end, less what that side was issued.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Gains {
+    pub watchers: i64,
+    /// The servers of storms that have wrong answers.
+    pub cheaters: i64,
 }
 
 /// What the plan says of one answer.
@@ -43,7 +64,7 @@ struct Truth {
 /// A violation, and what to say of the answer that shows it.
 type Flaw = (Broken, &'static str);
 
-struct Auditor<'a> {
+struct Examiner<'a> {
     run: &'a Run,
     /// The watchers and servers that are away for no longer than they are promised to survive.
     protected: BTreeSet<PartyKey>,
@@ -52,8 +73,8 @@ struct Auditor<'a> {
 }
 
 impl Run {
-    pub(super) async fn audit(self: &Arc<Self>, backlog: &Backlog) -> Findings {
-        let (auditor, mut findings) = (Auditor::new(self), Findings::default());
+    pub(super) async fn read_back(self: &Arc<Self>, backlog: &Backlog) -> Findings {
+        let (examiner, mut findings) = (Examiner::new(self), Findings::default());
         let bought =
             Vec::from_iter(self.tally.lock().stubs.iter().map(|(id, stub)| (*id, *stub, true)));
         let made_up = backlog.sample.iter().map(|&(id, stub)| (id, stub, false));
@@ -72,13 +93,20 @@ impl Run {
                 silent();
                 return findings;
             };
-            for (kind, what) in auditor.check(id, stub, view.as_ref()) {
+            for (kind, what) in examiner.check(id, stub, view.as_ref()) {
                 self.violate(kind, format!("answer {id} {what}"));
             }
             if let Some(view) = view.filter(|_| is_bought) {
                 findings.overturned += u64::from(matches!(view.status, Status::Overturned(_)));
                 findings.finals += u64::from(view.status == Status::Final);
                 findings.games += view.games.items.len() as u64;
+                if let Some(audit) = view.audit.filter(|it| it.status != AuditStatus::Undrawn) {
+                    let audits = &mut findings.audits;
+                    audits.drawn += 1;
+                    audits.passed += u64::from(audit.status == AuditStatus::Passed);
+                    audits.wrong += u64::from(examiner.truth(id).is_wrong);
+                    audits.overturned += u64::from(matches!(view.status, Status::Overturned(_)));
+                }
             }
         }
         // The history accounts for all but the sample by their prices, so it must not see them read.
@@ -88,9 +116,12 @@ impl Run {
             self.read_unacknowledged().await;
             self.record_ledger(backlog).await;
         };
-        let rest = async { tokio::join!(census, ledger).0 };
+        let rest = async { tokio::join!(census, ledger, self.read_gains()) };
         match timeout(BULK_PATIENCE, rest).await {
-            Ok(census) => self.record_census(census),
+            Ok((census, (), gains)) => {
+                self.record_census(census);
+                findings.gains = gains;
+            }
             Err(_) => silent(),
         }
         findings
@@ -106,6 +137,28 @@ impl Run {
         stream::iter(unknown).for_each_concurrent(READS_AT_ONCE, read).await;
     }
 
+    /// It also finds the seats that watchers should not have lost.
+    async fn read_gains(&self) -> Gains {
+        let (plan, mut gains) = (&self.plan, Gains::default());
+        for member in plan.bonded() {
+            let side = match member {
+                Member::Watcher(_) => &mut gains.watchers,
+                Member::Server(it) if plan.storm_of(it).is_some_and(|it| plan.has_lies(it)) => {
+                    &mut gains.cheaters
+                }
+                _ => continue,
+            };
+            let key = self.cast.identity(member).key();
+            let Some(account) = self.client.account(key).await else { continue };
+            let Funds { balance, escrowed, stake, locked, total_issued, .. } = account.funds;
+            *side += (balance + escrowed + stake + locked).0.wrapping_sub(total_issued.0) as i64;
+            if account.record.seats_lost > 0 && !plan.is_away_too_long(member) {
+                self.violate(Broken::HonestForfeit, format!("watcher {key} lost its seat"));
+            }
+        }
+        gains
+    }
+
     fn record_census(&self, Census { pruned, lost }: Census) {
         if pruned > 0 {
             eprintln!("backlog: {pruned} answers have outlasted their tokens");
@@ -117,7 +170,7 @@ impl Run {
     }
 }
 
-impl<'a> Auditor<'a> {
+impl<'a> Examiner<'a> {
     fn new(run: &'a Run) -> Self {
         let (plan, tally) = (&run.plan, run.tally.lock());
         let key = |member| run.cast.identity(member).key();
@@ -155,9 +208,21 @@ impl<'a> Auditor<'a> {
         flaws
     }
 
+    fn truth(&self, id: AnswerId) -> Truth {
+        self.truths.get(&id).copied().unwrap_or_default()
+    }
+
     fn check_status(&self, id: AnswerId, view: &AnswerView) -> Option<Flaw> {
-        let Truth { is_wrong, is_watched } = self.truths.get(&id).copied().unwrap_or_default();
+        let Truth { is_wrong, is_watched } = self.truth(id);
+        let audit = view.audit.map(|audit| audit.status);
+        let is_watched = is_watched || (is_wrong && audit.is_some());
         Some(match view.status {
+            _ if is_wrong && audit == Some(AuditStatus::Passed) => {
+                (Broken::WrongVerdict, "is wrong, and passed its audit")
+            }
+            Status::Final if audit.is_some_and(AuditStatus::is_open) => {
+                (Broken::Status, "is final, and its audit is open")
+            }
             Status::Overturned(_) if is_wrong => return None,
             Status::Overturned(By::Timeout) if !self.protected.contains(&view.server) => {
                 return None;

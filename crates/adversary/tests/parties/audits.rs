@@ -1,0 +1,130 @@
+//! Auditors, honest and otherwise.
+
+use std::sync::{Arc, Mutex};
+
+use tokio::sync::mpsc;
+use tollgate_adversary::{Shirk, Shirker};
+use tollgate_advocate::{Advocate, Notice, Setup};
+use tollgate_client::Party;
+use tollgate_model::Engine;
+use tollgate_player::Honest;
+use tollgate_protocol::{AuditStatus, By, MILLION, Refusal, Settings, Status, Terms, Transcript};
+
+use crate::town::{TINY, Town, setup};
+use crate::{BRISK, ByHand, PLOT};
+
+impl Town {
+    /// Has every answer drawn from now on, and gives a seat to a new party.
+    async fn auditor(&self) -> Party {
+        self.operator.amend(|terms| Terms { audit_share_ppm: MILLION, ..terms }).await.unwrap();
+        let party = self.enlist(1).await.remove(0);
+        party.seat(TINY.root(), true).await.unwrap();
+        party
+    }
+
+    async fn until_audit_is(&self, answer: &Transcript, status: AuditStatus) {
+        let is_so = async || self.view(answer).await.audit.is_some_and(|it| it.status == status);
+        self.until(&format!("an audit was {status}"), is_so).await;
+    }
+}
+
+/// `setup`, and the notices that it is given.
+fn overheard(setup: Setup) -> (Setup, Arc<Mutex<Vec<Notice>>>) {
+    let notices = Arc::<Mutex<Vec<_>>>::default();
+    let heard = notices.clone();
+    (Setup { notify: Arc::new(move |it| heard.lock().unwrap().push(it)), ..setup }, notices)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_auditor_that_starts_late_finds_its_audits_and_judges_them_after_their_windows() {
+    let settings = Settings { challenge_window_ms: 1000, ..Settings::default() };
+    let town = Town::new(settings, vec![PLOT; 10]).await;
+    let auditor = town.auditor().await;
+    let (lies, truths) = (town.sell(0..10).await, town.sell(10..30).await);
+    let closes_at = truths.iter().map(|it| it.window_closes_at).max().unwrap();
+    town.until("the windows had closed", async || town.client.now() > closes_at).await;
+
+    let _server = town.defend(setup());
+    let _auditor = Advocate::prosecute(&town.client, vec![auditor], setup());
+    town.until("all was settled", async || town.client.overview().await.counts.paid == 20).await;
+    town.until_games_are_over(10, 10).await;
+    for lie in &lies {
+        assert_eq!(town.view(lie).await.status, Status::Overturned(By::Step));
+    }
+    assert_eq!(town.client.overview().await.counts.audits_passed, 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_worker_does_its_audits_in_the_judges_order_and_replays_none_again_to_check_it() {
+    let town = Town::new(Settings::default(), vec![]).await;
+    let auditor = town.auditor().await;
+    let answers = town.sell(0..20).await;
+    town.until_audit_is(answers.iter().max_by_key(|it| it.answer).unwrap(), AuditStatus::Owed)
+        .await;
+
+    let (sender, mut jobs) = mpsc::unbounded_channel();
+    let engine = Engine::single_threaded(TINY.clone());
+    let (strategy, workers) = (Arc::new(Honest(engine.clone())), Arc::new(ByHand(1, sender)));
+    let (setup, notices) = overheard(Setup { strategy, workers, ..setup() });
+    let (watcher, advocate) = town.watch(&[auditor], setup);
+    town.until("all were queued", async || advocate.stats().backlog == 20).await;
+    tokio::spawn(async move {
+        while let Some(job) = jobs.recv().await {
+            tokio::task::spawn_blocking(job).await.unwrap();
+        }
+    });
+    let checked = watcher.progress();
+    town.until("all were checked", async || checked.borrow().checked == 20).await;
+    town.until("all had passed", async || town.client.overview().await.counts.audits_passed == 20)
+        .await;
+    assert_eq!(
+        engine.positions_run(),
+        answers.iter().map(|it| u64::from(it.lengths().positions())).sum::<u64>()
+    );
+
+    let audited = |notice: &Notice| match notice {
+        Notice::Audited { transcript, is_right: true } => Some(transcript.answer.0),
+        _ => None,
+    };
+    let order: Vec<_> = notices.lock().unwrap().iter().filter_map(audited).collect();
+    assert_eq!(order, Vec::from_iter(0..20));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lazy_or_absent_auditor_loses_its_seat_and_an_honest_one_gets_its_audits() {
+    let shirks = [Shirk::Lazy, Shirk::Absent].map(async |shirk| {
+        let town = Town::new(Settings { challenge_window_ms: 1000, ..BRISK }, vec![PLOT]).await;
+        let shirker = town.auditor().await;
+        let (hostile, notices) = overheard(Shirker::setup(town.cheat.clone(), shirk, setup()));
+        let _shirker = Advocate::prosecute(&town.client, vec![shirker.clone()], hostile);
+        let (lie, truth) = (town.sell(0..1).await.remove(0), town.sell(1..2).await.remove(0));
+        for answer in [&lie, &truth] {
+            town.until_audit_is(answer, AuditStatus::Waiting).await;
+            assert_eq!(town.view(answer).await.status, Status::Pending);
+        }
+        let record = town.client.account(shirker.key()).await.unwrap().record;
+        assert_eq!((record.seats_lost, record.audits_passed), (1, 0));
+        let is_bad_pass = |it: &Notice| matches!(it, Notice::Refused(.., Refusal::BadPass));
+        assert_eq!(notices.lock().unwrap().iter().any(is_bad_pass), shirk == Shirk::Lazy);
+
+        let _server = town.defend(setup());
+        let honest = town.enlist(1).await;
+        let _honest = Advocate::prosecute(&town.client, honest.clone(), setup());
+        honest[0].seat(TINY.root(), true).await.unwrap();
+        town.until_audit_is(&lie, AuditStatus::Failed).await;
+        town.until_audit_is(&truth, AuditStatus::Passed).await;
+    });
+    futures::future::join_all(shirks).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lie_that_an_accomplice_has_passed_still_falls_to_a_watcher() {
+    let town = Town::new(Settings::default(), vec![PLOT]).await;
+    let hostile = Shirker::setup(town.cheat.clone(), Shirk::Accomplice, setup());
+    let _accomplice = Advocate::prosecute(&town.client, vec![town.auditor().await], hostile);
+    let lie = town.sell(0..1).await.remove(0);
+    town.until_audit_is(&lie, AuditStatus::Passed).await;
+
+    let (_server, _watcher) = (town.defend(setup()), town.watch(&town.enlist(1).await, setup()));
+    town.until_games_are_over(1, 1).await;
+}

@@ -1,0 +1,134 @@
+//! A purchase that ends only once its audit has passed.
+//!
+//! An answer that its auditor challenges is bought again from another server, under the next nonce of a
+//! chain. A retry of the whole purchase follows the same chain, and so pays for nothing twice.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::broadcast;
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+use tollgate_client::{Client, News};
+use tollgate_protocol::{AnswerNo, AnswerRef, AuditStatus, Status, Topics, encode};
+
+use super::buying::Buying;
+use super::{Bought, Buyer, Failure, Purchase, Route};
+
+/// The most answers that one purchase buys in search of a right one.
+const MOST_ANSWERS: usize = 16;
+/// A purchase that falls further behind the feed than this reads its answer again.
+const UNREAD_CHANGES: usize = 1024;
+
+/// The feed of audits, which runs only while some purchase listens.
+#[derive(Default)]
+pub(super) struct AuditFeed(Mutex<Weak<Following>>);
+
+struct Following {
+    /// Each answer whose audit changes. None stands for any.
+    changes: broadcast::Sender<Option<AnswerNo>>,
+    task: AbortHandle,
+}
+
+impl AuditFeed {
+    fn follow(&self, client: &Client) -> Arc<Following> {
+        let mut current = self.0.lock();
+        let following = current.upgrade().unwrap_or_else(|| Arc::new(Following::start(client)));
+        *current = Arc::downgrade(&following);
+        following
+    }
+}
+
+impl Following {
+    fn start(client: &Client) -> Self {
+        let mut feed = client.feed(Topics { audits: true, ..Topics::default() });
+        let changes = broadcast::Sender::new(UNREAD_CHANGES);
+        let sender = changes.clone();
+        let task = tokio::spawn(async move {
+            loop {
+                match feed.next().await {
+                    News::Gap { .. } => _ = sender.send(None),
+                    News::Events { events, .. } => {
+                        events.iter().for_each(|event| _ = sender.send(Some(event.answer())));
+                    }
+                }
+            }
+        });
+        Self { changes, task: task.abort_handle() }
+    }
+}
+
+impl Drop for Following {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Buyer {
+    /// Waits up to `patience` for the audit of each answer that it buys.
+    pub(super) async fn buy_audited(
+        &self,
+        mut purchase: Purchase<impl Route>,
+        is_retry: bool,
+        patience: Duration,
+    ) -> Result<Bought, Failure> {
+        let following = self.audits.follow(&self.client);
+        let mut last_lie = None;
+        for _ in 0..MOST_ANSWERS {
+            let lie = match Buying::new(self, &purchase)?.run(is_retry).await {
+                Ok(bought) => {
+                    let (id, server) = (bought.receipt.id, bought.server);
+                    let audited = timeout(patience, self.await_audit(bought, &following)).await;
+                    match audited.unwrap_or(Err(Failure::AuditOverdue { id })) {
+                        Err(lie @ Failure::Challenged { .. }) if purchase.servers.shun(server) => {
+                            lie
+                        }
+                        ended => return ended,
+                    }
+                }
+                Err(lie @ (Failure::Contradicted | Failure::Overturned)) => lie,
+                Err(failure) => return Err(failure),
+            };
+            // Tokens that have been streamed cannot be taken back.
+            if purchase.stream.is_some() {
+                return Err(lie);
+            }
+            last_lie = Some(lie);
+            purchase.nonce = next_nonce(&purchase);
+        }
+        Err(last_lie.unwrap_or(Failure::Unserved))
+    }
+
+    async fn await_audit(&self, bought: Bought, feed: &Following) -> Result<Bought, Failure> {
+        let (id, answer) = (bought.receipt.id, bought.receipt.answer);
+        loop {
+            let mut changes = feed.changes.subscribe();
+            let view = self.client.answer(AnswerRef::No(answer)).await;
+            let view = view.ok_or(Failure::Unaudited { id })?;
+            if let Status::Overturned(_) = view.status {
+                return Err(Failure::Challenged { id });
+            }
+            match view.audit.ok_or(Failure::Unaudited { id })?.status {
+                AuditStatus::Passed => return Ok(Bought { audit: view.audit, ..bought }),
+                AuditStatus::Challenged | AuditStatus::Failed => {
+                    return Err(Failure::Challenged { id });
+                }
+                AuditStatus::Unaudited => return Err(Failure::Unaudited { id }),
+                // A draw that was not ordered may come to nothing, and the feed does not say so.
+                AuditStatus::Undrawn if view.audit.is_some_and(|it| !it.is_ordered) => {
+                    return Err(Failure::Unaudited { id });
+                }
+                AuditStatus::Undrawn | AuditStatus::Waiting | AuditStatus::Owed => {}
+            }
+            while matches!(changes.recv().await, Ok(Some(other)) if other != answer) {}
+        }
+    }
+}
+
+/// Only the user can foresee it.
+fn next_nonce<R>(purchase: &Purchase<R>) -> [u8; 16] {
+    let material = encode(&(purchase.user.secret(), purchase.nonce));
+    let hash = blake3::derive_key("tollgate 1 nonce after a failed audit", &material);
+    std::array::from_fn(|at| hash[at])
+}

@@ -1,0 +1,175 @@
+//! The audits that our parties owe.
+//!
+//! An audit is a move like any other, and is worked out in the order in which the judge counted it. It
+//! ends in a pass, which is sent from here, or in a challenge, which starts an ordinary game.
+
+use rustc_hash::FxHashMap;
+use tollgate_protocol::{
+    Act, AnswerNo, AuditStatus, AuditView, Duty, Interval, LogTime, Outcome, Refusal, SequenceNo,
+    Turn,
+};
+
+use super::Prosecution;
+use super::shuffle::Waiting;
+use crate::docket::outbox::Outbox;
+use crate::trace::ANY_RUN;
+use crate::{Line, PartyNo, Request};
+
+pub(super) struct Audits {
+    owed: FxHashMap<AnswerNo, Audit>,
+    passes: Outbox<(SequenceNo, AnswerNo)>,
+}
+
+struct Audit {
+    party: PartyNo,
+    sequence: SequenceNo,
+    stage: Stage,
+    /// It may have ended in a gap in the feed.
+    is_in_doubt: bool,
+}
+
+enum Stage {
+    Replaying,
+    Passing(Act),
+    /// The dispute over this interval has it now.
+    Challenging(Interval),
+}
+
+impl Audits {
+    pub fn new(parties: usize) -> Self {
+        Self { owed: FxHashMap::default(), passes: Outbox::new(parties) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.owed.is_empty()
+    }
+
+    pub fn handle_gap(&mut self) {
+        self.owed.values_mut().for_each(|audit| audit.is_in_doubt = true);
+    }
+
+    pub fn handle_time(&mut self, now: LogTime) {
+        self.passes.handle_time(now);
+    }
+
+    pub fn poll_passes(&mut self) -> Option<(PartyNo, Vec<Act>)> {
+        self.passes.poll(|_, (sequence, answer), acts| {
+            let audit = self.owed.get(&answer).filter(|audit| audit.sequence == sequence);
+            if let Some(Audit { stage: Stage::Passing(pass), .. }) = audit {
+                acts.push(pass.clone());
+            }
+        })
+    }
+}
+
+impl Prosecution {
+    pub(super) fn handle_audit(&mut self, answer: AnswerNo, view: &AuditView) {
+        let party = view.auditor.and_then(|key| self.parties.get(&key).copied());
+        let Some(party) = party else { return };
+        match view.sequence.filter(|_| view.status == AuditStatus::Owed) {
+            Some(sequence) => self.owe_audit(party, answer, sequence),
+            // A reply may have told of a later draw already, to another of our parties.
+            None if self.audits.owed.get(&answer).is_some_and(|it| it.party != party) => {}
+            None => self.end_audit(answer),
+        }
+    }
+
+    /// Takes in the audits among some `duties` of `party`. If those are `all` that it has, the rest are over.
+    pub(super) fn reconcile_audits(&mut self, party: PartyNo, duties: &[Duty], are_all: bool) {
+        for duty in duties.iter().filter(|duty| duty.turn == Turn::Audit) {
+            self.owe_audit(party, duty.answer, duty.sequence.unwrap_or_default());
+        }
+        if are_all {
+            let owed = self.audits.owed.iter();
+            let ended = owed.filter(|(_, audit)| audit.party == party && audit.is_in_doubt);
+            let mut ended: Vec<_> = ended.map(|(&answer, _)| answer).collect();
+            ended.sort();
+            ended.into_iter().for_each(|answer| self.end_audit(answer));
+        }
+    }
+
+    fn owe_audit(&mut self, party: PartyNo, answer: AnswerNo, sequence: SequenceNo) {
+        match self.audits.owed.get_mut(&answer) {
+            Some(audit) if audit.sequence == sequence => return audit.is_in_doubt = false,
+            Some(audit) if audit.sequence > sequence => return,
+            _ => self.end_audit(answer),
+        }
+        let audit = Audit { party, sequence, stage: Stage::Replaying, is_in_doubt: false };
+        self.audits.owed.insert(answer, audit);
+        self.ask_for_audit(answer, sequence);
+    }
+
+    fn ask_for_audit(&mut self, answer: AnswerNo, sequence: SequenceNo) {
+        // Like a challenger's other moves, it goes by its number and not by its deadline.
+        let duty = Duty {
+            answer,
+            interval: ANY_RUN,
+            round: 0,
+            turn: Turn::Audit,
+            deadline: None,
+            sequence: Some(sequence),
+            is_lodged: false,
+            is_following: false,
+        };
+        self.planner.requests.push_back(Request::Respond(Line::default(), duty));
+    }
+
+    /// Takes in what the replay has led to. `whole` is where a game on the answer starts.
+    pub(super) fn audit_decided(&mut self, answer: AnswerNo, whole: Interval, act: Act) {
+        let audit = self.audits.owed.get_mut(&answer);
+        let Some(audit @ Audit { stage: Stage::Replaying, .. }) = audit else { return };
+        let party = audit.party;
+        if let Act::Pass { .. } = act {
+            audit.stage = Stage::Passing(act);
+            self.audits.passes.push(party, self.planner.now, (audit.sequence, answer));
+        } else {
+            audit.stage = Stage::Challenging(whole);
+            self.enter(Waiting::urgent(answer), whole, &[party]);
+        }
+    }
+
+    pub(super) fn handle_passed(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
+        self.audits.passes.handle_return(party);
+        let audit = self.audits.owed.get(&answer).filter(|audit| audit.party == party);
+        let Some(&Audit { sequence, stage: Stage::Passing(_), .. }) = audit else { return };
+        match outcome {
+            Ok(_) | Err(Refusal::Repeated | Refusal::OutOfTurn | Refusal::Settled(_)) => {}
+            Err(Refusal::Busy { retry_after_ms }) => {
+                let from = self.planner.now.after(retry_after_ms.into());
+                return self.audits.passes.push(party, from, (sequence, answer));
+            }
+            Err(refusal) => self.planner.report(party, answer, refusal),
+        }
+        self.end_audit(answer);
+    }
+
+    /// `party` has no game on `answer` any more. A challenge that it sent before it was drawn may have
+    /// been refused as late, where the auditor's would not be. So it tries once more.
+    pub(super) fn audit_outlives_game(&mut self, party: PartyNo, answer: AnswerNo) {
+        let audit = self.audits.owed.get(&answer).filter(|audit| audit.party == party);
+        if let Some(&Audit { stage: Stage::Challenging(whole), .. }) = audit {
+            self.audits.owed.remove(&answer);
+            self.enter(Waiting::urgent(answer), whole, &[party]);
+        }
+    }
+
+    /// All work on `answer` has been dropped. Unless it `is_settled`, its audit is still owed.
+    pub(super) fn audit_outlives_dispute(&mut self, answer: AnswerNo, is_settled: bool) {
+        match self.audits.owed.get(&answer) {
+            Some(_) if is_settled => _ = self.audits.owed.remove(&answer),
+            Some(&Audit { sequence, stage: Stage::Replaying, .. }) => {
+                self.ask_for_audit(answer, sequence);
+            }
+            Some(_) | None => {}
+        }
+    }
+
+    fn end_audit(&mut self, answer: AnswerNo) {
+        if self.audits.owed.remove(&answer).is_some() {
+            self.planner.requests.push_back(match self.disputes.contains_key(&answer) {
+                true => Request::Withdraw(answer, ANY_RUN),
+                false => Request::Forget(answer),
+            });
+        }
+    }
+}

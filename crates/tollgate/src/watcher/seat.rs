@@ -1,0 +1,89 @@
+//! Holding a seat for the model's audits, for as long as this machine is fit for one.
+//!
+//! A seat that misses an audit or loses a game costs its bond. So a watcher leaves its seat when it stops,
+//! and does not take one that it may not be able to serve.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tollgate_client::Party;
+use tollgate_protocol::{AccountView, Refusal, Root, Speed};
+
+/// How long a process that is stopping tries to leave its seat.
+const LEAVING_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Seat {
+    party: Party,
+    model: Root,
+    is_wanted: bool,
+    has_lost_a_step: AtomicBool,
+    is_stopping: AtomicBool,
+    /// Why it has none, if it has none. It starts with no reason.
+    absence: Mutex<Option<String>>,
+}
+
+impl Seat {
+    pub fn new(party: Party, model: Root, is_wanted: bool) -> Self {
+        let (has_lost_a_step, is_stopping) = Default::default();
+        let absence = Mutex::new(Some(String::new()));
+        Self { party, model, is_wanted, has_lost_a_step, is_stopping, absence }
+    }
+
+    pub fn is_taken(&self) -> bool {
+        self.absence.lock().expect("no holder panics").is_none()
+    }
+
+    /// The judge has shown that this machine computed wrongly, so a new seat would go the same way.
+    pub fn handle_lost_step(&self) {
+        self.has_lost_a_step.store(true, Ordering::Relaxed);
+    }
+
+    /// Takes the seat or leaves it, as `account` and the `measured` speed call for.
+    pub async fn review(&self, account: &AccountView, measured: Speed) {
+        if self.is_stopping.load(Ordering::Relaxed) {
+            return;
+        }
+        let mut absence = self.objection(account, measured).map(str::to_owned);
+        let is_taken = account.seats.iter().any(|seat| seat.model == self.model && seat.is_taken);
+        if is_taken != absence.is_none()
+            && let Err(refusal) = self.party.seat(self.model, !is_taken).await
+        {
+            absence = Some(match refusal {
+                Refusal::Unfunded { needed, .. } => format!(
+                    "a seat's bond needs {needed} credits of free stake; see `tollgate stake`"
+                ),
+                refusal => refusal.to_string(),
+            });
+        }
+        let mut last = self.absence.lock().expect("no holder panics");
+        match &absence {
+            _ if *last == absence => {}
+            None => tracing::info!("it has a seat, and takes audits"),
+            Some(why) if self.is_wanted => tracing::warn!("it has no seat for audits: {why}"),
+            Some(_) => {}
+        }
+        *last = absence;
+    }
+
+    fn objection(&self, account: &AccountView, measured: Speed) -> Option<&'static str> {
+        if !self.is_wanted {
+            Some("it was started with --no-seat")
+        } else if self.has_lost_a_step.load(Ordering::Relaxed) {
+            Some("it has lost a game on a step; check this machine, and start it again")
+        } else if account.speed > measured {
+            Some("it is slower than the speed that it is held to")
+        } else {
+            None
+        }
+    }
+
+    /// The audits that it has been given are still owed.
+    pub async fn leave(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        let leaving = tokio::time::timeout(LEAVING_TIMEOUT, self.party.seat(self.model, false));
+        if self.is_taken() && !matches!(leaving.await, Ok(Ok(()))) {
+            tracing::warn!("it could not leave its seat; start it again, or the bond may be lost");
+        }
+    }
+}
