@@ -92,12 +92,13 @@ impl Word {
         let is_idle = node.kind.serves_sampling() && node.position + 1 < prompt_len;
         match op {
             _ if is_idle => cached(0, cache.row_bytes),
-            Op::Embed(_) | Op::Project { into: Target::Residual, .. } => {
-                wide(&scratch.residual, shape.width)
-            }
+            Op::Embed { .. }
+            | Op::AddNormalised { .. }
+            | Op::Project { into: Target::Residual, .. } => wide(&scratch.residual, shape.width),
             Op::Normalise { .. } => input(shape.width),
             Op::Project { matrix, into: Target::Product } => wide(&scratch.product, matrix.rows),
             Op::Project { into: Target::Logits, .. } => wide(&scratch.logits, shape.vocabulary),
+            Op::AdjustHeads { .. } => wide(&scratch.product, shape.qkv_width()),
             Op::Rotate { layer } => cached(layer * cache.layer_bytes, cache.layer_bytes),
             Op::Attend { .. } => input(shape.query_width()),
             Op::Activate => input(shape.hidden),

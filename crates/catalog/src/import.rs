@@ -6,12 +6,13 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use tollgate_model::{FORMAT, ImportError, Model, Shape, Weights};
+use tollgate_model::{FITTING_VERSION, FORMAT, ImportError, Model, Shape, Weights};
 
 use crate::cache::Entry;
 use crate::gguf::Gguf;
-use crate::llama::ImportFailure;
-use crate::{Error, ModelName, Tokenizer, progress, read_llama, sample};
+use crate::reader::ImportFailure;
+use crate::sample::Sample;
+use crate::{Error, ModelName, Tokenizer, progress, read_model, sample};
 
 /// Raise this when the same GGUF file would hand the engine other numbers.
 const READER_VERSION: u32 = 1;
@@ -30,18 +31,19 @@ pub(crate) fn seeded(cache: &Path, name: &ModelName, shape: Shape) -> Result<Wei
 pub(crate) fn gguf(cache: &Path, path: &Path) -> Result<Weights, Error> {
     let in_file = |cause| Error::in_file(path, cause);
     let gguf = Gguf::open(path).map_err(in_file)?;
-    let llama = read_llama(&gguf, path).map_err(in_file)?;
+    let reader = read_model(&gguf, path).map_err(in_file)?;
     let full_path = path.canonicalize().map_err(|cause| in_file(cause.into()))?;
     let name = format!("gguf-{}", digest(full_path.as_os_str().as_encoded_bytes()));
-    let source = format!("{} {CHECKS_VERSION} {}", stamp(&gguf.status), sample::TEXT);
+    let stamps: Vec<_> = gguf.statuses().map(stamp).collect();
+    let source = format!("{stamps:?} {CHECKS_VERSION} {FITTING_VERSION} {}", sample::TEXT);
     let entry = Entry::new(cache, &name, &version(&source));
     entry.open_or_make(open, |draft| {
-        Model::check_shape(&llama.shape).map_err(|cause| in_file(cause.into()))?;
-        let tokenizer = Tokenizer::from_gguf(&gguf, llama.shape.context).map_err(in_file)?;
-        let prompts = sample::prompts(&tokenizer).map_err(in_file)?;
+        let tokenizer =
+            Tokenizer::from_gguf(&gguf, reader.blueprint.shape.context).map_err(in_file)?;
+        let sample = Sample::new(&tokenizer).map_err(in_file)?;
         let bar = progress::bar("importing the model".into());
-        match Weights::import(draft, llama.shape, &llama.rope, &llama, &bar) {
-            Ok(weights) => sample::check(Model::new(weights)?, &prompts).map_err(in_file),
+        match Model::import(draft, &reader.blueprint, &reader, &sample.text, &bar) {
+            Ok(model) => sample.check(model).map_err(in_file),
             Err(ImportFailure::Reading(cause)) => Err(in_file(cause)),
             Err(ImportFailure::Writing(cause)) => Err(entry.error(into_io(cause))),
         }

@@ -4,32 +4,32 @@
 //! only the weights. Importing uses integers alone, so one file gives one root on every machine.
 //!
 //! A verdict cannot tell that everyone runs the wrong model, so a file is refused unless all of it
-//! is known to be handled rightly: its keys (`metadata`), its tensors (`llama`), its tokenizer
+//! is known to be handled rightly: its keys and tensors (`reader`), its tokenizer
 //! (`tokenizer::scheme`), and the size of its numbers (`sample`).
 
 #![deny(clippy::float_arithmetic, clippy::disallowed_types)]
 
 mod cache;
+mod download;
 mod error;
 mod gguf;
 mod import;
-mod llama;
-mod metadata;
 mod name;
 mod progress;
+mod reader;
 mod sample;
-mod smollm2;
 mod tokenizer;
 
 use std::path::{Path, PathBuf};
 
 use tollgate_model::{Model, Shape};
 
+use crate::download::{GEMMA3, SMOLLM2};
 pub use crate::error::Error;
 use crate::gguf::Gguf;
 pub use crate::gguf::GgufError;
-use crate::llama::Llama;
 pub use crate::name::ModelName;
+use crate::reader::Reader;
 pub use crate::tokenizer::{Decoder, Message, TextError, Tokenizer};
 
 const CACHE_VARIABLE: &str = "TOLLGATE_CACHE";
@@ -60,7 +60,8 @@ impl Catalog {
         let weights = match name {
             ModelName::Tiny => return Ok(Model::tiny()),
             ModelName::SevenBShape => import::seeded(self.cache()?, name, Shape::LLAMA_2_7B)?,
-            ModelName::Smollm2 => import::gguf(self.cache()?, &smollm2::gguf(self.cache()?)?)?,
+            ModelName::Smollm2 => import::gguf(self.cache()?, &SMOLLM2.gguf(self.cache()?)?)?,
+            ModelName::Gemma3 => import::gguf(self.cache()?, &GEMMA3.gguf(self.cache()?)?)?,
             ModelName::Gguf(path) => import::gguf(self.cache()?, path)?,
         };
         Ok(Model::new(weights)?)
@@ -71,7 +72,10 @@ impl Catalog {
         match name {
             ModelName::Tiny => Ok(Tokenizer::seeded(&Shape::TINY)),
             ModelName::SevenBShape => Ok(Tokenizer::seeded(&Shape::LLAMA_2_7B)),
-            ModelName::Smollm2 => read_tokenizer(&smollm2::gguf(self.cache()?)?),
+            ModelName::Smollm2 => read_tokenizer(&SMOLLM2.gguf(self.cache()?)?),
+            ModelName::Gemma3 => {
+                read_tokenizer(&GEMMA3.gguf(self.cache()?)?).map(Tokenizer::with_transcripts)
+            }
             ModelName::Gguf(path) => read_tokenizer(path),
         }
     }
@@ -85,19 +89,19 @@ impl Catalog {
 fn read_tokenizer(path: &Path) -> Result<Tokenizer, Error> {
     let read = || {
         let gguf = Gguf::open(path)?;
-        Tokenizer::from_gguf(&gguf, read_llama(&gguf, path)?.shape.context)
+        Tokenizer::from_gguf(&gguf, read_model(&gguf, path)?.blueprint.shape.context)
     };
     read().map_err(|cause| Error::in_file(path, cause))
 }
 
-fn read_llama<'a>(gguf: &'a Gguf, path: &Path) -> Result<Llama<'a>, GgufError> {
-    let llama = Llama::read(gguf)?;
-    if let Some(uncut) = llama.uncut_context {
-        let (path, context) = (path.display(), llama.shape.context);
+fn read_model<'a>(gguf: &'a Gguf, path: &Path) -> Result<Reader<'a>, GgufError> {
+    let reader = Reader::new(gguf)?;
+    let (stated, context) = (reader.stated_context, reader.blueprint.shape.context);
+    if stated > context {
         progress::warn_once(format!(
-            "{path} has a context of {uncut} tokens, which is cut to the {context} that the engine \
-             can hold"
+            "{} has a context of {stated} tokens, which is cut to the {context} that the engine can hold",
+            path.display()
         ));
     }
-    Ok(llama)
+    Ok(reader)
 }

@@ -6,6 +6,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::gguf::split;
+
 /// A built-in model, or a file to import. In settings and on the command line it is one string.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "String", into = "String")]
@@ -14,9 +16,11 @@ pub enum ModelName {
     Tiny,
     /// `smollm2`: SmolLM2-135M-Instruct, fetched on first use.
     Smollm2,
+    /// `gemma3`: Gemma 3 270M, fetched on first use. It was not tuned to chat.
+    Gemma3,
     /// `7b-shape`: seeded weights in the shapes of Llama-2-7B.
     SevenBShape,
-    /// Anything else: the path of a Llama-architecture GGUF file.
+    /// Anything else: the path of a GGUF file, or of the first of several.
     Gguf(PathBuf),
 }
 
@@ -25,6 +29,7 @@ impl ModelName {
     pub fn title(&self) -> String {
         let Self::Gguf(path) = self else { return self.to_string() };
         let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+        let stem = split::of_first_part(&stem).map_or(&*stem, |(name, _)| name);
         stem[..stem.floor_char_boundary(64)].to_owned()
     }
 }
@@ -34,6 +39,7 @@ impl From<String> for ModelName {
         match name.as_str() {
             "tiny" => Self::Tiny,
             "smollm2" => Self::Smollm2,
+            "gemma3" => Self::Gemma3,
             "7b-shape" => Self::SevenBShape,
             _ => Self::Gguf(name.into()),
         }
@@ -59,6 +65,7 @@ impl fmt::Display for ModelName {
         match self {
             Self::Tiny => formatter.write_str("tiny"),
             Self::Smollm2 => formatter.write_str("smollm2"),
+            Self::Gemma3 => formatter.write_str("gemma3"),
             Self::SevenBShape => formatter.write_str("7b-shape"),
             Self::Gguf(path) => path.display().fmt(formatter),
         }

@@ -28,7 +28,7 @@ pub(crate) fn bar(message: String) -> impl Fn(u64, u64) + Sync {
     }
 }
 
-pub(crate) fn spinner(message: &'static str) -> ProgressBar {
+pub(crate) fn spinner(message: String) -> ProgressBar {
     styled(ProgressBar::no_length(), "{msg} {spinner} {elapsed}").with_message(message)
 }
 

@@ -1,5 +1,5 @@
-//! The trial that a model must pass before its import is kept: on a sample text, none of its
-//! numbers may reach the limit of its format.
+//! The text that a model's scales are fitted to, and the trial that it must then pass before its import
+//! is kept: on that text and on a chat, none of its numbers may reach the limit of its format.
 //!
 //! A share would be the wrong test. What saturates first is a handful of outliers, such as the
 //! few huge values at the first position, and a model depends on exactly those.
@@ -20,26 +20,37 @@ pub(crate) const TEXT: &str = "The ferry left at 7:45, and by noon the keeper ha
 /// The most positions that either prompt takes: one batch, and so one reading of the weights.
 const MAX_POSITIONS: usize = 96;
 
-/// The sample as raw text, and as a chat if the model has a template.
-pub(crate) fn prompts(tokenizer: &Tokenizer) -> Result<Vec<Vec<Token>>, GgufError> {
-    let raw = (tokenizer.encode(TEXT))
-        .map_err(|error| GgufError::Damaged(format!("the tokenizer fails on a sample: {error}")))?;
-    let chat = tokenizer.encode_chat(&[Message::new("user", "Why is the sky blue?")]).ok();
-    let mut prompts: Vec<_> = [raw].into_iter().chain(chat).filter(|p| !p.is_empty()).collect();
-    let positions = MAX_POSITIONS.min(tokenizer.context() as usize);
-    prompts.iter_mut().for_each(|prompt| prompt.truncate(positions));
-    Ok(prompts)
+pub(crate) struct Sample {
+    /// The root depends on these tokens, so they depend on no chat template.
+    pub text: Vec<Token>,
+    /// Empty if the model has no template.
+    chat: Vec<Token>,
 }
 
-/// Gives the same result on every machine, as the engine does.
-pub(crate) fn check(model: Model, prompts: &[Vec<Token>]) -> Result<(), GgufError> {
-    let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
-    let engine = Engine::new(Arc::new(model), Kernels::best(), threads);
-    let mut saturation = engine.weights_saturation();
-    for prompt in prompts {
-        (engine.score(prompt, &mut saturation, |_, _| {}))
-            .map_err(|error| GgufError::Damaged(format!("the model fails on a sample: {error}")))?;
+impl Sample {
+    pub fn new(tokenizer: &Tokenizer) -> Result<Self, GgufError> {
+        let mut text = (tokenizer.encode(TEXT)).map_err(|error| {
+            GgufError::Damaged(format!("the tokenizer fails on a sample: {error}"))
+        })?;
+        let question = Message::new("user", "Why is the sky blue?");
+        let mut chat = tokenizer.encode_chat(&[question]).unwrap_or_default();
+        let positions = MAX_POSITIONS.min(tokenizer.context() as usize);
+        text.truncate(positions);
+        chat.truncate(positions);
+        Ok(Self { text, chat })
     }
-    let Some(format) = saturation.first_saturated() else { return Ok(()) };
-    Err(GgufError::Saturated { format, tally: saturation.of(format) })
+
+    /// Gives the same result on every machine, as the engine does.
+    pub fn check(&self, model: Model) -> Result<(), GgufError> {
+        let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
+        let engine = Engine::new(Arc::new(model), Kernels::best(), threads);
+        let mut saturation = engine.weights_saturation();
+        for prompt in [&self.text, &self.chat].into_iter().filter(|prompt| !prompt.is_empty()) {
+            (engine.score(prompt, &mut saturation, |_, _| {})).map_err(|error| {
+                GgufError::Damaged(format!("the model fails on a sample: {error}"))
+            })?;
+        }
+        let Some(format) = saturation.first_saturated() else { return Ok(()) };
+        Err(GgufError::Saturated { format, tally: saturation.of(format) })
+    }
 }

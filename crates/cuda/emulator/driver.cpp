@@ -43,6 +43,7 @@ template <class... Parameters> static Kernel callable(void (*kernel)(Parameters.
 
 #define NAMED(kernel) {#kernel, callable(kernel)}
 static std::map<std::string, Kernel> kernels = {
+    NAMED(add_normalised), NAMED(adjust_heads),    NAMED(attend_tile_256),
     NAMED(activate),       NAMED(attend_lone),     NAMED(attend_tile_32), NAMED(attend_tile_64),
     NAMED(attend_tile_96), NAMED(attend_tile_128), NAMED(cut_tiles),      NAMED(embed),
     NAMED(hash_leaves),    NAMED(hash_parents),    NAMED(narrow_means),   NAMED(normalise),

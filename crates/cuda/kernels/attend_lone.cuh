@@ -33,6 +33,7 @@ KERNEL(1024, 1) attend_lone(Attention work, const Stretch* stretches) {
     const Slot slot = cache.slots[index];
     const u32 pages = slot.position / PAGE + 1;
     const u32 padded = pages * PAGE;
+    const u32 first = work.first_seen(slot.position);
 
     // Six bytes for each position, and after them the query or each thread's sum.
     i32* scores = (i32*)shared_memory();
@@ -49,7 +50,7 @@ KERNEL(1024, 1) attend_lone(Attention work, const Stretch* stretches) {
 
     i32 best = LEAST;
     const u32 key_sheet = cache.key_sheet(work.layer, work.kv_head(head));
-    for (u32 position = threadIdx.x; position <= slot.position; position += blockDim.x) {
+    for (u32 position = first + threadIdx.x; position <= slot.position; position += blockDim.x) {
         const u8* key = cache.sheet(slot, position / PAGE, key_sheet) + cache.key_offset(position, 0);
         PlaneSum score;
         UNROLL_TWICE for (u32 dimension = 0; dimension < size; dimension += 32) {
@@ -61,14 +62,14 @@ KERNEL(1024, 1) attend_lone(Attention work, const Stretch* stretches) {
     best = across_block(best, Max(), LEAST);
 
     u64 wide_total = 0;
-    for (u32 position = threadIdx.x; position <= slot.position; position += blockDim.x) {
-        wide_total += scores[position] = attention_weight(work.tables->exp2, scores[position], best);
+    for (u32 position = first + threadIdx.x; position <= slot.position; position += blockDim.x) {
+        wide_total += scores[position] = attention_weight(work.tables->exp2, scores[position], best, work.score_bits);
     }
     const u32 shift = attention_shift(across_block(wide_total, Sum()));
 
     u32 total = 0;
-    for (u32 position = threadIdx.x; position < padded; position += blockDim.x) {
-        const u32 weight = position <= slot.position ? narrow_weight(scores[position], shift) : 0;
+    for (u32 position = first / PAGE * PAGE + threadIdx.x; position < padded; position += blockDim.x) {
+        const u32 weight = first <= position && position <= slot.position ? narrow_weight(scores[position], shift) : 0;
         weights[position] = weight >> 8;
         weights[padded + position] = weight;
         total += weight;
@@ -80,7 +81,7 @@ KERNEL(1024, 1) attend_lone(Attention work, const Stretch* stretches) {
     const u32 team = threadIdx.x / size;
     const u32 value_sheet = cache.value_sheet(work.layer, work.kv_head(head));
     PlaneSum sum;
-    for (u32 page = team; page < pages && team < teams; page += teams) {
+    for (u32 page = first / PAGE + team; page < pages && team < teams; page += teams) {
         const u8* values = cache.sheet(slot, page, value_sheet) + cache.value_offset(0, threadIdx.x % size);
         UNROLL for (u32 position = 0; position < PAGE; position += 16) {
             sum.add(values + 8 * position, cache.plane_bytes(), weights + page * PAGE + position, padded);

@@ -8,15 +8,20 @@
 #include "block.cuh"
 #include "layout.cuh"
 
-constexpr u32 SHEET_STAGES = 4;
+// A lane has the registers for the sums of only so many dimensions of a value. Several blocks share a longer
+// head: each works out all the scores, and mixes its own *slice* of the values.
+constexpr u32 MOST_MIXED = 128;
+constexpr u32 LONG_HEAD_SLICE = 64;
 
 // Brings sheets into shared memory ahead of their use: all the keys twice, then keys and values by turns.
 template <u32 SIZE> struct SheetStream {
     static constexpr u32 BYTES = 2 * PAGE * SIZE;
+    static constexpr u32 STAGES = SIZE > MOST_MIXED ? 2 : 4;
 
     const Cache& cache;
     Slot slot;
     u32 key_sheet;
+    u32 first_page;
     u32 pages;
     Barrier* full;
     u32 used = 0;
@@ -25,18 +30,18 @@ template <u32 SIZE> struct SheetStream {
         if (threadIdx.x >= 32 || index >= 4 * pages) return;
         const bool is_last_pass = index >= 2 * pages;
         const u32 page = is_last_pass ? index / 2 - pages : index < pages ? index : index - pages;
-        const u8* sheet = cache.sheet(slot, page, key_sheet + (is_last_pass ? index % 2 * cache.kv_heads : 0));
-        copy_async(shared_memory() + index % SHEET_STAGES * BYTES, sheet, BYTES, &full[index % SHEET_STAGES]);
+        const u8* sheet = cache.sheet(slot, first_page + page, key_sheet + (is_last_pass ? index % 2 * cache.kv_heads : 0));
+        copy_async(shared_memory() + index % STAGES * BYTES, sheet, BYTES, &full[index % STAGES]);
     }
 
     METHOD const u8* next() const {
-        barrier_wait(&full[used % SHEET_STAGES], used / SHEET_STAGES % 2);
-        return shared_memory() + used % SHEET_STAGES * BYTES;
+        barrier_wait(&full[used % STAGES], used / STAGES % 2);
+        return shared_memory() + used % STAGES * BYTES;
     }
 
     METHOD void release() {
         __syncthreads();
-        fetch(used++ + SHEET_STAGES);
+        fetch(used++ + STAGES);
     }
 };
 
@@ -75,24 +80,31 @@ template <u32 COLUMNS> struct Fragments {
     }
 };
 
-// `blockIdx.x` is the head, and `blockIdx.y` the stretch. A lane has two of the stretch's slots, called
-// its rows, and shares them with the three lanes beside it.
+// `blockIdx.x` is the head and the slice, and `blockIdx.y` the stretch. A lane has two of the stretch's slots,
+// called its rows, and shares them with the three lanes beside it.
 template <u32 SIZE> DEVICE void attend_tile(const Attention& work, const Stretch* stretches) {
-    constexpr u32 KEYS = 64;
+    constexpr u32 KEYS = SIZE > MOST_MIXED ? 32 : 64;
+    constexpr u32 MIXED = SIZE > MOST_MIXED ? LONG_HEAD_SLICE : SIZE;
     constexpr u32 DIMENSIONS = SIZE % 64 == 0 ? 64 : 32;
-    __shared__ Barrier full[SHEET_STAGES];
+    constexpr u32 STAGES = SheetStream<SIZE>::STAGES;
+    __shared__ Barrier full[STAGES];
     __shared__ i32 exp2[EXP2_STEPS];
     for (u32 i = threadIdx.x; i < EXP2_STEPS; i += blockDim.x) exp2[i] = work.tables->exp2[i];
-    if (threadIdx.x < SHEET_STAGES) barrier_init(&full[threadIdx.x], ARRIVALS_PER_COPY);
+    if (threadIdx.x < STAGES) barrier_init(&full[threadIdx.x], ARRIVALS_PER_COPY);
     publish_barriers();
     take_turn();
 
-    const u32 head = blockIdx.x;
+    const u32 head = blockIdx.x / (SIZE / MIXED);
+    const u32 first_dimension = blockIdx.x % (SIZE / MIXED) * MIXED;
     const Stretch stretch = stretches[blockIdx.y];
     const Slot first = work.cache.slots[stretch.first_slot];
-    const u32 pages = first.position / PAGE + 1;
-    SheetStream<SIZE> sheets{work.cache, first, work.cache.key_sheet(work.layer, work.kv_head(head)), pages, full};
-    for (u32 index = 0; index < SHEET_STAGES; index++) sheets.fetch(index);
+    // Pages are counted from the first that any row sees.
+    const u32 first_page = work.first_seen(first.position) / PAGE;
+    const u32 pages = first.position / PAGE + 1 - first_page;
+    const u32 last_rows_start = work.first_seen(first.position + stretch.slots - 1);
+    const u32 key_sheet = work.cache.key_sheet(work.layer, work.kv_head(head));
+    SheetStream<SIZE> sheets{work.cache, first, key_sheet, first_page, pages, full};
+    for (u32 index = 0; index < STAGES; index++) sheets.fetch(index);
 
     // Rows past the end of the stretch repeat its last.
     const auto unclamped = [](u32 row) { return threadIdx.x / 32 * 16 + threadIdx.x % 32 / 4 + 8 * row; };
@@ -106,7 +118,7 @@ template <u32 SIZE> DEVICE void attend_tile(const Attention& work, const Stretch
     }
 
     // Shows `visit` each four of the lane's scores for the next page of keys, as `value` maps them. Those
-    // of later positions than the row's own, which only the last page has, become `hidden`.
+    // that the row does not see, which only the first two pages and the last can have, become `hidden`.
     const auto score_page = [&](u32 page, auto value, i32 hidden, auto visit) {
         const u8* keys = sheets.next();
         UNROLL for (u32 first_key = 0; first_key < PAGE; first_key += KEYS) {
@@ -115,10 +127,12 @@ template <u32 SIZE> DEVICE void attend_tile(const Attention& work, const Stretch
             if (first_key + KEYS == PAGE) sheets.release();
             const auto row_of = [](u32 i) { return i / 2 % 2; };
             UNROLL for (u32 i = 0; i < KEYS / 2; i++) scores[i] = value(row_of(i), scores[i]);
-            if (page + 1 == pages) {
+            const u32 page_start = (first_page + page) * PAGE;
+            if (page + 1 == pages || page_start < last_rows_start) {
                 UNROLL for (u32 i = 0; i < KEYS / 2; i++) {
-                    const u32 key = first_key + i / 8 * 16 + own_column + i / 4 % 2 * 2 + i % 2;
-                    if (key > first.position % PAGE + place(row_of(i))) scores[i] = hidden;
+                    const u32 key = page_start + first_key + i / 8 * 16 + own_column + i / 4 % 2 * 2 + i % 2;
+                    // For a later key than the row's own, the distance wraps.
+                    if (first.position + place(row_of(i)) - key >= work.window) scores[i] = hidden;
                 }
             }
             UNROLL for (u32 i = 0; i < KEYS / 2; i += 8) {
@@ -139,7 +153,7 @@ template <u32 SIZE> DEVICE void attend_tile(const Attention& work, const Stretch
     }
     UNROLL for (u32 row = 0; row < 2; row++) best[row] = across_lanes<4>(best[row], Max());
 
-    const auto weight = [&](u32 row, i32 score) { return attention_weight(exp2, score, best[row]); };
+    const auto weight = [&](u32 row, i32 score) { return attention_weight(exp2, score, best[row], work.score_bits); };
     u64 wide_totals[2] = {};
     for (u32 page = 0; page < pages; page++) {
         score_page(page, weight, 0, [&](u32 row, u32, Four four) { wide_totals[row] += sum_of(four); });
@@ -149,15 +163,15 @@ template <u32 SIZE> DEVICE void attend_tile(const Attention& work, const Stretch
 
     const auto narrowed = [&](u32 row, i32 score) { return narrow_weight(weight(row, score), shifts[row]); };
     u32 totals[2] = {};
-    u32 sums[SIZE / DIMENSIONS][DIMENSIONS / 2] = {};
+    u32 sums[MIXED / DIMENSIONS][DIMENSIONS / 2] = {};
     for (u32 page = 0; page < pages; page++) {
         Fragments<PAGE> weights;
         score_page(page, narrowed, 0, [&](u32 row, u32 key, Four four) {
             totals[row] += sum_of(four);
             weights.set(row, key, split(four));
         });
-        const u8* values = sheets.next();
-        UNROLL for (u32 part = 0; part < SIZE / DIMENSIONS; part++) {
+        const u8* values = sheets.next() + first_dimension * PAGE;
+        UNROLL for (u32 part = 0; part < MIXED / DIMENSIONS; part++) {
             weights.times(values + part * DIMENSIONS * PAGE, PAGE * SIZE, sums[part], true);
         }
         sheets.release();
@@ -166,8 +180,8 @@ template <u32 SIZE> DEVICE void attend_tile(const Attention& work, const Stretch
     UNROLL for (u32 row = 0; row < 2; row++) {
         const i32 reciprocal = attention_reciprocal(across_lanes<4>(totals[row], Sum()));
         if (unclamped(row) >= stretch.slots) continue;
-        i32* means = work.means + work.offset(stretch.first_slot + place(row), head) + threadIdx.x % 4 * 2;
-        UNROLL for (u32 dimension = 0; dimension < SIZE; dimension += 8) {
+        i32* means = work.means + work.offset(stretch.first_slot + place(row), head) + first_dimension + threadIdx.x % 4 * 2;
+        UNROLL for (u32 dimension = 0; dimension < MIXED; dimension += 8) {
             const u32* pair = &sums[dimension / DIMENSIONS][dimension % DIMENSIONS / 2 + 2 * row];
             const u32 low = attention_mean(pair[0], reciprocal);
             *(u64*)(means + dimension) = (u64)attention_mean(pair[1], reciprocal) << 32 | low;
@@ -179,3 +193,4 @@ KERNEL(128, 2) attend_tile_32(Attention work, const Stretch* stretches) { attend
 KERNEL(128, 2) attend_tile_64(Attention work, const Stretch* stretches) { attend_tile<64>(work, stretches); }
 KERNEL(128, 2) attend_tile_96(Attention work, const Stretch* stretches) { attend_tile<96>(work, stretches); }
 KERNEL(128, 2) attend_tile_128(Attention work, const Stretch* stretches) { attend_tile<128>(work, stretches); }
+KERNEL(128, 2) attend_tile_256(Attention work, const Stretch* stretches) { attend_tile<256>(work, stretches); }

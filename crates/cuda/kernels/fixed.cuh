@@ -89,8 +89,8 @@ DEVICE u32 exp2_minus(const i32* exp2, u32 exponent) {
     return __funnelshift_rc(exp2[exponent % EXP2_STEPS], 0, exponent >> EXPONENT_BITS);
 }
 
-DEVICE u32 attention_weight(const i32* exp2, i32 score, i32 best) {
-    return exp2_minus(exp2, ((u32)best - (u32)score) >> (QUERY_BITS + KEY_BITS - EXPONENT_BITS));
+DEVICE u32 attention_weight(const i32* exp2, i32 score, i32 best, u32 bits) {
+    return exp2_minus(exp2, ((u32)best - (u32)score) >> (bits - EXPONENT_BITS));
 }
 
 DEVICE u32 attention_shift(u64 sum) {

@@ -54,6 +54,7 @@ struct Input {
 
 // A vector of activations for each slot. A projection leaves raw sums, in several parts if it shared its
 // columns among blocks, and whoever reads them adds and scales them. That saves a pass over memory.
+// Without `scales`, the sums are activations already.
 struct Activations {
     const i32* sums;
     const i32* scales;
@@ -62,7 +63,7 @@ struct Activations {
     u32 parts;
     u64 part_length;
 
-    METHOD u32 shift(u32 slot) const { return product_shift(input_shifts[slot]); }
+    METHOD u32 shift(u32 slot) const { return scales ? product_shift(input_shifts[slot]) : 0; }
 
     // N fours, `step` columns apart. They are asked for together, so that their latencies overlap.
     template <u32 N> METHOD void load(u32 slot, u32 column, u32 step, u32 shift, Four (&fours)[N]) const {
@@ -70,7 +71,7 @@ struct Activations {
         Four factors[N];
         UNROLL for (u32 n = 0; n < N; n++) {
             fours[n] = *(const Four*)(first + n * step);
-            factors[n] = *(const Four*)(scales + column + n * step);
+            factors[n] = scales ? *(const Four*)(scales + column + n * step) : Four{{1, 1, 1, 1}};
         }
         NO_UNROLL for (u32 part = 1; part < parts; part++) {
             first += part_length;
@@ -156,7 +157,11 @@ struct Attention {
     i32* means;
     u32 layer;
     u32 heads;
+    // The most positions that a query sees.
+    u32 window;
+    u32 score_bits;
 
+    METHOD u32 first_seen(u32 position) const { return saturating_sub(position + 1, window); }
     METHOD u32 kv_head(u32 head) const { return head / (heads / cache.kv_heads); }
     METHOD u64 offset(u32 slot, u32 head) const { return ((u64)slot * heads + head) * cache.head_size; }
 

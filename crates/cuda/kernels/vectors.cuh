@@ -41,13 +41,36 @@ DEVICE Four saturating_add(Four a, Four b) {
     return a;
 }
 
-KERNEL(1024, 1) embed(const Slot* slots, const i8* panels, const i32* scales, u32 width, i32* residual) {
+// There may be no `gains`.
+KERNEL(1024, 1) embed(const Slot* slots, const i8* panels, const i32* scales, const i32* gains, u32 width, i32* residual) {
     take_turn();
     const u32 row = slots[blockIdx.x].token;
     for (u32 column = threadIdx.x; column < width; column += blockDim.x) {
         const i32 weight = panels[panel_index(width, row, column)];
-        residual[(u64)blockIdx.x * width + column] = multiply(weight, scales[row], SCALE_BITS - ACTIVATION_BITS);
+        const i32 value = multiply(weight, scales[row], SCALE_BITS - ACTIVATION_BITS);
+        residual[(u64)blockIdx.x * width + column] = gains ? multiply(value, gains[column], GAIN_BITS) : value;
     }
+}
+
+DEVICE u64 sum_of_squares(Four four) {
+    u64 squares = 0;
+    UNROLL for (u32 i = 0; i < 4; i++) squares += (i64)four.at[i] * four.at[i];
+    return squares;
+}
+
+DEVICE Four normalised(Normaliser factor, Four four, const i32* gains) {
+    const Four gain = *(const Four*)gains;
+    UNROLL for (u32 i = 0; i < 4; i++) four.at[i] = factor.apply(four.at[i], gain.at[i]);
+    return four;
+}
+
+// The normaliser of the block's vector, given each thread's share of its `squares`.
+DEVICE Normaliser normaliser_of_block(u64 squares, u32 unpadded_width, u32 epsilon_q32) {
+    squares = across_block(squares, Sum());
+    __shared__ Normaliser shared_factor;
+    if (threadIdx.x == 0) shared_factor = normaliser(squares, unpadded_width, epsilon_q32);
+    __syncthreads();
+    return shared_factor;
 }
 
 // First adds `change` to the residual stream, if it has any parts.
@@ -61,19 +84,57 @@ KERNEL(1024, 2) normalise(Activations change, i32* residuals, const i32* gains, 
         Four four = *(Four*)(residual + column);
         if (change.parts > 0) four = saturating_add(four, change.load(blockIdx.x, column, shift));
         held(column) = four;
-        UNROLL for (u32 i = 0; i < 4; i++) squares += (i64)four.at[i] * four.at[i];
+        squares += sum_of_squares(four);
     }
-    squares = across_block(squares, Sum());
-    __shared__ Normaliser shared_factor;
-    if (threadIdx.x == 0) shared_factor = normaliser(squares, unpadded_width, epsilon_q32);
-    __syncthreads();
-    const Normaliser factor = shared_factor;
+    const Normaliser factor = normaliser_of_block(squares, unpadded_width, epsilon_q32);
     set_input(input, width, copy, [&](u32 column) {
-        const Four gain = *(const Four*)(gains + column);
-        Four four = *(Four*)(residual + column) = held(column);
-        UNROLL for (u32 i = 0; i < 4; i++) four.at[i] = factor.apply(four.at[i], gain.at[i]);
-        return four;
+        return normalised(factor, *(Four*)(residual + column) = held(column), gains + column);
     });
+}
+
+KERNEL(1024, 1) add_normalised(Activations product, i32* residuals, const i32* gains, u32 unpadded_width,
+                               u32 epsilon_q32) {
+    take_turn();
+    const u32 shift = product.shift(blockIdx.x);
+    u64 squares = 0;
+    FOR_EACH_FOUR(column, product.width) squares += sum_of_squares(held(column) = product.load(blockIdx.x, column, shift));
+    const Normaliser factor = normaliser_of_block(squares, unpadded_width, epsilon_q32);
+    FOR_EACH_FOUR(column, product.width) {
+        Four& residual = *(Four*)(residuals + (u64)blockIdx.x * product.width + column);
+        residual = saturating_add(residual, normalised(factor, held(column), gains + column));
+    }
+}
+
+// What `adjust_heads` does. There may be no `biases`, or no `gains`.
+struct Adjustment {
+    const i32* biases;
+    const i32* gains;
+    u32 query_heads;
+    u32 kv_heads;
+    u32 head_size;
+    u32 unpadded_head_size;
+    u32 epsilon_q32;
+    u32 unused;
+};
+
+// Leaves activations in place of the first part of the sums. A warp has one head, and `blockIdx.y` is the slot.
+KERNEL(256, 1) adjust_heads(Activations qkv, Adjustment work) {
+    take_turn();
+    const u32 slot = blockIdx.y;
+    const u32 head = thread_in_grid() / 32;
+    const u32 start = head * work.head_size;
+    if (start >= qkv.width) return;
+    Four* fours = (Four*)(qkv.sums + (u64)slot * qkv.width + start);
+    u64 squares = 0;
+    for (u32 i = threadIdx.x % 32; i < work.head_size / 4; i += 32) {
+        Four four = qkv.load(slot, start + 4 * i, qkv.shift(slot));
+        if (work.biases) four = saturating_add(four, *(const Four*)(work.biases + start + 4 * i));
+        squares += sum_of_squares(fours[i] = four);
+    }
+    if (!work.gains || head >= work.query_heads + work.kv_heads) return;
+    const Normaliser factor = normaliser(across_lanes<32>(squares, Sum()), work.unpadded_head_size, work.epsilon_q32);
+    const i32* gains = work.gains + (head < work.query_heads ? 0 : work.head_size);
+    for (u32 i = threadIdx.x % 32; i < work.head_size / 4; i += 32) fours[i] = normalised(factor, fours[i], gains + 4 * i);
 }
 
 KERNEL(1024, 1) activate(Activations product, const Tables* tables, Input input, i32* copy) {

@@ -36,7 +36,12 @@ impl Instructions {
 pub const GROUP_SIZES: [usize; 6] = [8, 16, 32, 64, 96, 128];
 
 /// The stored sizes of head that attention has a kernel for.
-pub const HEAD_SIZES: [usize; 4] = [32, 64, 96, 128];
+pub const HEAD_SIZES: [usize; 5] = [32, 64, 96, 128, 256];
+
+/// How many blocks of `attend_tile` share a head, and how many sheets each holds at a time.
+pub fn slices_and_stages(head_size: usize) -> (usize, usize) {
+    if head_size > 128 { (head_size / 64, 2) } else { (1, 4) }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kernel {
@@ -52,6 +57,8 @@ pub enum Kernel {
 
 impl Kernel {
     pub const ACTIVATE: Self = Self::Plain("activate");
+    pub const ADD_NORMALISED: Self = Self::Plain("add_normalised");
+    pub const ADJUST_HEADS: Self = Self::Plain("adjust_heads");
     pub const ATTEND_LONE: Self = Self::Plain("attend_lone");
     pub const CUT_TILES: Self = Self::Plain("cut_tiles");
     pub const EMBED: Self = Self::Plain("embed");
@@ -68,6 +75,8 @@ impl Kernel {
     pub fn all() -> impl Iterator<Item = Self> {
         let plain = [
             Self::ACTIVATE,
+            Self::ADD_NORMALISED,
+            Self::ADJUST_HEADS,
             Self::ATTEND_LONE,
             Self::CUT_TILES,
             Self::EMBED,

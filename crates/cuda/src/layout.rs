@@ -47,6 +47,18 @@ plain_data! {
         means: Address,
         layer: u32,
         heads: u32,
+        window: u32,
+        score_bits: u32,
+    }
+    Adjustment {
+        biases: Address,
+        gains: Address,
+        query_heads: u32,
+        kv_heads: u32,
+        head_size: u32,
+        unpadded_head_size: u32,
+        epsilon_q32: u32,
+        unused: u32,
     }
     Matrix { tiles: Address, corrections: Address, rows: u32, columns: u32 }
     Projection {
@@ -57,5 +69,12 @@ plain_data! {
         groups: u32,
         parts: u32,
         stages: u32,
+    }
+}
+
+impl Activations {
+    /// Activations that need no adding up and no scaling.
+    pub fn settled(sums: Address, width: u32) -> Self {
+        Self { sums, width, parts: 1, ..Self::zeroed() }
     }
 }

@@ -3,7 +3,6 @@
 
 use tollgate_model::Scratch;
 use tollgate_model::backend::DeviceError;
-use tollgate_model::fixed::SCALE_BITS;
 use tollgate_model::spec::ops::{Op, Target};
 
 use crate::layout::{Activations, TILE, core_offset};
@@ -16,7 +15,7 @@ impl Pass<'_> {
         let results = workspace.sums.address + (workspace.sums.bytes / 2) as u64;
         self.copy = results;
         match op {
-            Op::Embed(_) => {
+            Op::Embed { .. } => {
                 self.queue(op)?;
                 stream.download(&mut scratch.residual, workspace.residual.address)
             }
@@ -35,6 +34,18 @@ impl Pass<'_> {
                 stream.upload(results, vector)?;
                 self.settle(self.project(matrix)?, results, *into == Target::Residual)?;
                 stream.download(vector, results)
+            }
+            Op::AdjustHeads { .. } => {
+                let heads = &mut scratch.product[..shape.qkv_width()];
+                self.send_product(heads)?;
+                self.queue(op)?;
+                stream.download(heads, self.product.sums)
+            }
+            Op::AddNormalised { .. } => {
+                self.send_product(&scratch.product[..shape.padded_width()])?;
+                stream.upload(workspace.residual.address, &scratch.residual)?;
+                self.queue(op)?;
+                stream.download(&mut scratch.residual, workspace.residual.address)
             }
             Op::Rotate { .. } => {
                 self.send_product(&scratch.product[..shape.qkv_width()])?;
@@ -55,19 +66,9 @@ impl Pass<'_> {
         }
     }
 
-    /// The kernels expect sums that are yet to be scaled, so they are given scales that change nothing.
     fn send_product(&mut self, product: &[i32]) -> Result<(), DeviceError> {
-        let sums = self.workspace.sums.address;
-        self.product = Activations {
-            sums,
-            scales: sums + size_of_val(product) as u64,
-            input_shifts: self.input.shifts,
-            width: product.len() as u32,
-            parts: 1,
-            part_length: 0,
-        };
-        self.stream.upload(self.input.shifts, &[SCALE_BITS])?;
-        self.stream.upload(sums, &[product, &vec![1; product.len()]].concat())
+        self.product = Activations::settled(self.workspace.sums.address, product.len() as u32);
+        self.stream.upload(self.product.sums, product)
     }
 
     fn send_input(&self, width: usize, scratch: &Scratch) -> Result<(), DeviceError> {

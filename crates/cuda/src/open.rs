@@ -113,7 +113,11 @@ fn check_shape(gpu: &Gpu, shape: &Shape) -> Result<(), OpenError> {
         true => Ok(()),
         false => Err(OpenError::Unsupported { name: gpu.name.clone(), what, value, limit }),
     };
-    within("head size", shape.padded_head(), HEAD_SIZES[HEAD_SIZES.len() - 1])?;
+    if !HEAD_SIZES.contains(&shape.padded_head()) {
+        // The nearest size below is as good a limit to name as any.
+        let limit = HEAD_SIZES.into_iter().rfind(|&size| size < shape.padded_head());
+        within("head size", shape.padded_head(), limit.unwrap_or(0))?;
+    }
     // A block holds a whole vector while it narrows it.
     within("longest vector", Workspace::input_width(shape), gpu.shared_bytes / size_of::<i32>())
 }

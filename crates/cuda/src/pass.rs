@@ -12,14 +12,11 @@ use tollgate_model::spec::sampling::{RATE_AT_UNIT_TEMPERATURE, Sample, random};
 use crate::Device;
 use crate::cache::{self, PagedCache};
 use crate::driver::{Address, Gpu, Stream, launch};
-use crate::kernel::{Grid, Kernel};
-use crate::layout::{self, Activations, Attention, Input, PAGE, Projection};
+use crate::kernel::{Grid, Kernel, slices_and_stages};
+use crate::layout::{self, Activations, Adjustment, Attention, Input, PAGE, Projection};
 use crate::projection::Plan;
 use crate::stretches::Stretches;
 use crate::workspace::{Description, Room, Workspace};
-
-/// `SHEET_STAGES` in the kernel.
-const SHEET_STAGES: usize = 4;
 
 pub struct Pass<'a> {
     device: &'a Device,
@@ -117,7 +114,9 @@ impl<'a> Pass<'a> {
 
     pub fn queue(&mut self, op: &Op) -> Result<(), DeviceError> {
         match op {
-            Op::Embed(matrix) => self.embed(matrix),
+            Op::Embed { matrix, gains } => self.embed(matrix, gains),
+            Op::AdjustHeads { biases, gains } => self.adjust_heads(biases, gains),
+            Op::AddNormalised { gains } => self.add_normalised(gains),
             Op::Normalise { gains } => self.normalise(gains),
             Op::Project { matrix, into } => {
                 let sums = self.project(matrix)?;
@@ -140,7 +139,7 @@ impl<'a> Pass<'a> {
         }
     }
 
-    fn embed(&self, matrix: &MatrixLayout) -> Result<(), DeviceError> {
+    fn embed(&self, matrix: &MatrixLayout, gains: &Range<usize>) -> Result<(), DeviceError> {
         let weights = &self.device.weights;
         launch!(
             self.stream,
@@ -149,6 +148,7 @@ impl<'a> Pass<'a> {
             self.cache.slots,
             weights.region(&matrix.panels),
             weights.region(&matrix.scales),
+            weights.region(gains),
             matrix.columns as u32,
             self.workspace.residual.address,
         )
@@ -168,6 +168,40 @@ impl<'a> Pass<'a> {
             self.input,
             self.copy,
         )
+    }
+
+    fn add_normalised(&self, gains: &Range<usize>) -> Result<(), DeviceError> {
+        launch!(
+            self.stream,
+            Kernel::ADD_NORMALISED,
+            self.block_for_each_slot(self.shape.padded_width()),
+            self.product,
+            self.workspace.residual.address,
+            self.device.weights.region(gains),
+            self.shape.width as u32,
+            self.shape.inner_epsilon_q32,
+        )
+    }
+
+    fn adjust_heads(
+        &mut self,
+        biases: &Range<usize>,
+        gains: &Range<usize>,
+    ) -> Result<(), DeviceError> {
+        let (shape, product) = (self.shape, self.product);
+        let work = Adjustment {
+            biases: self.device.weights.region(biases),
+            gains: self.device.weights.region(gains),
+            query_heads: shape.heads as u32,
+            kv_heads: shape.kv_heads as u32,
+            head_size: shape.padded_head() as u32,
+            unpadded_head_size: shape.head_size as u32,
+            epsilon_q32: shape.inner_epsilon_q32,
+            unused: 0,
+        };
+        self.product = Activations::settled(product.sums, product.width);
+        let grid = Grid::flat(32 * (shape.heads + 2 * shape.kv_heads), self.live.slots);
+        launch!(self.stream, Kernel::ADJUST_HEADS, grid, product, work)
     }
 
     pub fn project(&self, matrix: &MatrixLayout) -> Result<Activations, DeviceError> {
@@ -212,6 +246,7 @@ impl<'a> Pass<'a> {
 
     fn rotate(&self, layer: usize) -> Result<(), DeviceError> {
         let frequencies = &self.device.model.weights().layout().frequencies;
+        let own = self.shape.rope(layer) * self.shape.padded_head() / 2 * size_of::<u32>();
         launch!(
             self.stream,
             Kernel::ROTATE,
@@ -220,7 +255,7 @@ impl<'a> Pass<'a> {
             self.product,
             self.live.slots as u32,
             self.tables(),
-            self.device.weights.region(frequencies),
+            self.device.weights.region(frequencies) + own as Address,
             self.shape.heads as u32,
             self.workspace.queries.address,
             self.cache,
@@ -239,10 +274,13 @@ impl<'a> Pass<'a> {
             means,
             layer: layer as u32,
             heads: heads as u32,
+            window: self.shape.window(layer) as u32,
+            score_bits: self.shape.score_bits,
         };
         if tiles.count > 0 {
-            let shared_bytes = SHEET_STAGES * PAGE * head_size * size_of::<i16>();
-            let grid = Grid { blocks: (heads, tiles.count), threads: 128, shared_bytes };
+            let (slices, stages) = slices_and_stages(head_size);
+            let shared_bytes = stages * PAGE * head_size * size_of::<i16>();
+            let grid = Grid { blocks: (heads * slices, tiles.count), threads: 128, shared_bytes };
             let kernel = Kernel::AttendTile { head_size };
             launch!(self.stream, kernel, grid, work, self.description + tiles.offset)?;
         }

@@ -47,8 +47,9 @@ impl DeviceWeights {
         Ok(Self { plain, tiled })
     }
 
+    /// An empty region is at address 0, which tells a kernel that there is none.
     pub fn region(&self, region: &Range<usize>) -> Address {
-        self.plain[&region.start].address
+        if region.is_empty() { 0 } else { self.plain[&region.start].address }
     }
 
     pub fn matrix(&self, matrix: &MatrixLayout) -> Matrix {
@@ -58,12 +59,16 @@ impl DeviceWeights {
 
 fn plain_regions(weights: &Weights) -> impl Iterator<Item = &Range<usize>> {
     let of_ops = weights.ops().iter().filter_map(|op| match op {
-        Op::Embed(matrix) => Some(vec![&matrix.scales, &matrix.panels]),
-        Op::Normalise { gains } => Some(vec![gains]),
+        Op::Embed { matrix, gains } => Some(vec![&matrix.scales, &matrix.panels, gains]),
+        Op::AdjustHeads { biases, gains } => Some(vec![biases, gains]),
+        Op::Normalise { gains } | Op::AddNormalised { gains } => Some(vec![gains]),
         Op::Project { matrix, .. } => Some(vec![&matrix.scales]),
         Op::Rotate { .. } | Op::Attend { .. } | Op::Activate | Op::Sample | Op::Finish => None,
     });
-    of_ops.flatten().chain([&weights.layout().tables, &weights.layout().frequencies])
+    of_ops
+        .flatten()
+        .filter(|region| !region.is_empty())
+        .chain([&weights.layout().tables, &weights.layout().frequencies])
 }
 
 fn projections(weights: &Weights) -> impl Iterator<Item = &MatrixLayout> {

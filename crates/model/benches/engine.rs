@@ -21,6 +21,7 @@ const SMOLLM2: Shape = Shape {
     context: 8192,
     epsilon_q32: 42_950,
     tied_output: true,
+    ..Shape::TINY
 };
 
 /// How long each case is repeated for.

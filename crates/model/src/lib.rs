@@ -1,4 +1,4 @@
-//! An integer-only Llama, whose every run can be shrunk to one instruction.
+//! An integer-only transformer, whose every run can be shrunk to one instruction.
 //!
 //! [`spec`] defines a run as a sequence of nodes, each a function from memory to memory. A [`backend`]
 //! runs the same nodes at native speed, which makes answers, and the VM runs them as routines, which
@@ -8,6 +8,7 @@
 
 pub mod backend;
 mod engine;
+mod fitting;
 mod model;
 mod processor;
 mod replay;
@@ -16,15 +17,19 @@ pub mod spec;
 mod weights;
 
 pub use engine::{BackendError, Boundary, Commitment, Engine, Run, TaskError};
+pub use fitting::FITTING_VERSION;
 pub use model::Model;
 pub use processor::{Format, Processor, Saturation, Tally};
 pub use replay::Replay;
+pub use spec::architecture::{Activation, Architecture, Windows};
 pub use spec::fixed;
-pub use spec::graph::{Node, NodeKind};
+pub use spec::graph::{LayerNodes, Node, NodeKind};
 pub use spec::memory::{Memory, Scratch};
 pub use spec::ops::{Op, Target};
 pub use spec::sampling::Sample;
 pub use spec::shape::{MAX_CONTEXT, MAX_VOCABULARY, Shape, ShapeError};
-pub use spec::tables::Rope;
 pub use tollgate_kernels::Kernels;
-pub use weights::{FORMAT, ImportError, Layer, LayerTensor, Matrix, Source, Tensor, Weights};
+pub use weights::{
+    Blueprint, FORMAT, ImportError, LayerTensor, Matrix, Pairing, Rope, Source, Tensor, Weights,
+    Yarn,
+};

@@ -1,7 +1,7 @@
 //! Weights and the program that runs them, under one root.
 
 use tollgate_merkle::{Root, depth_for};
-use tollgate_vm::{Depths, Graph, Image, Program};
+use tollgate_vm::{Depths, Graph, Image, MAX_PROOF_BYTES, Program};
 
 use crate::routines;
 use crate::spec::layout::{CacheLayout, ScratchLayout, WeightLayout};
@@ -94,5 +94,10 @@ fn image(shape: &Shape, program: &Program, weights_root: Root) -> Result<Image, 
         scratch: depth_for(ScratchLayout::new(shape).bytes),
     };
     let image = Image::new(depths, program.root(), weights_root);
-    if image.is_valid() { Ok(image) } else { Err(ShapeError::TooLarge) }
+    match image.is_valid() {
+        true => Ok(image),
+        false => {
+            Err(ShapeError::ProofTooLong { bytes: image.max_proof_bytes(), limit: MAX_PROOF_BYTES })
+        }
+    }
 }

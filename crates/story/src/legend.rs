@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::Serialize;
-use tollgate_model::Node;
+use tollgate_model::{LayerNodes, Node};
 use tollgate_protocol::{Interval, Manifest, NodeIndex};
 
 /// What an interval is measured in. A game goes through them in this order.
@@ -22,16 +22,18 @@ pub enum Scale {
 #[derive(Clone, Copy, Debug)]
 pub struct Legend {
     per_position: u32,
-    /// None if the graph is not a Llama's, whose nodes then go by number.
-    layers: Option<usize>,
+    /// How many layers there are, and their nodes. None for an unknown graph, whose nodes go by number.
+    layers: Option<(usize, &'static LayerNodes)>,
 }
 
 impl Legend {
     /// The legend of a registered model.
     pub fn new(manifest: &Manifest) -> Self {
         let per_position = manifest.graph.nodes_per_position();
-        let mut repeats = manifest.graph.stages.iter().map(|stage| stage.repeat as usize);
-        let layers = repeats.find(|&layers| Node::per_position(layers) == per_position as usize);
+        let layers = manifest.graph.stages.iter().find_map(|stage| {
+            let (layers, nodes) = (stage.repeat as usize, LayerNodes::with_len(stage.nodes.len())?);
+            (Node::per_position(layers, nodes) == per_position as usize).then_some((layers, nodes))
+        });
         Self { per_position, layers }
     }
 
@@ -43,7 +45,7 @@ impl Legend {
     /// Such as "attend at position 12, layer 7".
     pub fn name(self, index: NodeIndex) -> String {
         match self.layers {
-            Some(layers) => Node::at(index, layers).to_string(),
+            Some((layers, nodes)) => Node::at(index, layers, nodes).to_string(),
             None => format!("node {}", index.0),
         }
     }
@@ -99,7 +101,8 @@ mod tests {
 
     #[test]
     fn an_interval_is_told_in_the_units_that_it_is_cut_in() {
-        let legend = Legend { per_position: 23, layers: Some(2) };
+        let legend =
+            Legend { per_position: 23, layers: Some((2, LayerNodes::with_len(9).unwrap())) };
         let nodes = |start, end| Interval::Nodes { start: NodeIndex(start), end: NodeIndex(end) };
         let step = Interval::of_step(NodeIndex(60), StepIndex(7));
         assert_eq!(legend.describe(nodes(23, 230)), "positions 1 to 9");

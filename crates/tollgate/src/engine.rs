@@ -14,7 +14,7 @@ use crate::device::DeviceArg;
 /// Which model to run, and on what. Only the model can change a result.
 #[derive(clap::Args)]
 pub struct EngineArgs {
-    /// tiny, smollm2, 7b-shape, or the path of a Llama-architecture GGUF file
+    /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
 

@@ -35,7 +35,7 @@ pub struct Args {
     /// A key with a stake. Replicas then serve the gateway ahead of strangers, whose floods would slow it
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// The model to offer: tiny, smollm2, 7b-shape, or the path of a GGUF file
+    /// The model to offer: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
     /// The most that a server may ask for a token [default: 20 times the least that the judge lists]

@@ -15,7 +15,7 @@ use crate::output::{Output, rough_span};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// tiny, smollm2, 7b-shape, or the path of a GGUF file
+    /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
     /// The length of the prompt

@@ -77,6 +77,8 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         Sampling { temperature_q16: args.temperature_q16, seed: args.seed, ..task.sampling };
     if args.ignore_eos {
         task.stop.clear();
+    } else if !args.raw {
+        task.stop = tokenizer.chat_stop_tokens();
     }
     let mut run = Run::new(engine.model(), task, prompt)?;
     if args.warm_up {

@@ -43,6 +43,12 @@ fn the_liar_loses_on_smollm2() {
 }
 
 #[test]
+#[ignore = "fetches the model, and takes a minute"]
+fn the_liar_loses_on_gemma3() {
+    assert!(the_liar_loses("gemma3", 4, 32) <= 12);
+}
+
+#[test]
 #[ignore = "needs 7 GB of disk and of memory, and some minutes"]
 fn the_liar_loses_on_7b_shape() {
     assert!(the_liar_loses("7b-shape", 2, 32) <= 12);

@@ -14,7 +14,8 @@ use tollgate_catalog::{Catalog, Error, ModelName};
 use crate::specimen::{Q8_0, Specimen, count};
 
 /// A change here means that old and new builds would dispute each other's answers.
-const SMOLLM2_ROOT: &str = "49182ce2bc3b72659e4b4e48a11f6888d0e57373b39e3b5e4cea761cbc9af9a6";
+const GEMMA3_ROOT: &str = "b5ba26228dd799c017840d2730bef90205740ca8b2c6219af9d3e3c47b7ccc8d";
+const SMOLLM2_ROOT: &str = "37742c7bcfff3ed823039144fb5be85decefc491a8eb19d3b8cbacd9c4b502a2";
 const QUALITY_TEXT: &str = "/usr/share/common-licenses/GPL-3";
 
 fn tollgate(arguments: &str) -> Command {
@@ -49,7 +50,7 @@ fn skip(why: &str) -> bool {
 
 fn has_smollm2() -> bool {
     match Catalog::from_env().tokenizer(&ModelName::Smollm2) {
-        Err(error @ Error::Smollm2(_)) => skip(&error.to_string()),
+        Err(error @ Error::Download { .. }) => skip(&error.to_string()),
         _ => true,
     }
 }
@@ -64,6 +65,17 @@ fn smollm2_names_the_capital_of_france_under_its_golden_root_on_any_kernels_and_
         let report = report(run.args(["--prompt", "What is the capital of France?"]));
         assert_eq!(report["text"], "The capital of France is Paris.");
         assert_eq!(report["root"], SMOLLM2_ROOT);
+    }
+}
+
+#[test]
+#[ignore = "fetches gemma3"]
+fn gemma3_names_the_capital_of_france_under_its_golden_root_on_any_kernels_and_threads() {
+    for engine in ["--kernels auto --threads 2", "--kernels scalar --threads 1"] {
+        let mut run = tollgate(&format!("run --model gemma3 --max-tokens 32 {engine}"));
+        let report = report(run.args(["--prompt", "What is the capital of France?"]));
+        assert_eq!(report["text"], " The capital of France is Paris.\n");
+        assert_eq!(report["root"], GEMMA3_ROOT);
     }
 }
 
@@ -154,7 +166,7 @@ fn a_bad_model_file_gets_one_line_of_advice_and_leaves_no_cache() {
     let [file, cache] = ["model.gguf", "cache"].map(|name| directory.path().join(name));
     let mut run = tollgate("run --prompt hello --model");
     run.arg(&file).env("TOLLGATE_CACHE", &cache);
-    assert_fails_in_one_line(&mut run, "use tiny, smollm2, 7b-shape or the path");
+    assert_fails_in_one_line(&mut run, "use tiny, smollm2, gemma3, 7b-shape or the path");
     for (bytes, advice) in cases {
         std::fs::write(&file, bytes).unwrap();
         assert_fails_in_one_line(&mut run, advice);

@@ -6,6 +6,7 @@
 mod encoding;
 pub(crate) mod float;
 mod header;
+pub(crate) mod split;
 
 use std::collections::HashMap;
 use std::fs::{File, Metadata};
@@ -45,13 +46,27 @@ pub enum GgufError {
         /// What to use in its place.
         advice: &'static str,
     },
-    /// Its numbers are too large for the engine, whose answers would not be the model's.
+    /// It is a kind of model that Tollgate cannot run.
     #[error(
-        "on a sample text, {} of the model's {} {format} saturate at the engine's limit of {}; \
+        "{what} is not supported; use a dense text model whose architecture is one of {supported}"
+    )]
+    UnsupportedModel {
+        /// What the file holds.
+        what: String,
+        /// The architectures that can be imported.
+        supported: String,
+    },
+    /// It is a part of a model in several files, and the others are not as it says.
+    #[error(
+        "{0}; keep all the parts together under their own names, and give the path of the first"
+    )]
+    Split(String),
+    /// No scales make its numbers fit the engine, whose answers would not be the model's.
+    #[error(
+        "on a sample text, {} of the model's {} {format} saturate, however it is scaled; \
          use another model",
         tally.saturated,
-        tally.numbers,
-        format.limit()
+        tally.numbers
     )]
     Saturated {
         /// The first kind of number that does not fit.
@@ -74,12 +89,53 @@ impl From<io::Error> for GgufError {
 pub(crate) struct Gguf {
     file: File,
     /// What the file system said before any of the file was read.
-    pub status: Metadata,
+    status: Metadata,
     header: Header,
+    /// The other files of a model in several. Only their tensors count.
+    later_parts: Vec<Gguf>,
 }
 
 impl Gguf {
+    /// Opens a whole model, given its only file or its first.
     pub fn open(path: &Path) -> Result<Self, GgufError> {
+        let mut first = Self::open_part(path)?;
+        let count = first.count("split.count")?.unwrap_or(1);
+        if count <= 1 {
+            return Ok(first);
+        }
+        let paths = split::later_parts(path, count).filter(|_| first.is_part(0, count));
+        for (number, path) in (1..).zip(paths.ok_or_else(|| {
+            GgufError::Split(
+                "it is one of several files, but not the first by its name or its contents".into(),
+            )
+        })?) {
+            let about = |why: &str| GgufError::Split(format!("{} {why}", path.display()));
+            first.later_parts.push(match Self::open_part(&path) {
+                Ok(part) if part.is_part(number, count) => part,
+                Ok(_) | Err(GgufError::Foreign) => {
+                    return Err(about("is not the part that its name says"));
+                }
+                Err(GgufError::Unreadable(cause)) => {
+                    return Err(about(&format!("cannot be read ({cause})")));
+                }
+                Err(GgufError::Truncated) => return Err(about("is cut short")),
+                Err(other) => return Err(other),
+            });
+        }
+        Ok(first)
+    }
+
+    fn is_part(&self, number: u32, count: u32) -> bool {
+        let says = |key, expected| self.count(key).is_ok_and(|found| found == Some(expected));
+        says("split.no", number) && says("split.count", count)
+    }
+
+    /// What the file system said of each of the model's files.
+    pub fn statuses(&self) -> impl Iterator<Item = &Metadata> {
+        [self].into_iter().chain(&self.later_parts).map(|part| &part.status)
+    }
+
+    fn open_part(path: &Path) -> Result<Self, GgufError> {
         // Opening a pipe would wait for ever.
         if !path.metadata()?.is_file() {
             return Err(GgufError::Foreign);
@@ -87,7 +143,7 @@ impl Gguf {
         let file = File::open(path)?;
         let status = file.metadata()?;
         let header = Header::read(&file, status.len())?;
-        Ok(Self { file, status, header })
+        Ok(Self { file, status, header, later_parts: Vec::new() })
     }
 
     /// The file up to the end of its metadata, for a library that parses it again.
@@ -147,12 +203,22 @@ impl Gguf {
         self.header.metadata.get(key).map(|value| extract(value).ok_or_else(wrong)).transpose()
     }
 
-    /// Every tensor by its name, each known to lie inside the file.
+    /// Every tensor by its name, each known to lie inside its file.
     pub fn tensors(&self) -> Result<HashMap<&str, Tensor<'_>>, GgufError> {
+        let mut tensors = HashMap::new();
+        for part in [self].into_iter().chain(&self.later_parts) {
+            part.list_tensors(&mut tensors)?;
+        }
+        Ok(tensors)
+    }
+
+    fn list_tensors<'a>(
+        &'a self,
+        tensors: &mut HashMap<&'a str, Tensor<'a>>,
+    ) -> Result<(), GgufError> {
         let alignment = self.count("general.alignment")?.unwrap_or(32);
         let data_start = (self.header.end.checked_next_multiple_of(alignment.into()))
             .ok_or_else(|| GgufError::Damaged("the alignment is zero".into()))?;
-        let mut tensors = HashMap::new();
         // Tensors may not overlap, or a small file could describe a model that fills the disk.
         let mut free_from = data_start;
         let mut entries: Vec<_> = self.header.tensors.iter().collect();
@@ -164,7 +230,7 @@ impl Gguf {
             }
             free_from = tensor.row_start(tensor.rows);
         }
-        Ok(tensors)
+        Ok(())
     }
 
     fn locate<'a>(&'a self, entry: &'a TensorEntry, data: u64) -> Result<Tensor<'a>, GgufError> {

@@ -45,6 +45,8 @@ pub struct Tokenizer {
     context: u32,
     start: Option<Token>,
     stop: Vec<Token>,
+    /// What ends an answer in a chat besides.
+    turn_ends: Vec<Token>,
     /// A broken template is kept as its error, because raw text works without one.
     template: Result<ChatTemplate, String>,
 }
@@ -73,6 +75,22 @@ impl Tokenizer {
     /// The tokens that end an answer; at most `tollgate_vm::MAX_STOP_TOKENS`.
     pub fn stop_tokens(&self) -> &[Token] {
         &self.stop
+    }
+
+    /// The same for an answer in a chat.
+    pub fn chat_stop_tokens(&self) -> Vec<Token> {
+        [&self.stop[..], &self.turn_ends].concat()
+    }
+
+    /// Lets a model that only continues text chat. The conversation is written as a transcript, and an answer
+    /// is its next line.
+    pub(crate) fn with_transcripts(mut self) -> Self {
+        const TEMPLATE: &str = "{% for message in messages %}{{ message.role | capitalize }}: \
+                                {{ message.content | trim }}\n{% endfor %}Assistant:";
+        self.template = ChatTemplate::new(TEMPLATE, "", "");
+        let line_ends = ["\n", "\n\n"].iter().filter_map(|end| self.encode(end).ok()?.pop());
+        self.turn_ends = line_ends.collect();
+        self
     }
 
     /// The prompt for raw text, led by the model's start token if it has one. A control token

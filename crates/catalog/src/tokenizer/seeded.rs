@@ -20,6 +20,7 @@ impl Tokenizer {
             context: shape.context as u32,
             start: None,
             stop: vec![END],
+            turn_ends: Vec::new(),
             template: ChatTemplate::new(TEMPLATE, "", ""),
         }
     }

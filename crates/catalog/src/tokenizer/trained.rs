@@ -13,11 +13,10 @@ use crate::gguf::{Element, Gguf, GgufError};
 
 /// Control tokens that end a turn. Files often name only the one that ends a document, and often
 /// fail to mark the others as control tokens.
-const TURN_ENDS: [&str; 5] =
-    ["<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>", "<|endoftext|>"];
+const TURN_ENDS: [&str; 6] =
+    ["<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>", "<|endoftext|>", "<end_of_turn>"];
 const STOP_KEYS: [&str; 3] =
     ["tokenizer.ggml.eos_token_id", "tokenizer.ggml.eot_token_id", "tokenizer.ggml.eom_token_id"];
-const _: () = assert!(TURN_ENDS.len() + STOP_KEYS.len() <= MAX_STOP_TOKENS);
 
 /// The most that the library's regular expressions see at once. On a megabyte of spaces they
 /// overflow their stack, and the library retries for ever.
@@ -60,6 +59,7 @@ impl Tokenizer {
             context: context as u32,
             start: scheme.adds_start.then_some(start),
             stop: stop_tokens(gguf, &merger)?,
+            turn_ends: Vec::new(),
             template,
             encoder: Encoder::Trained(Box::new(TrainedEncoder::new(
                 merger, &texts, &kinds, scheme,
@@ -193,6 +193,9 @@ fn stop_tokens(gguf: &Gguf, merger: &shimmytok::Tokenizer) -> Result<Vec<Token>,
     }
     stop.sort_unstable();
     stop.dedup();
+    if stop.len() > MAX_STOP_TOKENS {
+        return Err(damaged(format!("more than {MAX_STOP_TOKENS} tokens end an answer")));
+    }
     Ok(stop)
 }
 

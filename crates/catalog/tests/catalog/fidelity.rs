@@ -1,10 +1,14 @@
 //! Sound files that the engine or the tokenizer would get wrong.
 
+use std::sync::Arc;
+
 use tollgate_catalog::{Error, GgufError};
-use tollgate_model::{Format, Model, Shape, ShapeError};
+use tollgate_model::{Engine, Format, Kernels, Model, Shape, ShapeError};
 
 use crate::hostile::{assert_refused, with};
-use crate::specimen::{F32, Q8_0, Specimen, Tensor, VOCABULARY, array, count, flag, float, text};
+use crate::specimen::{
+    F32, OnDisk, Q8_0, Specimen, Tensor, VOCABULARY, array, count, flag, float, text,
+};
 
 /// Refused by both halves, and before the import has met the bad number that it would stop at.
 #[track_caller]
@@ -96,28 +100,55 @@ fn a_shape_whose_steps_cannot_be_proved_is_known_without_its_weights() {
         ..Shape::LLAMA_2_7B
     };
     assert_eq!(llama_70b.check(), Ok(()));
-    assert_eq!(Model::check_shape(&llama_70b), Err(ShapeError::TooLarge));
+    assert!(matches!(Model::check_shape(&llama_70b), Err(ShapeError::ProofTooLong { .. })));
     assert_eq!(Model::check_shape(&Shape::LLAMA_2_7B), Ok(()));
+
+    // Only the header says so: the tensors are still those of the small model.
+    let sizes = [("block_count", 81), ("embedding_length", 8192), ("feed_forward_length", 28_672)];
+    let heads = [("attention.head_count", 64), ("attention.head_count_kv", 8)];
+    let set = |file: Specimen, (key, value)| file.with(&format!("llama.{key}"), count(value));
+    assert_refused_unread(
+        sizes.into_iter().chain(heads).fold(Specimen::new(Q8_0), set),
+        "could need a proof of",
+    );
+}
+
+fn scaled(factors: &[(&str, f32)]) -> OnDisk {
+    let mut specimen = Specimen::new(F32);
+    for (name, factor) in factors {
+        specimen.tensors.get_mut(&format!("{name}.weight")).unwrap().scale(*factor);
+    }
+    specimen.on_disk()
 }
 
 #[test]
-fn a_model_that_saturates_any_format_is_refused_and_told_which() {
-    let cases: [(Format, &[(&str, f32)]); 8] = [
-        (Format::RowScale, &[("blk.0.ffn_down", 600.0)]),
-        (Format::Gain, &[("output_norm", 5_000.0)]),
-        (Format::Residual, &[("blk.0.ffn_norm", 200.0), ("blk.0.ffn_down", 400.0)]),
-        (Format::ResidualLength, &[("blk.0.ffn_norm", 20.0), ("blk.0.ffn_down", 200.0)]),
-        (Format::Activation, &[("output_norm", 2_000.0), ("token_embd", 400.0)]),
-        (Format::Query, &[("blk.0.attn_q", 200.0)]),
-        (Format::Key, &[("blk.0.attn_k", 400.0)]),
-        (Format::Value, &[("blk.0.attn_v", 200.0)]),
+fn a_model_that_would_saturate_is_rescaled_until_nothing_does() {
+    let cases: [&[(&str, f32)]; 7] = [
+        &[("blk.0.ffn_down", 600.0)],
+        &[("output_norm", 5_000.0)],
+        &[("blk.0.ffn_norm", 200.0), ("blk.0.ffn_down", 400.0)],
+        &[("blk.0.ffn_norm", 20.0), ("blk.0.ffn_down", 200.0)],
+        &[("blk.0.attn_q", 200.0)],
+        &[("blk.0.attn_k", 400.0)],
+        &[("blk.0.attn_v", 200.0)],
+    ];
+    for factors in cases {
+        let model = scaled(factors).model().unwrap_or_else(|error| panic!("{factors:?}: {error}"));
+        let engine = Engine::new(Arc::new(model), Kernels::best(), 1);
+        let mut saturation = engine.weights_saturation();
+        engine.score(&Vec::from_iter(100..160), &mut saturation, |_, _| {}).unwrap();
+        assert_eq!(saturation.first_saturated(), None, "{factors:?}");
+    }
+}
+
+#[test]
+fn a_model_that_saturates_however_it_is_scaled_is_refused_and_told_where() {
+    let cases: [(Format, &[(&str, f32)]); 2] = [
+        (Format::RowScale, &[("output_norm", 2_000.0), ("token_embd", 400.0)]),
+        (Format::RowScale, &[("blk.0.ffn_gate", 1e4)]),
     ];
     for (expected, factors) in cases {
-        let mut specimen = Specimen::new(F32);
-        for (name, factor) in factors {
-            specimen.tensors.get_mut(&format!("{name}.weight")).unwrap().scale(*factor);
-        }
-        let file = specimen.on_disk();
+        let file = scaled(factors);
         match file.model().err() {
             Some(Error::Gguf { cause: GgufError::Saturated { format, .. }, .. }) => {
                 assert_eq!(format, expected);

@@ -23,7 +23,7 @@ fn with_tensor(name: &str, tensor: Tensor) -> OnDisk {
 #[test]
 fn a_mistyped_name_is_told_the_right_ones() {
     let error = Catalog::at("unused").model(&ModelName::Gguf("smolm2".into())).err().unwrap();
-    assert!(error.to_string().contains("use tiny, smollm2, 7b-shape or"), "{error}");
+    assert!(error.to_string().contains("use tiny, smollm2, gemma3, 7b-shape or"), "{error}");
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn a_key_that_appears_twice_is_refused() {
 fn what_the_engine_would_compute_wrongly_is_refused() {
     assert_refused(with("general.architecture", text("mamba")), "the architecture mamba");
     assert_refused(with("llama.expert_count", count(8)), "mixture of experts");
-    assert_refused(with("llama.rope.scaling.type", text("yarn")), "RoPE scaling by yarn");
+    assert_refused(with("llama.rope.scaling.type", text("longrope")), "RoPE scaling by longrope");
     assert_refused(with("split.count", count(2)), "several files");
     assert_refused(with_tensor("blk.0.attn_q.bias", Tensor::filled(32, 0.5)), "attn_q.bias");
     assert_refused(with_tensor("output_norm.weight", Tensor::new(1, 32, 19)), "GGML type 19");

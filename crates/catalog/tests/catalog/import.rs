@@ -23,7 +23,7 @@ fn the_embedding_makes_the_logits_unless_the_file_has_an_output_matrix() {
 #[test]
 fn rope_factors_and_linear_scaling_both_divide_the_frequencies() {
     let fastest =
-        |specimen: Specimen| specimen.on_disk().model().unwrap().weights().frequencies()[0];
+        |specimen: Specimen| specimen.on_disk().model().unwrap().weights().frequencies(0)[0];
     let factored = || Specimen::new(Q8_0).with_tensor("rope_freqs.weight", Tensor::filled(8, 4.0));
     let plain = fastest(Specimen::new(Q8_0));
     assert_eq!(fastest(factored()), plain / 4);

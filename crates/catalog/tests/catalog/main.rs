@@ -1,7 +1,9 @@
 //! The catalog from outside: GGUF files, sound and hostile, and the tokenizers.
 
+mod families;
 mod fidelity;
 mod hostile;
 mod import;
 mod specimen;
+mod split;
 mod text;

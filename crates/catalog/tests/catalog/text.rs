@@ -11,7 +11,7 @@ fn built_in(name: ModelName) -> Tokenizer {
 
 fn smollm2() -> Option<Tokenizer> {
     match Catalog::from_env().tokenizer(&ModelName::Smollm2) {
-        Err(error @ tollgate_catalog::Error::Smollm2(_)) if std::env::var("CI").is_err() => {
+        Err(error @ tollgate_catalog::Error::Download { .. }) if std::env::var("CI").is_err() => {
             // Past the test harness, which would swallow `eprintln!`.
             std::io::Write::write_all(
                 &mut std::io::stderr(),

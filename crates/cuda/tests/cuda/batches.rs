@@ -3,11 +3,11 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use tollgate_model::backend::{Backend, Batch, Cache, Sampler, Slot};
-use tollgate_model::{Memory, Shape};
+use tollgate_model::{Architecture, Memory, Shape, Windows};
 use tollgate_vm::Sampling;
 
 use crate::caches::roots_of;
-use crate::cases::{Recipe, by_reference, prompt, recipes, samplings, task};
+use crate::cases::{EVERYTHING, Recipe, by_reference, prompt, recipes, samplings, task};
 use crate::devices::{config, open};
 
 /// A prompt's length, an output's, and how it is sampled.
@@ -84,6 +84,36 @@ fn each_size_of_head_attends_over_several_pages_with_shared_keys() {
                 is_second,
             );
         }
+    }
+}
+
+#[test]
+fn long_heads_and_every_other_part_attend_within_windows_that_start_anywhere_in_a_page() {
+    let cases = [
+        (256, 70, true, false),
+        (256, 64, false, true),
+        (128, 1, false, false),
+        (32, 37, true, true),
+    ];
+    for (head_size, positions, hostile, is_second) in cases {
+        let architecture =
+            Architecture { windows: Some(Windows { positions, period: 2 }), ..EVERYTHING };
+        let shape = Shape {
+            head_size,
+            architecture,
+            layers: 3,
+            heads: 2,
+            width: 32,
+            hidden: 32,
+            ..Shape::TINY
+        };
+        let sampling = Sampling { temperature_q16: 1 << 16, top_p_q16: 60_000, seed: 1 };
+        agree(
+            Recipe { shape, seed: 3, hostile },
+            &[(190, 8, sampling)],
+            &[150, 1, 43, 1, 1],
+            is_second,
+        );
     }
 }
 

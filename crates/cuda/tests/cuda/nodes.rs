@@ -9,7 +9,7 @@ use tollgate_model::{MAX_CONTEXT, Memory, Scratch, Shape};
 use tollgate_vm::{NodeIndex, Sampling};
 
 use crate::caches::filled;
-use crate::cases::{Recipe, hostile_bytes, recipes, task};
+use crate::cases::{EVERYTHING, Recipe, hostile_bytes, recipes, task};
 use crate::devices::{config, open};
 
 /// Applies each node of `position` to memory drawn from `seed`, on the GPU and by the reference.
@@ -59,4 +59,19 @@ proptest! {
 fn so_does_every_node_far_into_a_long_context() {
     let shape = Shape { layers: 1, heads: 1, width: 32, context: MAX_CONTEXT, ..Shape::TINY };
     agree(Recipe { shape, seed: 1, hostile: false }, 16_500, 6, true);
+}
+
+#[test]
+fn so_does_every_kind_of_node_with_long_heads() {
+    let shape = Shape {
+        architecture: EVERYTHING,
+        tied_output: true,
+        head_size: 250,
+        width: 40,
+        hidden: 32,
+        ..Shape::TINY
+    };
+    for seed in 0..4 {
+        agree(Recipe { shape, seed, hostile: seed < 2 }, 130, seed, seed % 2 == 0);
+    }
 }

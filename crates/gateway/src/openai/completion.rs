@@ -69,7 +69,7 @@ impl Completion {
                 top_p_q16,
                 seed: seed.unwrap_or(ticket.seed(&user)),
             },
-            stop: stop_tokens(&gateway, &request.stop, request.ignore_eos),
+            stop: stop_tokens(&gateway, endpoint, &request.stop, request.ignore_eos),
             max_tokens: lengths.output,
             servers: gateway.directory.route(request.only.as_deref(), lengths)?,
             retry_for: RETRY_FOR,
@@ -224,12 +224,21 @@ fn lengths(
 
 /// The model's own stop tokens, and those stop strings that are one token: where they fire, the run
 /// itself ends, and nothing past them is paid for.
-fn stop_tokens(gateway: &Gateway, stops: &[String], ignore_eos: bool) -> Vec<Token> {
+fn stop_tokens(
+    gateway: &Gateway,
+    endpoint: Endpoint,
+    stops: &[String],
+    ignore_eos: bool,
+) -> Vec<Token> {
     let tokenizer = &gateway.tokenizer;
     let single = |stop: &String| {
         let last = tokenizer.encode(stop).ok()?.pop()?;
         (tokenizer.decode(&[last]).ok()? == *stop).then_some(last)
     };
-    let own = tokenizer.stop_tokens().iter().copied().filter(|_| !ignore_eos);
-    own.chain(stops.iter().filter_map(single)).take(MAX_STOP_TOKENS).collect()
+    let own = match endpoint {
+        _ if ignore_eos => Vec::new(),
+        Endpoint::Chat => tokenizer.chat_stop_tokens(),
+        Endpoint::Text => tokenizer.stop_tokens().to_vec(),
+    };
+    own.into_iter().chain(stops.iter().filter_map(single)).take(MAX_STOP_TOKENS).collect()
 }

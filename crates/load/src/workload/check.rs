@@ -13,7 +13,7 @@ const CONTEXT: u32 = 2048;
 impl Workload {
     pub(super) fn check(&self) -> Result<()> {
         let is_built_in = !matches!(self.model, ModelName::Gguf(_));
-        ensure!(is_built_in, "`model` must be \"tiny\", \"smollm2\" or \"7b-shape\"");
+        ensure!(is_built_in, "`model` must be \"tiny\", \"smollm2\", \"gemma3\" or \"7b-shape\"");
         ensure!(self.servers > 0 && self.users > 0, "there must be `servers` and `users`");
         let is_sane = |rate: f64| (0.0..=1e7).contains(&rate);
         let has_rates = !self.rate.is_empty() && self.rate.iter().all(|step| is_sane(step.1));

@@ -28,6 +28,7 @@ thread_local!(static BUFFERS: Cell<Buffers> = Cell::default());
 pub struct Queries<'a> {
     pub isa: Isa,
     pub shape: &'a Shape,
+    pub layer: usize,
     pub slots: &'a [Slot],
 }
 
@@ -53,29 +54,34 @@ impl Queries<'_> {
     fn weigh(&self, buffers: &mut Buffers, head: &Head) {
         let Buffers { queries, sums: scores, weights, reciprocals, .. } = buffers;
         let (count, size) = (self.count(), self.shape.padded_head());
-        let padded = self.horizon().next_multiple_of(PANEL_ROWS);
+        let start = self.start();
+        let padded = (self.horizon() - start).next_multiple_of(PANEL_ROWS);
         let queries = Vectors { values: queries.rows_from(0), stride: size, count, columns: size };
         scores.reshape(1, count * padded);
-        self.isa.multiply(head.keys(padded), queries, scores.row_mut(0));
+        self.isa.multiply(head.keys(start..start + padded), queries, scores.row_mut(0));
 
         weights.reshape(count, padded);
         reciprocals.clear();
         let (tables, group) = (Tables::get(), self.shape.group());
+        let window = self.shape.window(self.layer);
+        let bits = self.shape.score_bits;
         let rows = scores.row_mut(0).chunks_mut(padded).zip(weights.rows_mut(0..count));
         reciprocals.extend(rows.enumerate().map(|(query, (scores, weights))| {
-            let visible = self.slots[query / group].position + 1;
-            vectorised!(self.isa, elementwise::softmax(tables, scores, visible, weights))
+            let position = self.slots[query / group].position;
+            let visible = (position + 1).saturating_sub(window) - start..position + 1 - start;
+            vectorised!(self.isa, elementwise::softmax(tables, scores, bits, visible, weights))
         }));
     }
 
     /// Fills `means` with each query's weighted mean of the values, a panel of dimensions at a time.
     fn mix(&self, buffers: &mut Buffers, head: &Head, means: &mut [&mut [i32]]) {
         let Buffers { sums, weights, reciprocals, .. } = buffers;
-        let (count, columns) = (self.count(), self.horizon().next_multiple_of(COLUMN_STEP));
+        let (count, start) = (self.count(), self.start());
+        let columns = (self.horizon() - start).next_multiple_of(COLUMN_STEP);
         let weights =
             Vectors { values: weights.rows_from(0), stride: weights.width(), count, columns };
         sums.reshape(1, count * PANEL_ROWS);
-        for (index, panel) in head.values(columns).enumerate() {
+        for (index, panel) in head.values(start..start + columns).enumerate() {
             self.isa.multiply(panel, weights, sums.row_mut(0));
             let sums = sums.row(0).as_chunks().0.iter().zip(&*reciprocals);
             let means = means.iter_mut().flat_map(|part| part.chunks_mut(self.shape.padded_head()));
@@ -91,7 +97,12 @@ impl Queries<'_> {
         self.slots.len() * self.shape.group()
     }
 
-    /// How many positions the last query sees.
+    /// The start of the earliest panel that any query sees.
+    fn start(&self) -> usize {
+        self.shape.first_seen(self.layer, self.slots[0].position) / PANEL_ROWS * PANEL_ROWS
+    }
+
+    /// The position after the last query's.
     fn horizon(&self) -> usize {
         self.slots[0].position + self.slots.len()
     }
@@ -102,7 +113,9 @@ impl Queries<'_> {
 pub struct Newest<'a> {
     pub isa: Isa,
     pub shape: &'a Shape,
+    pub layer: usize,
     pub slot: Slot,
+    /// Those of the position, for any layer.
     pub rotations: &'a [i32],
     /// All its projected keys, and then its values.
     pub projected: &'a [i32],
@@ -112,7 +125,8 @@ impl Newest<'_> {
     /// Adds the position to key head `number`, and replaces the projected queries of its `group`
     /// with their means.
     pub fn attend(&self, number: usize, head: &mut Head, group: &mut [i32]) {
-        let Self { isa, shape, slot, rotations, projected } = *self;
+        let Self { isa, shape, layer, slot, rotations, projected } = *self;
+        let rotations = elementwise::rotations_of(shape, layer, rotations);
         let (size, mut buffers) = (shape.padded_head(), BUFFERS.take());
         let (keys, values) = projected[number * size..].split_at(shape.kv_width());
         buffers.queries.reshape(1, group.len());
@@ -123,7 +137,7 @@ impl Newest<'_> {
             elementwise::rotate_keys_and_narrow_values(rotations, keys, values, cached);
             head.write(slot.position, &cached[..size], &cached[size..]);
         });
-        let queries = Queries { isa, shape, slots: &[slot] };
+        let queries = Queries { isa, shape, layer, slots: &[slot] };
         queries.weigh(&mut buffers, head);
         queries.mix(&mut buffers, head, &mut [group]);
         BUFFERS.set(buffers);

@@ -34,14 +34,18 @@ impl Head {
         self.values.len() * PANEL_ROWS
     }
 
-    /// The panels that hold the keys of the first `positions`.
-    pub fn keys(&self, positions: usize) -> &[ColumnPair<i16>] {
-        cast_slice(&self.keys[..positions.div_ceil(PANEL_ROWS) * self.size() / 2])
+    /// The panels that hold the keys of `positions`, which start and end with a panel.
+    pub fn keys(&self, positions: Range<usize>) -> &[ColumnPair<i16>] {
+        cast_slice(
+            &self.keys[self.key_panel(positions.start).start..self.key_panel(positions.end).start],
+        )
     }
 
-    /// Each panel of values, cut to the first `positions`.
-    pub fn values(&self, positions: usize) -> impl Iterator<Item = &[ColumnPair<i16>]> {
-        self.values.iter().map(move |panel| cast_slice(&panel[..positions / 2]))
+    /// Each panel of values, cut to `positions`.
+    pub fn values(&self, positions: Range<usize>) -> impl Iterator<Item = &[ColumnPair<i16>]> {
+        self.values
+            .iter()
+            .map(move |panel| cast_slice(&panel[positions.start / 2..positions.end / 2]))
     }
 
     fn key_panel(&self, position: usize) -> Range<usize> {

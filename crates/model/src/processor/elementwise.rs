@@ -2,9 +2,13 @@
 //!
 //! Everything here is inlined into [`vectorised`](tollgate_kernels::vectorised).
 
+use std::ops::Range;
+
 use tollgate_kernels::ColumnPair;
 
-use crate::spec::fixed::{self, ACTIVATION_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS};
+use crate::spec::fixed::{
+    self, ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
+};
 use crate::spec::layout::PANEL_ROWS;
 use crate::spec::shape::{MAX_COLUMNS, MAX_CONTEXT, Shape};
 use crate::spec::tables::Tables;
@@ -41,7 +45,7 @@ impl Total {
 }
 
 #[inline(always)]
-pub fn embed(embedding: Matrix, row: usize, residual: &mut [i32]) {
+pub fn embed(embedding: Matrix, gains: &[i32], row: usize, residual: &mut [i32]) {
     let first = row / PANEL_ROWS * PANEL_ROWS;
     let panel: &[ColumnPair<i8>] = embedding.slice(first..first + PANEL_ROWS).panels.as_chunks().0;
     let (panel, scale) = (panel.as_chunks::<{ PANEL_ROWS / 2 }>().0, embedding.scales[row]);
@@ -53,6 +57,9 @@ pub fn embed(embedding: Matrix, row: usize, residual: &mut [i32]) {
         for (value, weight) in values.iter_mut().zip(weights) {
             *value = fixed::multiply(weight.into(), scale, SCALE_BITS - ACTIVATION_BITS);
         }
+    }
+    for (value, &gain) in residual.iter_mut().zip(gains) {
+        *value = fixed::multiply(*value, gain, GAIN_BITS);
     }
 }
 
@@ -94,25 +101,62 @@ pub fn scale(sums: &[i32], scales: &[i32], input_shift: u32, effect: Effect, res
 }
 
 #[inline(always)]
-pub fn normalise(shape: &Shape, residual: &[i32], gains: &[i32], normalised: &mut [i32]) {
+fn normaliser(values: &[i32], width: usize, epsilon_q32: u32) -> fixed::Normaliser {
     let mut squares = 0_u64;
-    for &value in residual {
+    for &value in values {
         squares = squares.wrapping_add(i64::from(value).wrapping_mul(value.into()) as u64);
     }
-    let normaliser = fixed::Normaliser::new(squares, shape.width, shape.epsilon_q32);
+    fixed::Normaliser::new(squares, width, epsilon_q32)
+}
+
+#[inline(always)]
+pub fn normalise(shape: &Shape, residual: &[i32], gains: &[i32], normalised: &mut [i32]) {
+    let normaliser = normaliser(residual, shape.width, shape.epsilon_q32);
     for ((normalised, &value), &gain) in normalised.iter_mut().zip(residual).zip(gains) {
         *normalised = normaliser.apply(value, gain);
     }
 }
 
-/// Fills the first half of `rotations` with cosines and the second with sines.
+#[inline(always)]
+pub fn add_normalised(shape: &Shape, product: &[i32], gains: &[i32], residual: &mut [i32]) {
+    let normaliser = normaliser(&product[..gains.len()], shape.width, shape.inner_epsilon_q32);
+    for ((value, &change), &gain) in residual.iter_mut().zip(product).zip(gains) {
+        *value = value.saturating_add(normaliser.apply(change, gain));
+    }
+}
+
+#[inline(always)]
+pub fn adjust_heads(shape: &Shape, biases: &[i32], gains: &[i32], product: &mut [i32]) {
+    for (value, &bias) in product.iter_mut().zip(biases) {
+        *value = value.saturating_add(bias);
+    }
+    let mut heads = product.chunks_mut(shape.padded_head());
+    for (gains, count) in gains.chunks(shape.padded_head()).zip([shape.heads, shape.kv_heads]) {
+        for head in heads.by_ref().take(count) {
+            let normaliser = normaliser(head, shape.head_size, shape.inner_epsilon_q32);
+            for (value, &gain) in head.iter_mut().zip(gains) {
+                *value = normaliser.apply(*value, gain);
+            }
+        }
+    }
+}
+
+/// Fills `rotations` with cosines and then sines, for each of the model's sets of frequencies in turn.
 #[inline(always)]
 pub fn rotations(weights: &Weights, position: usize, rotations: &mut [i32]) {
-    let (tables, frequencies) = (Tables::get(), weights.frequencies());
-    let (cosines, sines) = rotations.split_at_mut(frequencies.len());
-    for ((cosine, sine), &frequency) in cosines.iter_mut().zip(sines).zip(frequencies) {
-        (*cosine, *sine) = fixed::rotation(tables, position, frequency);
+    for (rope, rotations) in rotations.chunks_mut(weights.shape().padded_head()).enumerate() {
+        let (tables, frequencies) = (Tables::get(), weights.frequencies(rope));
+        let (cosines, sines) = rotations.split_at_mut(frequencies.len());
+        for ((cosine, sine), &frequency) in cosines.iter_mut().zip(sines).zip(frequencies) {
+            (*cosine, *sine) = fixed::rotation(tables, position, frequency);
+        }
     }
+}
+
+/// The part of a position's [`rotations`] that `layer` uses.
+#[inline(always)]
+pub fn rotations_of<'a>(shape: &Shape, layer: usize, rotations: &'a [i32]) -> &'a [i32] {
+    &rotations[shape.rope(layer) * shape.padded_head()..][..shape.padded_head()]
 }
 
 #[inline(always)]
@@ -157,18 +201,26 @@ fn rotate_heads(rotations: &[i32], from: &[i32], to: &mut [i16], bits: u32) {
 
 /// Turns `scores` into narrowed `weights`, and returns the reciprocal of their sum.
 ///
-/// Only the first `visible` count; the others' weights are zero. Both slices are whole panels
+/// Only the `visible` ones count; the others' weights are zero. Both slices are whole panels
 /// long, so no loop has a scalar tail.
 #[inline(always)]
-pub fn softmax(tables: &Tables, scores: &mut [i32], visible: usize, weights: &mut [i16]) -> i32 {
-    let first = scores[0];
-    scores[visible..].fill(first);
+pub fn softmax(
+    tables: &Tables,
+    scores: &mut [i32],
+    bits: u32,
+    visible: Range<usize>,
+    weights: &mut [i16],
+) -> i32 {
+    let first = scores[visible.start];
+    scores[..visible.start].fill(first);
+    scores[visible.end..].fill(first);
     let best = scores.iter().fold(i32::MIN, |best, &score| best.max(score));
     // The distance from the best wraps, so this is as far behind as can be, and weighs nothing.
-    scores[visible..].fill(best.wrapping_add(1));
+    scores[..visible.start].fill(best.wrapping_add(1));
+    scores[visible.end..].fill(best.wrapping_add(1));
     let mut sum = Total::default();
     for score in scores.iter_mut() {
-        *score = fixed::attention_weight(tables, *score, best);
+        *score = fixed::attention_weight(tables, *score, best, bits);
         sum.add(*score as u32);
     }
     let (shift, mut sum) = (fixed::attention_shift(sum.get()), 0_u32);

@@ -31,6 +31,7 @@ use self::cache::Cache;
 use self::grid::cut;
 use self::lone::Plan;
 pub use self::saturation::{Format, Saturation, Tally};
+pub(crate) use self::saturation::{Observer, Place};
 use self::threads::{Pass, Threads};
 use crate::backend::{self, Backend, DeviceError, Sampler, Slot};
 use crate::model::Model;
@@ -96,7 +97,7 @@ impl Processor {
     pub(crate) fn survey(
         &self,
         tokens: &[Token],
-        saturation: &mut Saturation,
+        observer: &mut impl Observer,
         mut observe: impl FnMut(usize, &[i32]),
     ) {
         let caches = &mut [&mut Cache::new(self.model.shape())];
@@ -105,7 +106,7 @@ impl Processor {
         let slots: Vec<_> = tokens.iter().enumerate().map(slot).collect();
         for slots in slots.chunks(self.batch_positions()) {
             let mut batch = Batch::new(self, caches, slots, slots.len());
-            batch.survey(saturation);
+            batch.survey(observer);
             for (index, slot) in slots.iter().enumerate() {
                 observe(slot.position, batch.logits(index));
             }

@@ -7,12 +7,13 @@
 use std::fmt;
 
 use crate::spec::fixed::{
-    ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
+    ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, SCORE_BITS, VALUE_BITS,
 };
+use crate::spec::ops::Op;
 use crate::weights::Weights;
 
 /// A kind of number that has a limit of its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Format {
     /// The scale of a matrix's row.
     RowScale,
@@ -22,6 +23,8 @@ pub enum Format {
     Residual,
     /// The residual stream's Euclidean length. RMSNorm's sum of squares wraps beyond its limit.
     ResidualLength,
+    /// The Euclidean length of what a head norm or a post-norm is given, which has the same limit.
+    InnerNormInput,
     /// Any other activation, logits included.
     Activation,
     /// A number in a rotated query.
@@ -30,19 +33,36 @@ pub enum Format {
     Key,
     /// A number in a cached value.
     Value,
+    /// A query times a key, which wraps beyond its limit.
+    Score,
+}
+
+/// One node of a position, counted from the position's first.
+#[derive(Clone, Copy)]
+pub(crate) struct Place {
+    pub node: usize,
+    pub position: usize,
+}
+
+/// What a survey shows its numbers to.
+pub(crate) trait Observer {
+    /// Is shown one vector.
+    fn see<T: Copy + Into<i32>>(&mut self, place: Place, format: Format, numbers: &[T]);
 }
 
 impl Format {
     /// Every format, in the order in which a run first meets it.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::RowScale,
         Self::Gain,
         Self::Residual,
         Self::ResidualLength,
+        Self::InnerNormInput,
         Self::Activation,
         Self::Query,
         Self::Key,
         Self::Value,
+        Self::Score,
     ];
 
     /// The bits of a magnitude, and how many of them are fractional.
@@ -51,14 +71,15 @@ impl Format {
             Self::RowScale => (31, SCALE_BITS),
             Self::Gain => (31, GAIN_BITS),
             Self::Residual | Self::Activation => (31, ACTIVATION_BITS),
-            Self::ResidualLength => (32, ACTIVATION_BITS),
+            Self::ResidualLength | Self::InnerNormInput => (32, ACTIVATION_BITS),
             Self::Query => (15, QUERY_BITS),
             Self::Key => (15, KEY_BITS),
             Self::Value => (15, VALUE_BITS),
+            Self::Score => (31, SCORE_BITS),
         }
     }
 
-    /// The real number at which it saturates.
+    /// The number at which it saturates, in the units that the import gave the model.
     pub fn limit(self) -> u64 {
         let (magnitude, fractional) = self.bits();
         1 << (magnitude - fractional)
@@ -80,6 +101,8 @@ impl fmt::Display for Format {
             Self::Query => "queries",
             Self::Key => "keys",
             Self::Value => "values",
+            Self::InnerNormInput => "inputs of inner norms",
+            Self::Score => "attention scores",
         })
     }
 }
@@ -112,28 +135,34 @@ impl Saturation {
 
     /// Counts the numbers that the import may have clamped.
     pub(crate) fn count_weights(&mut self, weights: &Weights) {
-        for layer in (0..weights.shape().layers).map(|index| weights.layer(index)) {
-            self.count(Format::Gain, layer.attention_norm);
-            self.count(Format::Gain, layer.feed_norm);
-            for matrix in [layer.qkv, layer.attention_output, layer.gate_up, layer.down] {
-                self.count(Format::RowScale, matrix.scales);
+        for op in weights.ops() {
+            match op {
+                Op::Embed { matrix, gains } => {
+                    self.count::<i32>(Format::Gain, weights.numbers(gains));
+                    self.count(Format::RowScale, weights.matrix(matrix).scales);
+                }
+                Op::Project { matrix, .. } => {
+                    self.count(Format::RowScale, weights.matrix(matrix).scales)
+                }
+                Op::Normalise { gains } | Op::AddNormalised { gains } => {
+                    self.count::<i32>(Format::Gain, weights.numbers(gains));
+                }
+                Op::AdjustHeads { biases, gains } => {
+                    self.count::<i32>(Format::Activation, weights.numbers(biases));
+                    self.count::<i32>(Format::Gain, weights.numbers(gains));
+                }
+                Op::Rotate { .. } | Op::Attend { .. } | Op::Activate | Op::Sample | Op::Finish => {}
             }
         }
-        self.count(Format::Gain, weights.output_norm());
-        self.count(Format::RowScale, weights.embedding().scales);
-        if !weights.shape().tied_output {
-            self.count(Format::RowScale, weights.output().scales);
-        }
     }
 
-    pub(super) fn count_residual(&mut self, residual: &[i32]) {
-        self.count(Format::Residual, residual);
-        let square = |value: &i32| u64::from(value.unsigned_abs()).pow(2);
-        let length = residual.iter().map(square).fold(0, u64::saturating_add).isqrt();
-        self.count_magnitudes(Format::ResidualLength, [length as u32].into_iter());
+    fn count_length<T: Copy + Into<i32>>(&mut self, format: Format, numbers: &[T]) {
+        let square = |&number: &T| u64::from(number.into().unsigned_abs()).pow(2);
+        let length = numbers.iter().map(square).fold(0, u64::saturating_add).isqrt();
+        self.count_magnitudes(format, [length as u32].into_iter());
     }
 
-    pub(super) fn count<T: Copy + Into<i32>>(&mut self, format: Format, numbers: &[T]) {
+    fn count<T: Copy + Into<i32>>(&mut self, format: Format, numbers: &[T]) {
         self.count_magnitudes(format, numbers.iter().map(|&number| number.into().unsigned_abs()));
     }
 
@@ -149,6 +178,19 @@ impl Saturation {
             tally.peak_permille.max((1000 * u64::from(peak) / u64::from(limit)) as u32);
         if peak == limit {
             tally.saturated += all.filter(|&magnitude| magnitude >= limit).count() as u64;
+        }
+    }
+}
+
+impl Observer for Saturation {
+    fn see<T: Copy + Into<i32>>(&mut self, _: Place, format: Format, numbers: &[T]) {
+        match format {
+            Format::InnerNormInput => self.count_length(format, numbers),
+            Format::Residual => {
+                self.count(format, numbers);
+                self.count_length(Format::ResidualLength, numbers);
+            }
+            _ => self.count(format, numbers),
         }
     }
 }

@@ -4,7 +4,11 @@ use tollgate_vm::{LANES, Op, Segment, Value};
 
 use super::Author;
 use super::fixed::Shift;
+use crate::spec::architecture::Windows;
 use crate::spec::fixed::{ACTIVATION_BITS, KEY_BITS, QUERY_BITS, VALUE_BITS};
+
+/// Emits a loop over the positions that the query sees.
+type Seen<'a> = &'a dyn Fn(&dyn Fn());
 
 impl<'r> Author<'r> {
     pub(super) fn rotate(&self) {
@@ -23,6 +27,7 @@ impl<'r> Author<'r> {
 
         // Pair by pair rather than head by head, to look up each rotation once.
         let frequencies = self.code.address(Segment::Weights, self.weights.frequencies.start);
+        self.when_local(|_| frequencies.increase(shape.padded_head() / 2 * size_of::<u32>()));
         self.code.repeat(shape.padded_head() / 2, || {
             let rotation = self.fixed.rotation(frequencies.read::<u32>());
             self.rotate_pair(shape.heads, [&product, &query], &rotation, QUERY_BITS);
@@ -58,13 +63,22 @@ impl<'r> Author<'r> {
     pub(super) fn attend(&self) {
         let (shape, size) = (self.shape, self.shape.padded_head());
         let (query, keys) = (self.scratch(&self.scratch.query), self.first_keys());
+        let first = self.first_seen();
+        if let Some(first) = &first {
+            keys.increase(first * self.cache.row_stride);
+        }
+        let seen = |body: &dyn Fn()| match &first {
+            Some(first) => self.code.repeat_for_positions_from(first, body),
+            None => self.code.repeat_for_each_position(body),
+        };
         let means = self.scratch(&self.scratch.product);
         self.clear(means.copy(), shape.query_width() / LANES);
         self.code.repeat(shape.kv_heads, || {
             self.code.repeat(shape.group(), || {
-                let shift = self.weigh(self.score(&query, keys.copy()));
+                let shift = self.weigh(&seen, self.score(&seen, &query, keys.copy()));
                 let values = &keys + shape.kv_width() * size_of::<i16>();
-                let reciprocal = self.fixed.attention_reciprocal(self.mix(values, shift, &means));
+                let reciprocal =
+                    self.fixed.attention_reciprocal(self.mix(&seen, values, shift, &means));
                 self.code.repeat(size, || {
                     means.write::<i32>(
                         self.fixed.attention_mean(&means.load::<i32>(0), &reciprocal),
@@ -79,10 +93,10 @@ impl<'r> Author<'r> {
     }
 
     /// Lists one head's score for each position in the work area, and returns the highest.
-    fn score(&self, query: &Value<'r>, keys: Value<'r>) -> Value<'r> {
+    fn score(&self, seen: Seen, query: &Value<'r>, keys: Value<'r>) -> Value<'r> {
         let (list, best) = (self.scratch(&self.scratch.work), self.code.constant(i32::MIN.into()));
         let to_next_row = self.rest_of_row();
-        self.code.repeat_for_each_position(|| {
+        seen(&|| {
             let (query, score) = (query.copy(), self.code.constant(0));
             self.for_each_block(|| self.code.block(Op::Dot16, &score, &query, &keys));
             keys.increase(&to_next_row);
@@ -93,10 +107,11 @@ impl<'r> Author<'r> {
     }
 
     /// Turns the listed scores into weights, and returns the shift that narrows those.
-    fn weigh(&self, best: Value<'r>) -> Shift<'r> {
+    fn weigh(&self, seen: Seen, best: Value<'r>) -> Shift<'r> {
         let (list, sum) = (self.scratch(&self.scratch.work), self.code.constant(0));
-        self.code.repeat_for_each_position(|| {
-            let weight = self.fixed.attention_weight(list.load::<i32>(0), &best);
+        seen(&|| {
+            let weight =
+                self.fixed.attention_weight(list.load::<i32>(0), &best, self.shape.score_bits);
             sum.increase(&weight);
             list.write::<i32>(weight);
         });
@@ -105,10 +120,10 @@ impl<'r> Author<'r> {
 
     /// Adds each position's values, times its weight, to `sums`, and empties the list. Returns the
     /// sum of the weights.
-    fn mix(&self, values: Value<'r>, shift: Shift<'r>, sums: &Value<'r>) -> Value<'r> {
+    fn mix(&self, seen: Seen, values: Value<'r>, shift: Shift<'r>, sums: &Value<'r>) -> Value<'r> {
         let (list, total) = (self.scratch(&self.scratch.work), self.code.constant(0));
         let to_next_row = self.rest_of_row();
-        self.code.repeat_for_each_position(|| {
+        seen(&|| {
             let (weight, sums) = (self.fixed.narrow(list.load::<i32>(0), &shift), sums.copy());
             list.write::<i32>(0);
             total.increase(&weight);
@@ -119,6 +134,22 @@ impl<'r> Author<'r> {
             values.increase(&to_next_row);
         });
         total
+    }
+
+    /// The earliest position that the query sees, in a model where that is not always 0.
+    fn first_seen(&self) -> Option<Value<'r>> {
+        let first = self.shape.architecture.windows.map(|_| self.code.constant(0))?;
+        self.when_local(|windows| {
+            first.set(&(self.code.position() + 1 - windows.positions).max(0))
+        });
+        Some(first)
+    }
+
+    /// Runs `body` in a local layer. A model without windows gets no code for it.
+    fn when_local(&self, body: impl Fn(Windows)) {
+        let Some(windows) = self.shape.architecture.windows else { return };
+        let place = (self.code.round() + 1).apply(Op::Remu, windows.period);
+        self.code.when(place.is_at_least(1), || body(windows));
     }
 
     fn for_each_block(&self, body: impl Fn()) {

@@ -7,8 +7,8 @@ use std::mem::offset_of;
 use tollgate_vm::{Op, Routine, Segment, Value};
 
 use crate::spec::fixed::{
-    ACTIVATION_BITS, ATTENTION_SUM_BITS, EXPONENT_BITS, GAIN_BITS, KEY_BITS, NARROW_BITS,
-    NARROW_SUM_BITS, QUERY_BITS, RECIPROCAL_BITS, SCALE_BITS, SIGMOID_BITS, TABLE_BITS, VALUE_BITS,
+    ACTIVATION_BITS, ATTENTION_SUM_BITS, EXPONENT_BITS, GAIN_BITS, NARROW_BITS, NARROW_SUM_BITS,
+    RECIPROCAL_BITS, SCALE_BITS, SIGMOID_BITS, TABLE_BITS, VALUE_BITS,
 };
 use crate::spec::tables::{EXP2_STEPS, SIGMOID_STEPS, SINE_STEPS, Tables};
 
@@ -108,8 +108,8 @@ impl<'r> Fixed<'r> {
         fraction >> (exponent >> EXPONENT_BITS).min(31)
     }
 
-    pub fn attention_weight(&self, score: Value<'r>, best: &Value<'r>) -> Value<'r> {
-        self.exp2_minus(&((best - score) >> (QUERY_BITS + KEY_BITS - EXPONENT_BITS)))
+    pub fn attention_weight(&self, score: Value<'r>, best: &Value<'r>, bits: u32) -> Value<'r> {
+        self.exp2_minus(&((best - score) >> (bits - EXPONENT_BITS)))
     }
 
     pub fn attention_shift(&self, sum: &Value<'r>) -> Shift<'r> {

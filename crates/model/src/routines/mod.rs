@@ -14,7 +14,7 @@ use std::ops::Range;
 use tollgate_vm::{Graph, Program, Routine, Segment, Value};
 
 use self::fixed::Fixed;
-use crate::spec::graph::NodeKind;
+use crate::spec::graph::{LayerNodes, NodeKind};
 use crate::spec::layout::{CacheLayout, ScratchLayout, WeightLayout};
 use crate::spec::ops::{Op, Target};
 use crate::spec::shape::Shape;
@@ -33,7 +33,7 @@ pub fn assemble(shape: &Shape) -> (Program, Graph) {
     };
     tollgate_vm::link(&[
         stage(1, &NodeKind::OPENING),
-        stage(shape.layers, &NodeKind::LAYER),
+        stage(shape.layers, LayerNodes::of(&shape.architecture).kinds()),
         stage(1, &NodeKind::CLOSING),
     ])
 }
@@ -54,7 +54,9 @@ impl<'r> Author<'r> {
             self.halt_within_prompt();
         }
         match kind.op(self.weights, 0) {
-            Op::Embed(matrix) => self.embed(&matrix),
+            Op::Embed { matrix, gains } => self.embed(&matrix, &gains),
+            Op::AdjustHeads { biases, gains } => self.adjust_heads(&biases, &gains),
+            Op::AddNormalised { gains } => self.add_normalised(&gains),
             Op::Normalise { gains } => self.normalise(&gains),
             Op::Project { matrix, into } => match into {
                 Target::Product => self.project(&matrix, &self.scratch.product),
@@ -73,7 +75,7 @@ impl<'r> Author<'r> {
     /// layer's regions; the stage's round then finds the node's own. Other stages have one round.
     fn weights(&self, region: &Range<usize>) -> Value<'r> {
         let first = &self.weights.layers[0];
-        let layer_bytes = first.down.panels.end - first.attention_norm.start;
+        let layer_bytes = first.feed_post_norm.end - first.attention_norm.start;
         self.code.address(Segment::Weights, region.start) + self.code.round() * layer_bytes
     }
 

@@ -1,13 +1,14 @@
 //! The nodes that read and write tokens: the embedding, sampling and the stop rule.
 
 use std::mem::offset_of;
+use std::ops::Range;
 
 use tollgate_merkle::LEAF_BYTES;
 use tollgate_vm::{Header, LANES, MAX_STOP_TOKENS, Op, Segment, Token, Value};
 
 use super::Author;
 use super::fixed::Shift;
-use crate::spec::fixed::{ACTIVATION_BITS, EXPONENT_BITS, SCALE_BITS};
+use crate::spec::fixed::{ACTIVATION_BITS, EXPONENT_BITS, GAIN_BITS, SCALE_BITS};
 use crate::spec::layout::{MatrixLayout, PANEL_ROWS};
 use crate::spec::sampling::{CUTOFF_BITS, RATE_AT_UNIT_TEMPERATURE, SPLITMIX, Sample};
 
@@ -17,7 +18,7 @@ impl<'r> Author<'r> {
         self.code.halt_if((self.code.position() + 1).is_below(prompt_len));
     }
 
-    pub(super) fn embed(&self, matrix: &MatrixLayout) {
+    pub(super) fn embed(&self, matrix: &MatrixLayout, gains: &Range<usize>) {
         let position = self.code.position();
         let prompt_len = self.header(offset_of!(Header, prompt_len));
         let token = self.token_at(Segment::Prompt, &position);
@@ -31,13 +32,16 @@ impl<'r> Author<'r> {
         let pairs = self.weights(&matrix.panels) + (row - &lane) * matrix.columns + (lane << 1);
         let residual = self.scratch(&self.scratch.residual);
         let shift = Shift::Known(SCALE_BITS - ACTIVATION_BITS);
+        let gains = (!gains.is_empty()).then(|| self.weights(gains));
         self.code.repeat(matrix.columns / 2, || {
             for column in 0..2 {
-                residual.write::<i32>(self.fixed.multiply(
-                    &pairs.load::<i8>(column),
-                    &scale,
-                    &shift,
-                ));
+                let value = self.fixed.multiply(&pairs.load::<i8>(column), &scale, &shift);
+                residual.write::<i32>(match &gains {
+                    Some(gains) => {
+                        self.fixed.multiply(&value, &gains.read::<i32>(), &Shift::Known(GAIN_BITS))
+                    }
+                    None => value,
+                });
             }
             pairs.increase(2 * PANEL_ROWS);
         });

@@ -26,17 +26,66 @@ impl<'r> Author<'r> {
     }
 
     pub(super) fn normalise(&self, gains: &Range<usize>) {
-        let (len, squares) = (self.shape.padded_width(), self.code.constant(0));
-        let residual = self.scratch(&self.scratch.residual);
-        self.code.repeat(len, || {
-            let value = residual.read::<i32>();
-            squares.increase(&value * &value);
-        });
+        let len = self.shape.padded_width();
+        let squares = self.squares(self.scratch(&self.scratch.residual), len);
         let by = self.fixed.normaliser(squares, self.shape.width, self.shape.epsilon_q32);
         let (residual, gains) = (self.scratch(&self.scratch.residual), self.weights(gains));
         self.set_input(len, || {
             self.fixed.normalise(&by, &residual.read::<i32>(), &gains.read::<i32>())
         });
+    }
+
+    pub(super) fn add_normalised(&self, gains: &Range<usize>) {
+        let len = self.shape.padded_width();
+        let product = self.scratch(&self.scratch.product);
+        let squares = self.squares(product.copy(), len);
+        let by = self.fixed.normaliser(squares, self.shape.width, self.shape.inner_epsilon_q32);
+        let (residual, gains) = (self.scratch(&self.scratch.residual), self.weights(gains));
+        self.code.repeat(len, || {
+            let change = self.fixed.normalise(&by, &product.read::<i32>(), &gains.read::<i32>());
+            residual.write::<i32>(self.fixed.saturate_i32(residual.load::<i32>(0) + change));
+        });
+    }
+
+    pub(super) fn adjust_heads(&self, biases: &Range<usize>, gains: &Range<usize>) {
+        let shape = self.shape;
+        if !biases.is_empty() {
+            let (product, biases) = (self.scratch(&self.scratch.product), self.weights(biases));
+            self.code.repeat(shape.qkv_width(), || {
+                let sum = product.load::<i32>(0) + biases.read::<i32>();
+                product.write::<i32>(self.fixed.saturate_i32(sum));
+            });
+        }
+        if !gains.is_empty() {
+            let (heads, gains) = (self.scratch(&self.scratch.product), self.weights(gains));
+            self.code.repeat(shape.heads, || self.normalise_head(&heads, gains.copy()));
+            gains.increase(shape.padded_head() * size_of::<i32>());
+            self.code.repeat(shape.kv_heads, || self.normalise_head(&heads, gains.copy()));
+        }
+    }
+
+    /// Moves `head` on to the next.
+    fn normalise_head(&self, head: &Value<'r>, gains: Value<'r>) {
+        let len = self.shape.padded_head();
+        let squares = self.squares(head.copy(), len);
+        let by = self.fixed.normaliser(squares, self.shape.head_size, self.shape.inner_epsilon_q32);
+        self.code.repeat(len, || {
+            head.write::<i32>(self.fixed.normalise(
+                &by,
+                &head.load::<i32>(0),
+                &gains.read::<i32>(),
+            ));
+        });
+    }
+
+    /// The wrapping sum of the squares of `len` activations.
+    fn squares(&self, values: Value<'r>, len: usize) -> Value<'r> {
+        let squares = self.code.constant(0);
+        self.code.repeat(len, || {
+            let value = values.read::<i32>();
+            squares.increase(&value * &value);
+        });
+        squares
     }
 
     pub(super) fn activate(&self) {

@@ -16,6 +16,8 @@ pub const GAIN_BITS: u32 = 20;
 pub const QUERY_BITS: u32 = 10;
 /// Cached keys, in `i16`.
 pub const KEY_BITS: u32 = 8;
+/// A query times a key, in `i32`, unless the model [says otherwise](super::shape::Shape::score_bits).
+pub const SCORE_BITS: u32 = QUERY_BITS + KEY_BITS;
 /// Cached values, in `i16`.
 pub const VALUE_BITS: u32 = 9;
 /// The entries of every table, in `i32`.
@@ -138,11 +140,11 @@ pub fn exp2_minus(tables: &Tables, exponent: u32) -> i32 {
     tables.exp2[exponent as usize % EXP2_STEPS] >> (exponent >> EXPONENT_BITS).min(31)
 }
 
-/// Softmax's weight for `score`, when the highest score is `best`.
+/// Softmax's weight for `score`, when the highest score is `best`. Both have `bits` fractional bits.
 #[inline(always)]
-pub fn attention_weight(tables: &Tables, score: i32, best: i32) -> i32 {
+pub fn attention_weight(tables: &Tables, score: i32, best: i32, bits: u32) -> i32 {
     let behind = best.wrapping_sub(score) as u32;
-    exp2_minus(tables, behind >> (QUERY_BITS + KEY_BITS - EXPONENT_BITS))
+    exp2_minus(tables, behind.wrapping_shr(bits.wrapping_sub(EXPONENT_BITS)))
 }
 
 /// The least shift that narrows attention weights whose sum is `sum`.
@@ -164,7 +166,7 @@ pub fn attention_mean(sum: i32, reciprocal: i32) -> i32 {
     multiply(sum, reciprocal, RECIPROCAL_BITS + VALUE_BITS - ACTIVATION_BITS)
 }
 
-/// `gate * sigmoid(gate) * up`.
+/// `gate * sigmoid(gate) * up`, where the sigmoid is that of the model's activation.
 #[inline(always)]
 pub fn swiglu(tables: &Tables, gate: i32, up: i32) -> i32 {
     const MIDDLE: i32 = SIGMOID_STEPS as i32 / 2;

@@ -4,6 +4,7 @@ use std::fmt;
 
 use tollgate_vm::NodeIndex;
 
+use super::architecture::Architecture;
 use super::shape::Shape;
 
 /// A node's part in the model. [`Self::op`] says what it does.
@@ -15,20 +16,26 @@ pub enum NodeKind {
     AttentionNorm,
     /// Projects to queries, keys and values.
     Qkv,
+    /// Adds biases to those, or normalises each query and key.
+    AdjustHeads,
     /// Applies RoPE, and writes the keys and values to the cache.
     Rotate,
     /// Attends with every head.
     Attend,
-    /// Projects the heads and adds them to the residual stream.
+    /// Projects the heads. Unless a post-norm follows, it adds them to the residual stream.
     AttentionOutput,
+    /// Normalises that projection, and adds it to the residual stream.
+    AttentionPostNorm,
     /// RMSNorm before the feed-forward network.
     FeedNorm,
     /// Projects to gates and their operands.
     GateUp,
-    /// SwiGLU.
+    /// Multiplies each operand by its activated gate.
     Activate,
-    /// Projects the hidden vector and adds it to the residual stream.
+    /// Projects the hidden vector. Unless a post-norm follows, it adds it to the residual stream.
     Down,
+    /// Normalises that projection, and adds it to the residual stream.
+    FeedPostNorm,
     /// RMSNorm before the logits.
     OutputNorm,
     /// Projects to logits.
@@ -43,17 +50,20 @@ impl NodeKind {
     /// A position's nodes before its layers.
     pub const OPENING: [Self; 1] = [Self::Embed];
 
-    /// The nodes of each layer.
-    pub const LAYER: [Self; 9] = [
+    /// Every node that a layer may have, in order. [`LayerNodes`] says which a model's layers do have.
+    pub const LAYER: [Self; 12] = [
         Self::AttentionNorm,
         Self::Qkv,
+        Self::AdjustHeads,
         Self::Rotate,
         Self::Attend,
         Self::AttentionOutput,
+        Self::AttentionPostNorm,
         Self::FeedNorm,
         Self::GateUp,
         Self::Activate,
         Self::Down,
+        Self::FeedPostNorm,
     ];
 
     /// A position's nodes after its layers.
@@ -71,6 +81,9 @@ impl NodeKind {
             Self::Embed => "embed",
             Self::AttentionNorm => "attention-norm",
             Self::Qkv => "qkv",
+            Self::AdjustHeads => "adjust-heads",
+            Self::AttentionPostNorm => "attention-post-norm",
+            Self::FeedPostNorm => "feed-post-norm",
             Self::Rotate => "rotate",
             Self::Attend => "attend",
             Self::AttentionOutput => "attention-output",
@@ -83,6 +96,53 @@ impl NodeKind {
             Self::Sample => "sample",
             Self::Finish => "finish",
         }
+    }
+}
+
+/// The nodes of each of a model's layers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LayerNodes {
+    kinds: [NodeKind; NodeKind::LAYER.len()],
+    len: usize,
+}
+
+/// No two have the same length, so the judge's graph is enough to name a model's nodes.
+static EVERY_LAYER: [LayerNodes; 4] = [
+    LayerNodes::new(false, false),
+    LayerNodes::new(true, false),
+    LayerNodes::new(false, true),
+    LayerNodes::new(true, true),
+];
+
+impl LayerNodes {
+    /// Those of `architecture`.
+    pub const fn of(architecture: &Architecture) -> &'static Self {
+        &EVERY_LAYER[architecture.adjusts_heads() as usize + 2 * architecture.post_norms as usize]
+    }
+
+    /// Those of any architecture that has `len` in a layer.
+    pub fn with_len(len: usize) -> Option<&'static Self> {
+        EVERY_LAYER.iter().find(|nodes| nodes.len == len)
+    }
+
+    /// In order.
+    pub fn kinds(&self) -> &[NodeKind] {
+        &self.kinds[..self.len]
+    }
+
+    const fn new(adjusts_heads: bool, post_norms: bool) -> Self {
+        let mut nodes = Self { kinds: NodeKind::LAYER, len: 0 };
+        let mut place = 0;
+        while place < NodeKind::LAYER.len() {
+            nodes.kinds[nodes.len] = NodeKind::LAYER[place];
+            nodes.len += match NodeKind::LAYER[place] {
+                NodeKind::AdjustHeads => adjusts_heads as usize,
+                NodeKind::AttentionPostNorm | NodeKind::FeedPostNorm => post_norms as usize,
+                _ => 1,
+            };
+            place += 1;
+        }
+        nodes
     }
 }
 
@@ -99,38 +159,36 @@ pub struct Node {
 
 impl Node {
     /// The node that runs from boundary `index` to the next, in a model of so many `layers`.
-    pub const fn at(index: NodeIndex, layers: usize) -> Self {
-        let position = index.0 as usize / Self::per_position(layers);
-        let place = index.0 as usize % Self::per_position(layers);
+    pub const fn at(index: NodeIndex, layers: usize, nodes: &LayerNodes) -> Self {
+        let position = index.0 as usize / Self::per_position(layers, nodes);
+        let place = index.0 as usize % Self::per_position(layers, nodes);
         let Some(place) = place.checked_sub(NodeKind::OPENING.len()) else {
             return Self { position, layer: 0, kind: NodeKind::OPENING[place] };
         };
-        let per_layer = NodeKind::LAYER.len();
+        let per_layer = nodes.len;
         match place.checked_sub(layers * per_layer) {
             Some(place) => Self { position, layer: 0, kind: NodeKind::CLOSING[place] },
-            None => Self {
-                position,
-                layer: place / per_layer,
-                kind: NodeKind::LAYER[place % per_layer],
-            },
+            None => {
+                Self { position, layer: place / per_layer, kind: nodes.kinds[place % per_layer] }
+            }
         }
     }
 
     /// How many nodes each position has, in a model of so many `layers`.
-    pub const fn per_position(layers: usize) -> usize {
-        NodeKind::OPENING.len() + layers * NodeKind::LAYER.len() + NodeKind::CLOSING.len()
+    pub const fn per_position(layers: usize, nodes: &LayerNodes) -> usize {
+        NodeKind::OPENING.len() + layers * nodes.len + NodeKind::CLOSING.len()
     }
 }
 
 impl Shape {
     /// How many nodes each position has.
     pub const fn nodes_per_position(&self) -> usize {
-        Node::per_position(self.layers)
+        Node::per_position(self.layers, LayerNodes::of(&self.architecture))
     }
 
     /// The node that runs from boundary `index` to the next.
     pub const fn node(&self, index: NodeIndex) -> Node {
-        Node::at(index, self.layers)
+        Node::at(index, self.layers, LayerNodes::of(&self.architecture))
     }
 
     /// The boundary at which `position` begins.

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use tollgate_merkle::LEAF_BYTES;
 
+use super::architecture::Architecture;
 use super::sampling::Sample;
 use super::shape::Shape;
 use super::tables::Tables;
@@ -54,7 +55,7 @@ pub const fn panel_index(columns: usize, row: usize, column: usize) -> usize {
     panel + column / 2 * 2 * PANEL_ROWS + row % PANEL_ROWS * 2 + column % 2
 }
 
-/// One transformer block's weights.
+/// One transformer block's weights. A region that the architecture has no use for is empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LayerLayout {
     /// `i32` gains.
@@ -62,14 +63,22 @@ pub struct LayerLayout {
     /// The rows of all query heads, then all key heads, then all value heads. Within a query or
     /// key head, row `i` is rotated with row `i + padded_head / 2`.
     pub qkv: MatrixLayout,
+    /// An activation for each row of `qkv`.
+    pub biases: Range<usize>,
+    /// `i32` gains for any query head, and then for any key head.
+    pub head_norms: Range<usize>,
     /// From the heads back to the residual stream.
     pub attention_output: MatrixLayout,
+    /// `i32` gains.
+    pub attention_post_norm: Range<usize>,
     /// `i32` gains.
     pub feed_norm: Range<usize>,
     /// All gate rows, then all up rows.
     pub gate_up: MatrixLayout,
     /// From the hidden vector back to the residual stream.
     pub down: MatrixLayout,
+    /// `i32` gains.
+    pub feed_post_norm: Range<usize>,
 }
 
 /// The weights segment.
@@ -79,10 +88,14 @@ pub struct WeightLayout {
     pub preamble: Range<usize>,
     /// A copy of [`Tables`], for the VM.
     pub tables: Range<usize>,
-    /// For each of a head's `padded_head / 2` pairs, a `u32`: its turns a position, times 2^32.
+    /// For each of the [sets](Shape::ropes), and each of a head's `padded_head / 2` pairs, a `u32`: its
+    /// turns a position, times 2^32.
     pub frequencies: Range<usize>,
     /// A row for each token.
     pub embedding: MatrixLayout,
+    /// `i32` gains for its columns where it is tied to the output, and otherwise empty. With them, one
+    /// matrix can have the scales that each of its two uses needs.
+    pub embedding_gains: Range<usize>,
     /// Evenly spaced.
     pub layers: Vec<LayerLayout>,
     /// `i32` gains.
@@ -100,15 +113,22 @@ impl WeightLayout {
         let mut regions = Regions { end: 0 };
         let preamble = regions.take::<u8>(LEAF_BYTES);
         let tables = regions.take::<Tables>(1);
-        let frequencies = regions.take::<u32>(shape.padded_head() / 2);
+        let frequencies = regions.take::<u32>(shape.ropes() * shape.padded_head() / 2);
         let embedding = regions.matrix(shape.padded_vocabulary(), width);
+        let only_if = |is_needed: bool, count: usize| if is_needed { count } else { 0 };
+        let embedding_gains = regions.take::<i32>(only_if(shape.tied_output, width));
+        let Architecture { biases, head_norms, post_norms, .. } = shape.architecture;
         let layer = |_| LayerLayout {
             attention_norm: regions.take::<i32>(width),
             qkv: regions.matrix(shape.qkv_width(), width),
+            biases: regions.take::<i32>(only_if(biases, shape.qkv_width())),
+            head_norms: regions.take::<i32>(only_if(head_norms, 2 * shape.padded_head())),
             attention_output: regions.matrix(width, shape.query_width()),
+            attention_post_norm: regions.take::<i32>(only_if(post_norms, width)),
             feed_norm: regions.take::<i32>(width),
             gate_up: regions.matrix(2 * hidden, width),
             down: regions.matrix(width, hidden),
+            feed_post_norm: regions.take::<i32>(only_if(post_norms, width)),
         };
         let layers = (0..shape.layers).map(layer).collect();
         let output_norm = regions.take::<i32>(width);
@@ -117,7 +137,17 @@ impl WeightLayout {
             false => regions.matrix(shape.padded_vocabulary(), width),
         };
         let bytes = regions.end;
-        Self { preamble, tables, frequencies, embedding, layers, output_norm, output, bytes }
+        Self {
+            preamble,
+            tables,
+            frequencies,
+            embedding,
+            embedding_gains,
+            layers,
+            output_norm,
+            output,
+            bytes,
+        }
     }
 }
 

@@ -1,13 +1,15 @@
 //! What a run is, bit for bit. The native engine and the VM's routines both answer to this.
 //!
-//! Read [`fixed`] for the numbers, [`graph`] for the order of work, [`ops`] for what each node is
-//! asked to do, and [`mod@reference`] for the work.
+//! Read [`fixed`] for the numbers, [`architecture`] for what a layer is made of, [`graph`] for the order
+//! of work, [`ops`] for what each node is asked to do, and [`mod@reference`] for the work.
 
+pub mod architecture;
 pub mod fixed;
 pub mod graph;
 pub mod layout;
 pub mod memory;
 pub mod ops;
+pub(crate) mod precise;
 pub mod reference;
 pub mod sampling;
 pub mod shape;

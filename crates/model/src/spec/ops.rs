@@ -16,8 +16,13 @@ use super::shape::Shape;
 /// their place in the weights segment. [`reference`](super::reference) defines each.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Op {
-    /// Sets the residual stream to the token's row of this matrix.
-    Embed(MatrixLayout),
+    /// Sets the residual stream to the token's row of a matrix.
+    Embed {
+        /// The weights.
+        matrix: MatrixLayout,
+        /// An `i32` that each column is multiplied by, unless this is empty.
+        gains: Range<usize>,
+    },
     /// Makes the input from the residual stream, by RMSNorm.
     Normalise {
         /// An `i32` for each number of the stream.
@@ -30,17 +35,29 @@ pub enum Op {
         /// Where the result goes.
         into: Target,
     },
+    /// Changes the queries, keys and values in the product. A part whose region is empty is left out.
+    AdjustHeads {
+        /// First, an activation to add to each number.
+        biases: Range<usize>,
+        /// Then RMSNorm of each query and each key: the gains of a query, followed by those of a key.
+        gains: Range<usize>,
+    },
+    /// Adds the RMSNorm of the product's start to the residual stream.
+    AddNormalised {
+        /// An `i32` for each number of the stream.
+        gains: Range<usize>,
+    },
     /// Takes queries, keys and values from the product, applies RoPE, and caches the keys and values.
     Rotate {
-        /// The part of the position's row that it writes.
+        /// The part of the position's row that it writes, and [which frequencies](Shape::rope) it uses.
         layer: usize,
     },
     /// Makes the input by attending with every head.
     Attend {
-        /// The part of each row that it reads.
+        /// The part of each row that it reads, and [how many rows](Shape::window).
         layer: usize,
     },
-    /// Makes the input from the product's gates and their operands, by SwiGLU.
+    /// Makes the input from the product's gates and their operands.
     Activate,
     /// Appends a token to the output, and caches how it was chosen.
     Sample,
@@ -65,17 +82,31 @@ impl NodeKind {
         let block = &weights.layers[layer];
         let normalise = |gains: &Range<usize>| Op::Normalise { gains: gains.clone() };
         let project = |matrix: &MatrixLayout, into| Op::Project { matrix: matrix.clone(), into };
+        let project_back = |matrix, post_norm: &Range<usize>| {
+            project(matrix, if post_norm.is_empty() { Target::Residual } else { Target::Product })
+        };
+        let post_norm = |gains: &Range<usize>| Op::AddNormalised { gains: gains.clone() };
         match self {
-            Self::Embed => Op::Embed(weights.embedding.clone()),
+            Self::Embed => Op::Embed {
+                matrix: weights.embedding.clone(),
+                gains: weights.embedding_gains.clone(),
+            },
             Self::AttentionNorm => normalise(&block.attention_norm),
             Self::Qkv => project(&block.qkv, Target::Product),
+            Self::AdjustHeads => {
+                Op::AdjustHeads { biases: block.biases.clone(), gains: block.head_norms.clone() }
+            }
             Self::Rotate => Op::Rotate { layer },
             Self::Attend => Op::Attend { layer },
-            Self::AttentionOutput => project(&block.attention_output, Target::Residual),
+            Self::AttentionOutput => {
+                project_back(&block.attention_output, &block.attention_post_norm)
+            }
+            Self::AttentionPostNorm => post_norm(&block.attention_post_norm),
             Self::FeedNorm => normalise(&block.feed_norm),
             Self::GateUp => project(&block.gate_up, Target::Product),
             Self::Activate => Op::Activate,
-            Self::Down => project(&block.down, Target::Residual),
+            Self::Down => project_back(&block.down, &block.feed_post_norm),
+            Self::FeedPostNorm => post_norm(&block.feed_post_norm),
             Self::OutputNorm => normalise(&weights.output_norm),
             Self::Logits => project(&weights.output, Target::Logits),
             Self::Sample => Op::Sample,
@@ -95,7 +126,8 @@ impl Op {
     pub fn cache_layer(&self) -> Option<usize> {
         match *self {
             Self::Rotate { layer } | Self::Attend { layer } => Some(layer),
-            Self::Embed(_) | Self::Normalise { .. } | Self::Project { .. } => None,
+            Self::Embed { .. } | Self::Normalise { .. } | Self::Project { .. } => None,
+            Self::AdjustHeads { .. } | Self::AddNormalised { .. } => None,
             Self::Activate | Self::Sample | Self::Finish => None,
         }
     }

@@ -2,7 +2,9 @@
 
 use tollgate_vm::NodeIndex;
 
-use super::fixed::{self, ACTIVATION_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS};
+use super::fixed::{
+    self, ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
+};
 use super::layout::ScratchLayout;
 use super::memory::{Memory, Scratch};
 use super::ops::{Op, Target};
@@ -26,13 +28,22 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
 
     match weights.op(index) {
         _ if node.kind.serves_sampling() && !is_sampling => {}
-        Op::Embed(matrix) => embed(weights.matrix(matrix), shape.embedding_row(token), scratch),
+        Op::Embed { matrix, gains } => {
+            let row = shape.embedding_row(token);
+            embed(weights.matrix(matrix), weights.numbers(gains), row, scratch);
+        }
+        Op::AdjustHeads { biases, gains } => {
+            adjust_heads(shape, weights.numbers(biases), weights.numbers(gains), scratch);
+        }
+        Op::AddNormalised { gains } => add_normalised(shape, weights.numbers(gains), scratch),
         Op::Normalise { gains } => normalise(shape, weights.numbers(gains), scratch),
         Op::Project { matrix, into } => project(weights.matrix(matrix), *into, scratch),
         Op::Rotate { layer } => {
             rotate(weights, node.position, *layer, scratch, &mut cache[node.position]);
         }
-        Op::Attend { layer } => attend(shape, *layer, cache, scratch),
+        Op::Attend { layer } => {
+            attend(shape, *layer, &cache[shape.first_seen(*layer, node.position)..], scratch);
+        }
         Op::Activate => activate(shape, scratch),
         Op::Sample => {
             let logits = &scratch.logits[..shape.vocabulary];
@@ -47,10 +58,13 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
     }
 }
 
-fn embed(embedding: Matrix, row: usize, scratch: &mut Scratch) {
+fn embed(embedding: Matrix, gains: &[i32], row: usize, scratch: &mut Scratch) {
     for (column, value) in scratch.residual.iter_mut().enumerate() {
         let weight = embedding.weight(row, column).into();
         *value = fixed::multiply(weight, embedding.scales[row], SCALE_BITS - ACTIVATION_BITS);
+    }
+    for (value, &gain) in scratch.residual.iter_mut().zip(gains) {
+        *value = fixed::multiply(*value, gain, GAIN_BITS);
     }
 }
 
@@ -90,12 +104,36 @@ fn project(matrix: Matrix, into: Target, scratch: &mut Scratch) {
     }
 }
 
-fn normalise(shape: &Shape, gains: &[i32], scratch: &mut Scratch) {
+/// RMSNorm of as many `values` as there are gains, of which `width` are not padding.
+fn rms_norm(values: &[i32], gains: &[i32], width: usize, epsilon_q32: u32) -> Vec<i32> {
+    let values = &values[..gains.len()];
     let square = |&value: &i32| u64::from(value.unsigned_abs()).pow(2);
-    let squares = scratch.residual.iter().map(square).fold(0, u64::wrapping_add);
-    let normaliser = fixed::Normaliser::new(squares, shape.width, shape.epsilon_q32);
-    let normalised = |i| normaliser.apply(scratch.residual[i], gains[i]);
-    set_input(&(0..gains.len()).map(normalised).collect::<Vec<_>>(), scratch);
+    let squares = values.iter().map(square).fold(0, u64::wrapping_add);
+    let normaliser = fixed::Normaliser::new(squares, width, epsilon_q32);
+    values.iter().zip(gains).map(|(&value, &gain)| normaliser.apply(value, gain)).collect()
+}
+
+fn normalise(shape: &Shape, gains: &[i32], scratch: &mut Scratch) {
+    set_input(&rms_norm(&scratch.residual, gains, shape.width, shape.epsilon_q32), scratch);
+}
+
+fn add_normalised(shape: &Shape, gains: &[i32], scratch: &mut Scratch) {
+    let changes = rms_norm(&scratch.product, gains, shape.width, shape.inner_epsilon_q32);
+    for (value, change) in scratch.residual.iter_mut().zip(changes) {
+        *value = value.saturating_add(change);
+    }
+}
+
+fn adjust_heads(shape: &Shape, biases: &[i32], gains: &[i32], scratch: &mut Scratch) {
+    for (value, &bias) in scratch.product.iter_mut().zip(biases) {
+        *value = value.saturating_add(bias);
+    }
+    let mut heads = scratch.product.chunks_mut(shape.padded_head());
+    for (gains, count) in gains.chunks(shape.padded_head()).zip([shape.heads, shape.kv_heads]) {
+        for head in heads.by_ref().take(count) {
+            head.copy_from_slice(&rms_norm(head, gains, shape.head_size, shape.inner_epsilon_q32));
+        }
+    }
 }
 
 fn rotate(
@@ -109,7 +147,7 @@ fn rotate(
     let (head, kv_width) = (shape.padded_head(), shape.kv_width());
     let rotate_heads = |from: &[i32], to: &mut [i16], bits| {
         for (from, to) in from.chunks(head).zip(to.chunks_mut(head)) {
-            for (i, &frequency) in weights.frequencies().iter().enumerate() {
+            for (i, &frequency) in weights.frequencies(shape.rope(layer)).iter().enumerate() {
                 let (j, rotation) =
                     (i + head / 2, fixed::rotation(Tables::get(), position, frequency));
                 (to[i], to[j]) = fixed::rotate((from[i], from[j]), rotation, bits);
@@ -126,6 +164,7 @@ fn rotate(
     }
 }
 
+/// `cache` is the rows that the query sees.
 fn attend(shape: &Shape, layer: usize, cache: &[Vec<i16>], scratch: &mut Scratch) {
     let size = shape.padded_head();
     let mut means = Vec::new();
@@ -133,7 +172,7 @@ fn attend(shape: &Shape, layer: usize, cache: &[Vec<i16>], scratch: &mut Scratch
         let key = layer * 2 * shape.kv_width() + head / shape.group() * size;
         let value = key + shape.kv_width();
         let score = |row: &Vec<i16>| dot((0..size).map(|i| (query[i], row[key + i])));
-        let weights = softmax(&cache.iter().map(score).collect::<Vec<_>>());
+        let weights = softmax(&cache.iter().map(score).collect::<Vec<_>>(), shape.score_bits);
         let reciprocal = fixed::attention_reciprocal(weights.iter().map(|&w| w as u32).sum());
         for i in 0..size {
             let sum = dot(weights.iter().zip(cache).map(|(&weight, row)| (weight, row[value + i])));
@@ -144,16 +183,16 @@ fn attend(shape: &Shape, layer: usize, cache: &[Vec<i16>], scratch: &mut Scratch
 }
 
 /// Weights in proportion to `2^score`, not yet divided by their sum.
-fn softmax(scores: &[i32]) -> Vec<i16> {
+fn softmax(scores: &[i32], bits: u32) -> Vec<i16> {
     let best = scores.iter().copied().fold(i32::MIN, i32::max);
     let weights =
-        || scores.iter().map(|&score| fixed::attention_weight(Tables::get(), score, best));
+        || scores.iter().map(|&score| fixed::attention_weight(Tables::get(), score, best, bits));
     let shift = fixed::attention_shift(weights().map(|weight| weight as u64).sum());
     weights().map(|weight| fixed::narrow(weight, shift)).collect()
 }
 
 fn activate(shape: &Shape, scratch: &mut Scratch) {
     let (gates, ups) = scratch.product.split_at(shape.padded_hidden());
-    let activated = |i| fixed::swiglu(Tables::get(), gates[i], ups[i]);
+    let activated = |i| fixed::swiglu(Tables::of(shape.architecture.activation), gates[i], ups[i]);
     set_input(&(0..gates.len()).map(activated).collect::<Vec<_>>(), scratch);
 }

@@ -4,14 +4,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::{LEAF_BYTES, MAX_DEPTH};
 use tollgate_vm::Token;
 
+use super::architecture::Architecture;
+use super::fixed::{EXPONENT_BITS, SCORE_BITS};
 use super::layout::{CacheLayout, PANEL_ROWS, WeightLayout};
 
 /// The longest context. Attention shares 16 bits of weight among all positions, and beyond this
 /// an even share would round to nothing.
 pub const MAX_CONTEXT: usize = 1 << 15;
 
-/// The largest vocabulary for which sampling's sums fit 64 bits.
-pub const MAX_VOCABULARY: usize = 1 << 18;
+/// The largest vocabulary, which is Gemma 3's. Sampling's sums fit 64 bits only because a token's weight
+/// is a little under 2^30.
+pub const MAX_VOCABULARY: usize = (1 << 18) + 64;
 
 /// The longest vector that a matrix may multiply.
 pub(crate) const MAX_COLUMNS: usize = 1 << 16;
@@ -21,7 +24,7 @@ const MAX_LAYERS: usize = 256;
 /// The most that the weights, or a full cache, may take.
 const MAX_SEGMENT_BYTES: usize = LEAF_BYTES << MAX_DEPTH;
 
-/// The dimensions of a Llama-family transformer, as its authors state them.
+/// The dimensions of a transformer as its authors state them, and all else that its program depends on.
 ///
 /// Vectors are stored padded with zeros to whole panels, so no dimension need be round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,10 +45,16 @@ pub struct Shape {
     pub vocabulary: usize,
     /// The most tokens that a prompt and its output may have together.
     pub context: usize,
-    /// What RMSNorm adds to the mean square, times 2^32.
+    /// What RMSNorm adds to the mean square of the residual stream, times 2^32.
     pub epsilon_q32: u32,
+    /// The same for head norms and post-norms, whose inputs the import may scale differently.
+    pub inner_epsilon_q32: u32,
+    /// The fractional bits of an attention score: [`SCORE_BITS`], or fewer if the scores are large.
+    pub score_bits: u32,
     /// Whether the embedding matrix also makes the logits.
     pub tied_output: bool,
+    /// What each layer is made of.
+    pub architecture: Architecture,
 }
 
 /// A shape that the engine cannot run.
@@ -60,6 +69,11 @@ pub enum ShapeError {
     OddHeadSize(usize),
     #[error("the model does not fit the machine's address space; use a smaller one")]
     TooLarge,
+    #[error(
+        "one step of this model could need a proof of {bytes} bytes, and the judge takes {limit}; \
+         use a model of fewer weights"
+    )]
+    ProofTooLong { bytes: usize, limit: usize },
 }
 
 impl Shape {
@@ -74,7 +88,10 @@ impl Shape {
         vocabulary: 288,
         context: 8192,
         epsilon_q32: 42_950,
+        inner_epsilon_q32: 42_950,
+        score_bits: SCORE_BITS,
         tied_output: false,
+        architecture: Architecture::LLAMA,
     };
 
     /// Llama-2-7B, with its context doubled.
@@ -88,7 +105,10 @@ impl Shape {
         vocabulary: 32_000,
         context: 8192,
         epsilon_q32: 42_950,
+        inner_epsilon_q32: 42_950,
+        score_bits: SCORE_BITS,
         tied_output: false,
+        architecture: Architecture::LLAMA,
     };
 
     /// Checks the limits that the arithmetic's bounds rest on.
@@ -105,6 +125,16 @@ impl Shape {
         within("key head count", self.kv_heads, self.heads)?;
         within("vocabulary", self.vocabulary, MAX_VOCABULARY)?;
         within("context", self.context, MAX_CONTEXT)?;
+        let finest = (SCORE_BITS - EXPONENT_BITS) as usize;
+        within(
+            "precision of scores",
+            self.score_bits.saturating_sub(EXPONENT_BITS) as usize,
+            finest,
+        )?;
+        if let Some(windows) = self.architecture.windows {
+            within("sliding window", windows.positions, MAX_CONTEXT)?;
+            within("period of sliding windows", windows.period, MAX_LAYERS)?;
+        }
         if !self.heads.is_multiple_of(self.kv_heads) {
             return Err(ShapeError::UnevenGroups { heads: self.heads, kv_heads: self.kv_heads });
         }

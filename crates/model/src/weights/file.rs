@@ -14,14 +14,16 @@ use rayon::prelude::*;
 use tollgate_merkle::{LEAF_BYTES, Root, Tree, depth_for};
 
 use super::Weights;
-use super::import::{Importer, Source};
+use super::import::Importer;
+use super::scales::Scales;
+use super::source::{Blueprint, Source};
 use crate::spec::layout::WeightLayout;
 use crate::spec::ops::Op;
 use crate::spec::shape::{Shape, ShapeError};
-use crate::spec::tables::{Rope, Tables};
+use crate::spec::tables::Tables;
 
 /// The version of the model file. It changes whenever the same source would give other bytes.
-pub const FORMAT: u32 = 1;
+pub const FORMAT: u32 = 2;
 
 const MAGIC: [u8; 8] = *b"tollgate";
 
@@ -52,22 +54,33 @@ impl From<io::Error> for ImportError {
 }
 
 impl Weights {
-    /// Quantises a model into a file at `path`, which appears only once it is whole.
-    /// `progress` is told the bytes written so far, and in all.
+    /// Quantises a model as it is into a file at `path`, which appears only once it is whole.
+    /// `progress` is told the bytes written so far, and in all. A trained model needs
+    /// [`Model::import`](crate::Model::import) instead.
     pub fn import<S: Source>(
         path: &Path,
-        shape: Shape,
-        rope: &Rope,
+        blueprint: &Blueprint,
         source: &S,
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Self, S::Error> {
-        shape.check().map_err(ImportError::from)?;
+        blueprint.shape.check().map_err(ImportError::from)?;
+        Self::import_rescaled(path, blueprint, &Scales::neutral(&blueprint.shape), source, progress)
+    }
+
+    /// The same with `scales`, for a shape that has been checked.
+    pub(crate) fn import_rescaled<S: Source>(
+        path: &Path,
+        blueprint: &Blueprint,
+        scales: &Scales,
+        source: &S,
+        progress: &(dyn Fn(u64, u64) + Sync),
+    ) -> Result<Self, S::Error> {
         let directory = path.parent().unwrap_or(Path::new("."));
         let draft = tempfile::NamedTempFile::new_in(directory).map_err(ImportError::from)?;
         on_threads(0, || {
             let sink = BufWriter::new(draft.as_file());
-            let mut importer = Importer { shape, source, sink, progress, written: 0 };
-            importer.write_all(rope)?;
+            let mut importer = Importer { blueprint, scales, source, sink, progress, written: 0 };
+            importer.write_all()?;
             importer.sink.flush().map_err(ImportError::from)?;
             Ok::<(), S::Error>(seal(draft.as_file()).map_err(ImportError::from)?)
         })??;
@@ -76,13 +89,16 @@ impl Weights {
     }
 
     /// Quantises a model that is small enough to need no file.
-    pub fn in_memory<S: Source>(shape: Shape, rope: &Rope, source: &S) -> Result<Self, S::Error> {
+    pub fn in_memory<S: Source>(blueprint: &Blueprint, source: &S) -> Result<Self, S::Error> {
+        let shape = blueprint.shape;
         shape.check().map_err(ImportError::from)?;
         let layout = WeightLayout::new(&shape);
         let mut map = MmapMut::map_anon(layout.bytes).map_err(ImportError::from)?;
         let sink = &mut map[..];
-        let mut importer = Importer { shape, source, sink, progress: &|_, _| {}, written: 0 };
-        on_threads(1, || importer.write_all(rope))??;
+        let scales = &Scales::neutral(&shape);
+        let mut importer =
+            Importer { blueprint, scales, source, sink, progress: &|_, _| {}, written: 0 };
+        on_threads(1, || importer.write_all())??;
         let map = map.make_read_only().map_err(ImportError::from)?;
         let tree = Tree::new(&map, depth_for(layout.bytes), FLOOR);
         Ok(Self { ops: Op::list(&shape, &layout), shape, layout, map, tree })
@@ -120,7 +136,8 @@ impl Weights {
         let stored: &[Root] = cast_slice(&map[layout.bytes..]);
         let tree = Tree::from_floor(stored[..nodes].to_vec(), depth_for(layout.bytes), FLOOR);
         // The VM reads the file's tables and the engine its own. If they differed, no answer would stand.
-        if tree.root() != stored[nodes] || map[layout.tables.clone()] != *bytes_of(Tables::get()) {
+        let tables = bytes_of(Tables::of(shape.architecture.activation));
+        if tree.root() != stored[nodes] || map[layout.tables.clone()] != *tables {
             return Err(ImportError::Damaged);
         }
         Ok(Self { ops: Op::list(&shape, &layout), shape, layout, map, tree })

@@ -1,4 +1,4 @@
-//! From a model's own numbers to the weights segment: padding, reordering and quantising.
+//! From a model's own numbers to the weights segment: padding, reordering, rescaling and quantising.
 
 use std::io::Write;
 
@@ -6,74 +6,18 @@ use bytemuck::{bytes_of, cast_slice};
 use rayon::prelude::*;
 use tollgate_merkle::LEAF_BYTES;
 
+use super::axis::Axis;
 use super::file::{self, ImportError};
-use crate::spec::fixed::{GAIN_BITS, SCALE_BITS, round_shift, saturate_i32};
+use super::scales::{Log, Scales};
+use super::source::{Blueprint, LayerTensor, SOURCE_BITS, Source, Tensor};
+use crate::spec::fixed::{ACTIVATION_BITS, GAIN_BITS, SCALE_BITS, round_shift, saturate_i32};
 use crate::spec::layout::{PANEL_ROWS, WeightLayout, panel_index};
-use crate::spec::shape::Shape;
-use crate::spec::tables::{LOG2_E_Q32, Rope, Tables};
-
-/// The fractional bits of what a [`Source`] hands over.
-pub(super) const SOURCE_BITS: u32 = 32;
-
-/// A tensor of a Llama-family model. A norm's gains are one row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-#[allow(missing_docs)]
-pub enum Tensor {
-    Embedding,
-    Layer(usize, LayerTensor),
-    OutputNorm,
-    /// Never asked for where the output is tied to the embedding.
-    Output,
-}
-
-/// A tensor of one transformer block. In a query or key head, RoPE turns adjacent rows together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-#[allow(missing_docs)]
-pub enum LayerTensor {
-    AttentionNorm,
-    Query,
-    Key,
-    Value,
-    AttentionOutput,
-    FeedNorm,
-    Gate,
-    Up,
-    Down,
-}
-
-/// Where a model's numbers come from. Rows are asked for once each, from many threads.
-pub trait Source: Sync {
-    /// Why reading or writing the model failed.
-    type Error: Send + From<ImportError>;
-
-    /// Fills `values` with one row, each number times 2^32.
-    fn row(&self, tensor: Tensor, row: usize, values: &mut [i64]) -> Result<(), Self::Error>;
-}
-
-/// How one dimension of a tensor is stored: for each stored index, the source's, or none for zeros.
-type Axis = Vec<Option<usize>>;
-
-fn padded(length: usize) -> Axis {
-    (0..length.next_multiple_of(PANEL_ROWS)).map(|i| (i < length).then_some(i)).collect()
-}
-
-/// `count` heads in a row, each stored as `head`.
-fn heads(count: usize, head_size: usize, head: &Axis) -> Axis {
-    let one = |index: usize| head.iter().map(move |i| i.map(|i| index * head_size + i));
-    (0..count).flat_map(one).collect()
-}
-
-/// A head with the first of each rotated pair in one half and the second in the other, so that
-/// RoPE needs no shuffles. A dot product does not mind, since queries and keys are moved alike.
-fn split_pairs(shape: &Shape) -> Axis {
-    let half = shape.padded_head() / 2;
-    let source = |i| Some(i % half * 2 + i / half).filter(|&i| i < shape.head_size);
-    (0..shape.padded_head()).map(source).collect()
-}
+use crate::spec::tables::{LOG2_E_Q32, Tables};
 
 /// Writes the weights segment, in the order of [`WeightLayout`].
 pub(super) struct Importer<'a, S, W> {
-    pub shape: Shape,
+    pub blueprint: &'a Blueprint,
+    pub scales: &'a Scales,
     pub source: &'a S,
     pub sink: W,
     /// Told the bytes written so far, and in all.
@@ -82,83 +26,148 @@ pub(super) struct Importer<'a, S, W> {
 }
 
 impl<S: Source, W: Write> Importer<'_, S, W> {
-    pub fn write_all(&mut self, rope: &Rope) -> Result<(), S::Error> {
-        let shape = self.shape;
+    pub fn write_all(&mut self) -> Result<(), S::Error> {
+        let (blueprint, scales) = (self.blueprint, self.scales);
+        let shape = scales.apply(blueprint.shape);
         let total = WeightLayout::new(&shape).bytes;
-        let frequencies: Vec<_> = (0..shape.padded_head() / 2).map(|i| rope.frequency(i)).collect();
+        let ropes = [&blueprint.rope, &blueprint.local_rope].into_iter().take(shape.ropes());
+        let pairs = 0..shape.padded_head() / 2;
+        let frequencies = ropes.flat_map(|rope| pairs.clone().map(|pair| rope.frequency(pair)));
         self.write(&file::preamble(&shape))?;
-        self.write(bytes_of(Tables::get()))?;
-        self.write(cast_slice(&frequencies))?;
+        self.write(bytes_of(Tables::of(shape.architecture.activation)))?;
+        self.write(cast_slice(&frequencies.collect::<Vec<_>>()))?;
 
-        let (tokens, width) = (padded(shape.vocabulary), padded(shape.width));
-        self.write_matrix(&[(Tensor::Embedding, &tokens)], &width)?;
+        let (tokens, width) = (Axis::padded(shape.vocabulary), Axis::padded(shape.width));
+        let stream = width.times(scales.stream).times_q32(blueprint.embedding_factor_q32);
+        let output_columns = width.over_each(&scales.output_input);
+        if shape.tied_output {
+            self.write_matrix(&[(Tensor::Embedding, &tokens)], &output_columns)?;
+            let gains = stream.times_each(&scales.output_input);
+            let ones = vec![1 << SOURCE_BITS; shape.width];
+            self.write(cast_slice(&fixed_point(&ones, &gains, GAIN_BITS)))?;
+        } else {
+            self.write_matrix(&[(Tensor::Embedding, &tokens)], &stream)?;
+        }
         for layer in 0..shape.layers {
             (self.progress)(self.written as u64, total as u64);
-            self.write_layer(layer)?;
+            self.write_attention(layer)?;
+            self.write_feed_forward(layer)?;
         }
-        self.write_gains(Tensor::OutputNorm)?;
+        self.write_gains(Tensor::OutputNorm, &width.times_each(&scales.output_input))?;
         if !shape.tied_output {
-            self.write_matrix(&[(Tensor::Output, &tokens)], &width)?;
+            self.write_matrix(&[(Tensor::Output, &tokens)], &output_columns)?;
         }
         assert_eq!(self.written, total, "the importer and the layout disagree");
         (self.progress)(total as u64, total as u64);
         Ok(())
     }
 
-    fn write_layer(&mut self, layer: usize) -> Result<(), S::Error> {
+    fn write_attention(&mut self, layer: usize) -> Result<(), S::Error> {
         use LayerTensor::*;
-        let shape = self.shape;
+        let (shape, scales) = (self.blueprint.shape, &self.scales.layers[layer]);
         let of = |tensor| Tensor::Layer(layer, tensor);
-        let (width, hidden) = (padded(shape.width), padded(shape.hidden));
-        let (rotated, plain) = (split_pairs(&shape), padded(shape.head_size));
-        let queries = heads(shape.heads, shape.head_size, &rotated);
-        let keys = heads(shape.kv_heads, shape.head_size, &rotated);
-        let values = heads(shape.kv_heads, shape.head_size, &plain);
-        let means = heads(shape.heads, shape.head_size, &plain);
+        let width = Axis::padded(shape.width);
+        let head = Axis::rotated_head(self.blueprint);
+        let query = (head.times_q32(query_factor_q32(self.blueprint)))
+            .times(Log::bits(-self.scales.score_shift.cast_signed()))
+            .over_each(&scales.key_pairs);
+        let key = head.times_each(&scales.key_pairs);
+        // A norm would undo any factor in the rows before it, so there the gains carry them.
+        let [queries, keys] =
+            [(&query, shape.heads), (&key, shape.kv_heads)].map(|(one, count)| {
+                match shape.architecture.head_norms {
+                    true => head.times(self.scales.inner).heads(count),
+                    false => one.heads(count),
+                }
+            });
+        let plain = Axis::padded(shape.head_size);
+        let values = plain.heads(shape.kv_heads).times_each(&scales.values);
+        let of_groups =
+            scales.values.chunks(shape.padded_head()).flat_map(|head| head.repeat(shape.group()));
+        let means = plain.heads(shape.heads).over_each(&of_groups.collect::<Vec<_>>());
 
-        self.write_gains(of(AttentionNorm))?;
+        self.write_gains(of(AttentionNorm), &width.times_each(&scales.attention_input))?;
         self.write_matrix(
             &[(of(Query), &queries), (of(Key), &keys), (of(Value), &values)],
-            &width,
+            &width.over_each(&scales.attention_input),
         )?;
-        self.write_matrix(&[(of(AttentionOutput), &width)], &means)?;
-        self.write_gains(of(FeedNorm))?;
-        self.write_matrix(&[(of(Gate), &hidden), (of(Up), &hidden)], &width)?;
-        self.write_matrix(&[(of(Down), &width)], &hidden)
+        if shape.architecture.biases {
+            let parts = [(of(QueryBias), &queries), (of(KeyBias), &keys), (of(ValueBias), &values)];
+            self.write_vector(&parts, ACTIVATION_BITS)?;
+        }
+        if shape.architecture.head_norms {
+            self.write_vector(&[(of(QueryNorm), &query), (of(KeyNorm), &key)], GAIN_BITS)?;
+        }
+        self.write_way_back(of(AttentionOutput), &means, of(AttentionPostNorm))
     }
 
-    fn write_gains(&mut self, tensor: Tensor) -> Result<(), S::Error> {
-        let mut values = vec![0; self.shape.padded_width()];
-        self.source.row(tensor, 0, &mut values[..self.shape.width])?;
-        let gain = |value: i64| saturate_i32(round_shift(value / 2, SOURCE_BITS - GAIN_BITS - 1));
-        self.write(cast_slice(&values.into_iter().map(gain).collect::<Vec<_>>()))
+    fn write_feed_forward(&mut self, layer: usize) -> Result<(), S::Error> {
+        use LayerTensor::*;
+        let (shape, scales) = (self.blueprint.shape, &self.scales.layers[layer]);
+        let of = |tensor| Tensor::Layer(layer, tensor);
+        let (width, hidden) = (Axis::padded(shape.width), Axis::padded(shape.hidden));
+        self.write_gains(of(FeedNorm), &width.times_each(&scales.feed_input))?;
+        self.write_matrix(
+            &[(of(Gate), &hidden), (of(Up), &hidden.times_each(&scales.hidden))],
+            &width.over_each(&scales.feed_input),
+        )?;
+        self.write_way_back(of(Down), &hidden.over_each(&scales.hidden), of(FeedPostNorm))
+    }
+
+    /// Writes a matrix that leads back to the residual stream, and its post-norm if there is one.
+    fn write_way_back(
+        &mut self,
+        matrix: Tensor,
+        columns: &Axis,
+        post_norm: Tensor,
+    ) -> Result<(), S::Error> {
+        let width = Axis::padded(self.blueprint.shape.width);
+        let stream = width.times(self.scales.stream);
+        if !self.blueprint.shape.architecture.post_norms {
+            return self.write_matrix(&[(matrix, &stream)], columns);
+        }
+        self.write_matrix(&[(matrix, &width.times(self.scales.inner))], columns)?;
+        self.write_gains(post_norm, &stream)
+    }
+
+    fn write_gains(&mut self, tensor: Tensor, axis: &Axis) -> Result<(), S::Error> {
+        self.write_vector(&[(tensor, axis)], GAIN_BITS)
+    }
+
+    /// Writes several tensors of one row as one vector, with so many fractional `bits`.
+    fn write_vector(&mut self, parts: &[(Tensor, &Axis)], bits: u32) -> Result<(), S::Error> {
+        let mut vector = Vec::new();
+        for &(tensor, axis) in parts {
+            let mut values = vec![0; axis.source_len()];
+            self.source.row(tensor, 0, &mut values)?;
+            vector.extend(fixed_point(&values, axis, bits));
+        }
+        self.write(cast_slice(&vector))
     }
 
     /// Writes the rows of several tensors as one matrix.
     fn write_matrix(&mut self, parts: &[(Tensor, &Axis)], columns: &Axis) -> Result<(), S::Error> {
         let panels: Vec<_> = parts
             .iter()
-            .flat_map(|&(tensor, rows)| rows.chunks(PANEL_ROWS).map(move |rows| (tensor, rows)))
+            .flat_map(|&(tensor, rows)| rows.0.chunks(PANEL_ROWS).map(move |rows| (tensor, rows)))
             .collect();
-        let (source, query_factor) = (self.source, query_factor_q32(&self.shape));
+        let (source, width) = (self.source, columns.0.len());
         let mut scales = vec![0; panels.len() * PANEL_ROWS];
-        let mut weights = vec![0; scales.len() * columns.len()];
+        let mut weights = vec![0; scales.len() * width];
         let outputs = scales.par_chunks_mut(PANEL_ROWS);
-        let outputs = outputs.zip(weights.par_chunks_mut(PANEL_ROWS * columns.len()));
+        let outputs = outputs.zip(weights.par_chunks_mut(PANEL_ROWS * width));
         outputs.zip(panels).try_for_each(|((scales, weights), (tensor, rows))| {
-            let mut values = vec![0; columns.iter().flatten().count()];
+            let mut values = vec![0; columns.source_len()];
+            let mut stored = vec![0; width];
             for (place, row) in rows.iter().enumerate() {
-                let Some(row) = *row else { continue };
-                source.row(tensor, row, &mut values)?;
-                if let Tensor::Layer(_, LayerTensor::Query) = tensor {
-                    values
-                        .iter_mut()
-                        .for_each(|v| *v = ((i128::from(*v) * query_factor) >> 32) as i64);
+                let Some(index) = row.source else { continue };
+                source.row(tensor, index, &mut values)?;
+                for (stored, column) in stored.iter_mut().zip(&columns.0) {
+                    *stored = column.source.map_or(0, |from| row.scale(column.scale(values[from])));
                 }
-                scales[place] = quantise(&mut values);
-                for (column, from) in columns.iter().enumerate() {
-                    let weight = from.map_or(0, |from| values[from] as i8);
-                    weights[panel_index(columns.len(), place, column)] = weight;
+                scales[place] = quantise(&mut stored);
+                for (column, &weight) in stored.iter().enumerate() {
+                    weights[panel_index(width, place, column)] = weight as i8;
                 }
             }
             Ok::<(), S::Error>(())
@@ -178,9 +187,18 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
     }
 }
 
-/// log2(e) / sqrt(head size). With that in the queries, a score is the exponent of its weight.
-fn query_factor_q32(shape: &Shape) -> i128 {
-    (i128::from(LOG2_E_Q32) << 32) / ((shape.head_size as i128) << 64).isqrt()
+/// `values` as `axis` stores them, with so many fractional `bits`.
+fn fixed_point(values: &[i64], axis: &Axis, bits: u32) -> Vec<i32> {
+    let stored =
+        axis.0.iter().map(|entry| entry.source.map_or(0, |from| entry.scale(values[from])));
+    stored.map(|value| saturate_i32(round_shift(value / 2, SOURCE_BITS - bits - 1))).collect()
+}
+
+/// Usually log2(e) / sqrt(head size). With that in the queries, a score is the exponent of its weight.
+fn query_factor_q32(blueprint: &Blueprint) -> u64 {
+    let root_q32 = ((blueprint.score_divisor.max(1) as u128) << 64).isqrt();
+    let factor = u128::from(LOG2_E_Q32) * u128::from(blueprint.score_factor_q32) / root_q32;
+    u64::try_from(factor).unwrap_or(u64::MAX)
 }
 
 /// Turns a row into multiples of a scale, from -127 to 127, and returns the scale.

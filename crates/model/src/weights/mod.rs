@@ -1,8 +1,12 @@
 //! A model's read-only numbers, and the tree over them.
 
+mod axis;
 mod file;
 mod import;
+mod rope;
+mod scales;
 mod seeded;
+mod source;
 
 use std::ops::Range;
 
@@ -12,10 +16,13 @@ use tollgate_merkle::{Root, Tree};
 use tollgate_vm::NodeIndex;
 
 pub use self::file::{FORMAT, ImportError};
-pub use self::import::{LayerTensor, Source, Tensor};
+pub use self::rope::{Rope, Yarn};
+pub(crate) use self::scales::{Log, Scales};
+pub use self::source::{Blueprint, LayerTensor, Pairing, Source, Tensor};
 use crate::spec::layout::{MatrixLayout, WeightLayout, panel_index};
 use crate::spec::ops::Op;
 use crate::spec::shape::Shape;
+use crate::spec::tables::Tables;
 
 /// The weights segment, mapped into memory. The kernels and the VM read the same bytes.
 pub struct Weights {
@@ -56,18 +63,6 @@ impl Matrix<'_> {
     }
 }
 
-/// One transformer block; see [`LayerLayout`](crate::spec::layout::LayerLayout).
-#[derive(Clone, Copy)]
-#[allow(missing_docs)]
-pub struct Layer<'a> {
-    pub attention_norm: &'a [i32],
-    pub qkv: Matrix<'a>,
-    pub attention_output: Matrix<'a>,
-    pub feed_norm: &'a [i32],
-    pub gate_up: Matrix<'a>,
-    pub down: Matrix<'a>,
-}
-
 impl Weights {
     /// The model's dimensions.
     pub fn shape(&self) -> &Shape {
@@ -104,37 +99,15 @@ impl Weights {
         self.tree.root()
     }
 
-    /// RoPE's frequency for each pair of a head.
-    pub fn frequencies(&self) -> &[u32] {
-        self.numbers(&self.layout.frequencies)
+    /// RoPE's frequency for each pair of a head, in one of the model's [sets](Shape::ropes).
+    pub fn frequencies(&self, rope: usize) -> &[u32] {
+        let pairs = self.shape.padded_head() / 2;
+        &self.numbers(&self.layout.frequencies)[rope * pairs..][..pairs]
     }
 
-    /// A row for each token.
-    pub fn embedding(&self) -> Matrix<'_> {
-        self.matrix(&self.layout.embedding)
-    }
-
-    /// Transformer block number `index`.
-    pub fn layer(&self, index: usize) -> Layer<'_> {
-        let layer = &self.layout.layers[index];
-        Layer {
-            attention_norm: self.numbers(&layer.attention_norm),
-            qkv: self.matrix(&layer.qkv),
-            attention_output: self.matrix(&layer.attention_output),
-            feed_norm: self.numbers(&layer.feed_norm),
-            gate_up: self.matrix(&layer.gate_up),
-            down: self.matrix(&layer.down),
-        }
-    }
-
-    /// The gains of the last RMSNorm.
-    pub fn output_norm(&self) -> &[i32] {
-        self.numbers(&self.layout.output_norm)
-    }
-
-    /// The matrix that makes the logits.
-    pub fn output(&self) -> Matrix<'_> {
-        self.matrix(&self.layout.output)
+    /// The tables for the model's activation, of which the segment has a copy.
+    pub fn tables(&self) -> &'static Tables {
+        Tables::of(self.shape.architecture.activation)
     }
 
     /// The numbers in a `region` of the layout.

@@ -2,11 +2,10 @@
 
 use std::path::Path;
 
-use super::import::SOURCE_BITS;
-use super::{ImportError, LayerTensor, Source, Tensor, Weights};
+use super::source::SOURCE_BITS;
+use super::{Blueprint, ImportError, LayerTensor, Rope, Source, Tensor, Weights};
 use crate::spec::sampling::random;
 use crate::spec::shape::Shape;
-use crate::spec::tables::Rope;
 
 const ONE: i64 = 1 << SOURCE_BITS;
 
@@ -18,7 +17,7 @@ impl Weights {
 
     /// A model of any small shape, in memory.
     pub fn seeded(shape: Shape, seed: u64) -> Result<Self, ImportError> {
-        Self::in_memory(shape, &rope(&shape), &Seeded { seed })
+        Self::in_memory(&blueprint(shape), &Seeded { seed })
     }
 
     /// The same model as [`Self::seeded`], in a file as [`Self::import`] writes it.
@@ -28,12 +27,17 @@ impl Weights {
         seed: u64,
         progress: &(dyn Fn(u64, u64) + Sync),
     ) -> Result<Self, ImportError> {
-        Self::import(path, shape, &rope(&shape), &Seeded { seed }, progress)
+        Self::import(path, &blueprint(shape), &Seeded { seed }, progress)
     }
 }
 
-fn rope(shape: &Shape) -> Rope {
-    Rope { theta_q32: 10_000 << 32, dimensions: shape.head_size, factors_q32: Vec::new() }
+fn blueprint(shape: Shape) -> Blueprint {
+    let rope = |theta: u64| Rope {
+        theta_q32: theta << 32,
+        dimensions: shape.head_size,
+        factors_q32: Vec::new(),
+    };
+    Blueprint { local_rope: rope(100), ..Blueprint::new(shape, rope(10_000)) }
 }
 
 struct Seeded {
@@ -44,6 +48,7 @@ impl Source for Seeded {
     type Error = ImportError;
 
     fn row(&self, tensor: Tensor, row: usize, values: &mut [i64]) -> Result<(), ImportError> {
+        use LayerTensor::*;
         // Uniform within this reach, a row keeps the size of the vector that it multiplies.
         let keeping_size = ((3 << (2 * SOURCE_BITS)) / values.len() as u128).isqrt() as i64;
         let (number, middle, reach) = match tensor {
@@ -53,10 +58,12 @@ impl Source for Seeded {
             Tensor::Layer(layer, tensor) => {
                 let number = 16 * (layer as u64 + 1) + tensor as u64;
                 match tensor {
-                    LayerTensor::AttentionNorm | LayerTensor::FeedNorm => (number, ONE, ONE / 4),
+                    AttentionNorm | FeedNorm | QueryNorm | KeyNorm | AttentionPostNorm
+                    | FeedPostNorm => (number, ONE, ONE / 4),
+                    QueryBias | KeyBias | ValueBias => (number, 0, ONE),
                     // Sharp and loud attention, or the prompt would average away to nothing.
-                    LayerTensor::Query | LayerTensor::Value => (number, 0, 2 * keeping_size),
-                    _ => (number, 0, keeping_size),
+                    Query | Value => (number, 0, 2 * keeping_size),
+                    Key | AttentionOutput | Gate | Up | Down => (number, 0, keeping_size),
                 }
             }
         };

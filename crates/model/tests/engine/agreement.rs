@@ -78,7 +78,10 @@ proptest! {
 fn wide_hostile_models_agree_with_the_reference_in_large_batches() {
     let (width, hidden, heads, kv_heads, head_size) = (600, 70, 2, 1, 96);
     let shape = Shape { width, hidden, heads, kv_heads, head_size, ..Shape::TINY };
-    for (seed, hostile) in [(0, false), (1, true)] {
+    let other = Shape { architecture: cases::EVERYTHING, head_size: 256, ..shape };
+    for (shape, seed, hostile) in
+        [(shape, 0, false), (shape, 1, true), (other, 0, false), (other, 1, true)]
+    {
         let (model, tokens) = (Recipe { shape, seed, hostile }.model(), prompt(seed, 290, 256));
         let task = task(&tokens, Sampling::GREEDY, 2);
         let memory = by_reference(&model, &task, &tokens);

@@ -3,9 +3,11 @@
 use std::f64::consts::TAU;
 
 use proptest::prelude::*;
-use tollgate_model::fixed::{self, ACTIVATION_BITS, GAIN_BITS, SIGMOID_BITS, TABLE_BITS};
+use tollgate_model::fixed::{
+    self, ACTIVATION_BITS, GAIN_BITS, SCORE_BITS, SIGMOID_BITS, TABLE_BITS,
+};
 use tollgate_model::spec::tables::{EXP2_STEPS, SIGMOID_STEPS, SINE_STEPS, Tables};
-use tollgate_model::{MAX_CONTEXT, Rope};
+use tollgate_model::{Activation, MAX_CONTEXT, MAX_VOCABULARY, Rope, Yarn};
 
 fn extremes() -> impl Strategy<Value = i32> {
     prop_oneof![Just(i32::MIN), Just(i32::MAX), any::<(i32, u8)>().prop_map(|(x, s)| x >> (s % 32))]
@@ -26,6 +28,36 @@ fn every_table_entry_is_the_nearest_to_its_function() {
         let x = (i + 0.5 - SIGMOID_STEPS as f64 / 2.0) / f64::from(1 << SIGMOID_BITS);
         1.0 / (1.0 + (-x).exp())
     });
+    check(&Tables::of(Activation::Gelu).sigmoid, |i| {
+        let x = (i + 0.5 - SIGMOID_STEPS as f64 / 2.0) / f64::from(1 << SIGMOID_BITS);
+        0.5 + 0.5 * ((4.0 / TAU).sqrt() * (x + 0.044_715 * x.powi(3))).tanh()
+    });
+}
+
+#[test]
+fn the_mass_of_the_largest_vocabulary_times_any_top_p_fits_64_bits() {
+    let heaviest = fixed::exp2_minus(Tables::get(), 0) as u64;
+    assert!((heaviest * MAX_VOCABULARY as u64).checked_mul((1 << 16) - 1).is_some());
+}
+
+#[test]
+fn yarn_keeps_fast_pairs_stretches_slow_ones_and_mixes_those_between() {
+    let rope = Rope { theta_q32: 1_000_000 << 32, dimensions: 128, factors_q32: Vec::new() };
+    let yarn = Yarn {
+        stretch_q32: 4 << 32,
+        original_context: 32_768,
+        fast_turns_q32: 32 << 32,
+        slow_turns_q32: 1 << 32,
+    };
+    let real = |q32: u64| q32 as f64 / 2_f64.powi(32);
+    let pair_that_makes = |turns: f64| 64.0 * (32_768.0 / turns / TAU).ln() / 1e6_f64.ln();
+    let (first, last) = (pair_that_makes(32.0).floor(), pair_that_makes(1.0).ceil());
+    for pair in 0..64 {
+        let slowed = ((pair as f64 - first) / (last - first)).clamp(0.0, 1.0);
+        let exact = 1.0 / (1.0 - slowed + slowed / 4.0);
+        assert!((real(yarn.factor_q32(&rope, pair)) - exact).abs() < 1e-8, "pair {pair}");
+    }
+    assert!((real(yarn.magnitude_q32(1 << 32)) - 1.0 - 0.1 * 4_f64.ln()).abs() < 1e-8);
 }
 
 #[test]
@@ -36,7 +68,7 @@ fn the_exponential_never_grows() {
 
 #[test]
 fn even_attention_has_a_reciprocal_at_every_length() {
-    let weight = fixed::attention_weight(Tables::get(), 0, 0);
+    let weight = fixed::attention_weight(Tables::get(), 0, 0, SCORE_BITS);
     for positions in 1..=MAX_CONTEXT as u32 {
         let shift = fixed::attention_shift(weight as u64 * u64::from(positions));
         let sum = fixed::narrow(weight, shift) as u32 * positions;
@@ -74,6 +106,14 @@ proptest! {
         let exact = q32(theta.powf(-(pair as f64) / pairs as f64) / factor / TAU);
         prop_assert!(exact.abs_diff(rope.frequency(pair).into()) <= 1);
         prop_assert_eq!(rope.frequency(pairs), 0);
+    }
+
+    #[test]
+    fn no_setting_of_yarn_panics(numbers: [u64; 5], shifts: [u8; 5], original_context: u32, dimensions in 0_usize..1 << 16, pair in 0_usize..4) {
+        let [theta_q32, stretch_q32, fast_turns_q32, slow_turns_q32, strength] = std::array::from_fn(|i| numbers[i] >> (shifts[i] % 64));
+        let yarn = Yarn { stretch_q32, original_context, fast_turns_q32, slow_turns_q32 };
+        yarn.factor_q32(&Rope { theta_q32, dimensions, factors_q32: Vec::new() }, pair);
+        yarn.magnitude_q32(strength);
     }
 
     #[test]

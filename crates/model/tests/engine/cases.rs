@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use tollgate_merkle::{Root, root_of};
+use tollgate_model::fixed::SCORE_BITS;
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
+use tollgate_model::{
+    Activation, Architecture, Blueprint, Shape, Source, Tensor, Weights, Windows,
+};
 use tollgate_model::{Boundary, Engine, ImportError, Kernels, Memory, Model, Rope, Run};
-use tollgate_model::{Shape, Source, Tensor, Weights};
 use tollgate_vm::{NodeIndex, Sampling, Task, Token, tokens_root};
 
 pub fn task(prompt: &[Token], sampling: Sampling, max_tokens: u32) -> Task {
@@ -92,30 +95,50 @@ impl Source for Hostile {
     }
 }
 
+/// An architecture with every part that there is.
+pub const EVERYTHING: Architecture = Architecture {
+    biases: true,
+    head_norms: true,
+    post_norms: true,
+    activation: Activation::Gelu,
+    windows: Some(Windows { positions: 37, period: 2 }),
+};
+
+/// Llama's, or any mixture of parts.
+fn architectures() -> impl Strategy<Value = Architecture> {
+    let positions = prop_oneof![Just(1), Just(32), Just(64), 1_usize..80];
+    let windows =
+        (positions, 1_usize..4).prop_map(|(positions, period)| Windows { positions, period });
+    let mixture = (any::<[bool; 4]>(), prop::option::weighted(0.7, windows)).prop_map(
+        |([biases, head_norms, post_norms, is_gelu], windows)| {
+            let activation = if is_gelu { Activation::Gelu } else { Activation::Silu };
+            Architecture { biases, head_norms, post_norms, activation, windows }
+        },
+    );
+    prop_oneof![1 => Just(Architecture::LLAMA), 3 => mixture]
+}
+
 /// Small shapes, few of whose dimensions are round.
 fn shapes() -> impl Strategy<Value = Shape> {
     let heads = (1_usize..4, prop_oneof![1_usize..5, Just(13)], 1_usize..36);
     let sizes = (1_usize..4, 1_usize..100, 1_usize..130, 1_usize..80);
-    (sizes, heads, prop_oneof![Just(0), Just(42_950), Just(u32::MAX)], any::<bool>()).prop_map(
-        |(
-            (layers, width, hidden, vocabulary),
-            (kv_heads, group, pairs),
-            epsilon_q32,
+    let epsilon = || prop_oneof![Just(0), Just(42_950), Just(u32::MAX)];
+    let numbers = (epsilon(), epsilon(), prop_oneof![Just(SCORE_BITS), 11..=SCORE_BITS]);
+    (sizes, heads, numbers, any::<bool>(), architectures()).prop_map(
+        |(sizes, (kv_heads, group, pairs), numbers, tied_output, architecture)| Shape {
+            layers: sizes.0,
+            width: sizes.1,
+            hidden: sizes.2,
+            heads: kv_heads * group,
+            kv_heads,
+            head_size: 2 * pairs,
+            vocabulary: sizes.3,
+            context: 256,
+            epsilon_q32: numbers.0,
+            inner_epsilon_q32: numbers.1,
+            score_bits: numbers.2,
             tied_output,
-        )| {
-            let (heads, head_size, context) = (kv_heads * group, 2 * pairs, 256);
-            Shape {
-                layers,
-                width,
-                hidden,
-                heads,
-                kv_heads,
-                head_size,
-                vocabulary,
-                context,
-                epsilon_q32,
-                tied_output,
-            }
+            architecture,
         },
     )
 }
@@ -135,8 +158,10 @@ impl Recipe {
             dimensions: self.shape.head_size,
             factors_q32: vec![],
         };
+        let local_rope = Rope { theta_q32: 30 << 32, ..rope.clone() };
+        let blueprint = Blueprint { local_rope, ..Blueprint::new(self.shape, rope) };
         let weights = match self.hostile {
-            true => Weights::in_memory(self.shape, &rope, &Hostile(self.seed)),
+            true => Weights::in_memory(&blueprint, &Hostile(self.seed)),
             false => Weights::seeded(self.shape, self.seed),
         };
         Arc::new(Model::new(weights.unwrap()).unwrap())

@@ -4,7 +4,9 @@ use std::fs;
 use std::path::Path;
 
 use tollgate_merkle::{climb, depth_for, leaf_at, root_of};
-use tollgate_model::{ImportError, Rope, Shape, Source, Tensor, Weights};
+use tollgate_model::{
+    Architecture, Blueprint, ImportError, Rope, Shape, Source, Tensor, Weights, Windows,
+};
 
 fn write(path: &Path, shape: Shape) -> Result<Weights, ImportError> {
     Weights::seeded_file(path, shape, 0, &|_, _| {})
@@ -71,9 +73,15 @@ fn a_failed_import_leaves_no_file() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("model");
     let rope = Rope { theta_q32: 0, dimensions: 0, factors_q32: Vec::new() };
-    assert!(Weights::import(&path, Shape::TINY, &rope, &CutShort, &|_, _| {}).is_err());
+    assert!(
+        Weights::import(&path, &Blueprint::new(Shape::TINY, rope), &CutShort, &|_, _| {}).is_err()
+    );
 
     let tiny = Shape::TINY;
+    let windowed = |positions, period| Architecture {
+        windows: Some(Windows { positions, period }),
+        ..Architecture::LLAMA
+    };
     for shape in [
         Shape { layers: 0, ..tiny },
         Shape { width: usize::MAX, ..tiny },
@@ -81,6 +89,10 @@ fn a_failed_import_leaves_no_file() {
         Shape { head_size: usize::MAX, ..tiny },
         Shape { head_size: 33, ..tiny },
         Shape { kv_heads: 3, ..tiny },
+        Shape { score_bits: 0, ..tiny },
+        Shape { score_bits: 19, ..tiny },
+        Shape { architecture: windowed(0, 2), ..tiny },
+        Shape { architecture: windowed(2, 0), ..tiny },
         Shape { layers: 256, width: 1 << 16, hidden: 1 << 16, ..tiny },
     ] {
         assert!(matches!(write(&path, shape), Err(ImportError::Shape(_))), "{shape:?}");

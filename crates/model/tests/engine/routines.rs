@@ -10,12 +10,14 @@ use tollgate_catalog::Catalog;
 use tollgate_merkle::{LEAF_BYTES, Leaf, Tree, leaf_at, root_of};
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
-use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch};
+use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch, Shape, Weights};
 use tollgate_vm::{
     MAX_PROOF_BYTES, Machine, NodeIndex, Prover, Ram, Rom, Sampling, Segment, describe_step,
 };
 
-use crate::cases::{boundary, finished, hostile_bytes, prompt, recipes, rows, samplings, task};
+use crate::cases::{
+    EVERYTHING, boundary, finished, hostile_bytes, prompt, recipes, rows, samplings, task,
+};
 
 /// Takes every branch of the sampler.
 const NUCLEUS: Sampling = Sampling { temperature_q16: 50_000, top_p_q16: 60_000, seed: 7 };
@@ -173,6 +175,32 @@ fn every_node_of_a_whole_tiny_run_leaves_the_engine_s_bytes() {
 #[test]
 fn every_instruction_of_tiny_can_be_proved_at_full_context() {
     compare_and_prove_at_full_context(Model::tiny());
+}
+
+#[test]
+fn every_instruction_of_every_kind_of_node_can_be_proved_and_a_whole_run_agrees() {
+    let shape =
+        Shape { architecture: EVERYTHING, tied_output: true, width: 64, hidden: 64, ..Shape::TINY };
+    let model = || Model::new(Weights::seeded(shape, 0).unwrap()).unwrap();
+    compare_whole_run(model(), &prompt(1, 40, 256), 5);
+    compare_and_prove_at_full_context(model());
+}
+
+#[test]
+#[ignore = "fetches gemma3"]
+fn every_node_of_a_whole_gemma3_run_leaves_the_engine_s_bytes() {
+    let tokenizer = Catalog::from_env().tokenizer(&"gemma3".parse().unwrap()).unwrap();
+    compare_whole_run(
+        built_in("gemma3"),
+        &tokenizer.encode("The capital of France is").unwrap(),
+        3,
+    );
+}
+
+#[test]
+#[ignore = "fetches gemma3"]
+fn every_instruction_of_gemma3_can_be_proved_at_full_context() {
+    compare_and_prove_at_full_context(built_in("gemma3"));
 }
 
 #[test]

@@ -21,9 +21,9 @@ fn tiny_has_its_golden_roots() {
         assert_eq!(
             roots.map(|root| root.to_string()),
             [
-                "73367b18e23e0a515760640485f80c9372ccd97e4fc32cb3f0c1a8fabf53a1ee",
+                "72e49b63ca363ef4d7f28e81dcb81bd388f32ff28ba18cf2a66ec94b4c4155ff",
                 "4c6f121059823e6f8fbc76ec48074986e4ee0f0afe6715387ad5f14e1ed6273e",
-                "1c4c15a58a47b5b5f0fd01b4746c955c13f7e441295e5f923154f02f4bc702f7"
+                "3ed1d1084c2ef20b6f4c4909a1b019cd711fa5dffa6853e2ecafc2edc98ce7c8"
             ]
         );
     }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tollgate_model::{Commitment, Engine, Kernels, Model, Replay, Run, Shape, Weights};
+use tollgate_model::{
+    Architecture, Commitment, Engine, Kernels, Model, Replay, Run, Shape, Weights, Windows,
+};
 use tollgate_vm::{NodeIndex, Sampling};
 
 use crate::cases::{self, Recipe, prompt, task};
@@ -57,8 +59,10 @@ fn decoding_gives_the_same_bits_on_any_number_of_threads_even_beyond_the_cores()
 fn a_lone_position_gives_the_same_bits_on_many_threads_whatever_the_weights() {
     let one_key_head = Shape { heads: 13, kv_heads: 1, head_size: 70, tied_output: true, ..SHAPE };
     let wide_heads = Shape { heads: 5, kv_heads: 5, head_size: 250, hidden: 90, ..SHAPE };
-    for (seed, shape) in (0..).zip([SHAPE, one_key_head, wide_heads]) {
-        let model = Recipe { shape, seed, hostile: true }.model();
+    let windows = Some(Windows { positions: 3, period: 2 });
+    let other = Shape { architecture: Architecture { windows, ..cases::EVERYTHING }, ..SHAPE };
+    for (seed, shape) in (0..).zip([SHAPE, one_key_head, wide_heads, other, other]) {
+        let model = Recipe { shape, seed, hostile: seed < 4 }.model();
         let engine = Engine::new(model.clone(), Kernels::best(), 3);
         assert!(finished(&engine, 1) == finished(&cases::engine(&model), 1), "{shape:?}");
     }

@@ -21,7 +21,7 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// tiny, smollm2, 7b-shape, or the path of a Llama-architecture GGUF file
+    /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
 

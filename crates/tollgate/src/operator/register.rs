@@ -11,7 +11,7 @@ use crate::patience::patiently;
 /// Admit a model to the market, for good
 #[derive(clap::Args)]
 pub struct Args {
-    /// tiny, smollm2, 7b-shape, or the path of a GGUF file, which will go by its name less `.gguf`
+    /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file, which will go by its name less `.gguf`
     #[arg(long)]
     model: ModelName,
 }

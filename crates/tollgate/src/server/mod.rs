@@ -41,7 +41,7 @@ pub struct Args {
     /// Where it keeps claims that the judge has not acknowledged yet
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// The model to sell: tiny, smollm2, 7b-shape, or the path of a GGUF file
+    /// The model to sell: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
     /// What its offer calls it

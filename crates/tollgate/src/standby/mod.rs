@@ -36,7 +36,7 @@ pub struct Args {
     /// The key of a server to defend, which must name this one with --standby. Repeat it for more
     #[arg(long, value_name = "KEY", required = true, value_delimiter = ',')]
     server: Vec<PartyKey>,
-    /// The model that they sell: tiny, smollm2, 7b-shape, or the path of a GGUF file
+    /// The model that they sell: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
     /// Where to serve /livez, /readyz and /metrics

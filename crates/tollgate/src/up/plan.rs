@@ -13,7 +13,7 @@ use tollgate_protocol::Settings;
 /// What was asked for. Whatever is left out stays as it was, or is the default for a new cluster.
 #[derive(Default, clap::Args)]
 pub struct Wishes {
-    /// tiny, smollm2, 7b-shape, or the path of a GGUF file [default: tiny]
+    /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file [default: tiny]
     #[arg(long)]
     pub model: Option<ModelName>,
     /// Honest servers [default: 1]

@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long, value_name = "ADDRESS")]
     http: SocketAddr,
 
-    /// Whose answers to check: tiny, smollm2, 7b-shape, or the path of a GGUF file
+    /// Whose answers to check: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
 

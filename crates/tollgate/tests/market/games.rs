@@ -15,13 +15,25 @@ pub fn verdict(answer: &Value) -> [&str; 3] {
 
 #[test]
 fn with_smollm2_every_lie_is_caught_and_a_falsely_challenged_answer_becomes_final() {
-    if let Err(error @ Error::Smollm2(_)) = Catalog::from_env().tokenizer(&ModelName::Smollm2) {
+    if let Err(error @ Error::Download { .. }) = Catalog::from_env().tokenizer(&ModelName::Smollm2)
+    {
         return crate::skip(&error.to_string());
     }
+    catches_every_lie("smollm2", "The capital of France is Paris.");
+}
+
+#[test]
+#[ignore = "fetches gemma3"]
+fn with_gemma3_every_lie_is_caught_and_a_falsely_challenged_answer_becomes_final() {
+    catches_every_lie("gemma3", " The capital of France is Paris.\n");
+}
+
+fn catches_every_lie(model: &str, expected: &str) {
     let dir = tempfile::tempdir().unwrap();
-    let mut local = Local::up(dir.path(), "--model smollm2 --cheaters 1 --challenge-window 30s");
+    let flags = format!("--model {model} --cheaters 1 --challenge-window 30s");
+    let mut local = Local::up(dir.path(), &flags);
     let (liar, right) = (Hand::join(&local), local.chat("server-0"));
-    assert_eq!(right["choices"][0]["message"]["content"], "The capital of France is Paris.");
+    assert_eq!(right["choices"][0]["message"]["content"], expected);
     liar.challenge(right["id"].as_str().unwrap()).play_out();
 
     for lie in ["first", "last", "anywhere", "weights", "input", "output", "stop"] {

@@ -1,7 +1,7 @@
 //! Writing routines in Rust, so that no cross-compiler is needed.
 //!
 //! Arithmetic on a [`Value`] emits the instruction that computes it. Control flow is structured,
-//! and a loop's count is a constant or the position, never data. So a routine always halts, and its
+//! and a loop's count is a constant or at most the position, never data. So a routine always halts, and its
 //! [`StepBound`] falls out of writing it: nobody counts steps by hand.
 //!
 //! Routines are the model's own code, not outside input, so a mistake in one panics.
@@ -94,7 +94,18 @@ impl Routine {
 
     /// Runs `body` once for each position up to and including the node's own.
     pub fn repeat_for_each_position(&self, body: impl Fn()) {
-        let pass = self.count_down(self.position() + 1, body);
+        self.repeat_up_to_each_position(self.position() + 1, body);
+    }
+
+    /// Runs `body` once for each position from `first` up to and including the node's own. A later `first`
+    /// counts as the node's own position, so the bound holds whatever it is.
+    pub fn repeat_for_positions_from(&self, first: &Value<'_>, body: impl Fn()) {
+        let skipped = self.position().apply(Op::Minu, first);
+        self.repeat_up_to_each_position(self.position() + 1 - skipped, body);
+    }
+
+    fn repeat_up_to_each_position(&self, times: Value<'_>, body: impl Fn()) {
+        let pass = self.count_down(times, body);
         assert_eq!(pass.per_position, 0, "a bound must be linear in the position");
         self.count(pass.base, pass.base);
     }

@@ -21,16 +21,26 @@ impl Batch<'_, '_> {
         self.attend(layer);
     }
 
+    /// Every slot's keys and values are needed. The queries of those that are not live are rubbish.
+    pub(super) fn adjust_heads(&mut self, biases: &[i32], gains: &[i32]) {
+        let (isa, shape, all) = (self.isa, self.weights.shape(), self.slots.len());
+        let rows = self.grids.product.rows_mut(0..all);
+        self.pass.for_each(all * shape.qkv_width(), rows, |product| {
+            vectorised!(isa, elementwise::adjust_heads(shape, biases, gains, product));
+        });
+    }
+
     /// Rotates the queries of live slots, and caches the keys and values of all.
     pub(super) fn rotate(&mut self, layer: usize) {
         let (isa, live, all) = (self.isa, self.live, self.slots.len());
+        let shape = self.weights.shape();
         let Grids { query, product, rotations, cached, .. } = &mut self.grids;
         let cycles = all * (query.width() + cached.width());
         let rows = query.rows_mut(0..all).zip(cached.rows_mut(0..all)).enumerate();
         self.pass.for_each(cycles, rows, |(slot, (query, cached))| {
             let (queries, rest) = product.row(slot).split_at(query.len());
             let (keys, values) = rest.split_at(cached.len() / 2);
-            let rotations = rotations.row(slot);
+            let rotations = elementwise::rotations_of(shape, layer, rotations.row(slot));
             vectorised!(isa, {
                 if slot < live {
                     elementwise::rotate_queries(rotations, queries, query);
@@ -68,11 +78,11 @@ impl Batch<'_, '_> {
         let mut blocks = product.blocks(bands, 0..shape.query_width(), shape.group_width());
         // One head's blocks in a row find its keys and values still in the cache.
         blocks.sort_by_key(|block| (slots[block.rows.start].run, block.columns.start));
-        self.pass.for_each(cycles(shape, slots), &mut blocks, |block| {
+        self.pass.for_each(cycles(shape, layer, slots), &mut blocks, |block| {
             let cache = &self.caches[slots[block.rows.start].run];
             let head = cache.head(layer, block.columns.start / shape.group_width());
             let groups = block.rows.clone().map(|slot| &query.row(slot)[block.columns.clone()]);
-            let queries = Queries { isa, shape, slots: &slots[block.rows.clone()] };
+            let queries = Queries { isa, shape, layer, slots: &slots[block.rows.clone()] };
             queries.attend(groups, head, &mut block.parts);
         });
         self.set_inputs(shape.query_width(), |_, _| {});
@@ -85,11 +95,11 @@ impl Batch<'_, '_> {
         let Grids { input, input_shift, product, rotations, .. } = &mut self.grids;
         let rows = product.rows_mut(0..slots.len()).zip(input.rows_mut(0..slots.len()));
         let runs = self.caches.iter_mut().zip(rows.zip(input_shift)).enumerate();
-        self.pass.for_each(cycles(shape, slots), runs, |(index, (cache, row))| {
+        self.pass.for_each(cycles(shape, layer, slots), runs, |(index, (cache, row))| {
             let ((product, input), shift) = row;
             let (means, projected) = product.split_at_mut(shape.query_width());
             let (slot, rotations) = (slots[index], rotations.row(index));
-            let newest = Newest { isa, shape, slot, rotations, projected };
+            let newest = Newest { isa, shape, layer, slot, rotations, projected };
             let heads = &mut cache.heads_mut()[layer * shape.kv_heads..];
             for (number, (group, head)) in
                 means.chunks_mut(shape.group_width()).zip(heads).enumerate()
@@ -111,6 +121,9 @@ fn neighbours(slots: &[Slot], most: usize) -> impl Iterator<Item = Range<usize>>
 }
 
 /// About how long one layer's attention takes.
-fn cycles(shape: &Shape, slots: &[Slot]) -> usize {
-    slots.iter().map(|slot| slot.position + PANEL_ROWS).sum::<usize>() * shape.query_width() / 8
+fn cycles(shape: &Shape, layer: usize, slots: &[Slot]) -> usize {
+    let window = shape.window(layer);
+    slots.iter().map(|slot| slot.position.min(window) + PANEL_ROWS).sum::<usize>()
+        * shape.query_width()
+        / 8
 }

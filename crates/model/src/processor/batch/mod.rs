@@ -16,7 +16,7 @@ use super::threads::Pass;
 use super::{Processor, Slot};
 use crate::backend::Sampler;
 use crate::spec::memory::Scratch;
-use crate::spec::ops::{Op, Target};
+use crate::spec::ops::Op;
 use crate::spec::sampling::Sample;
 use crate::weights::Weights;
 
@@ -63,9 +63,13 @@ impl<'a, 'b> Batch<'a, 'b> {
                 [] | [Op::Sample, ..] => return,
                 // Scratch is zero after a position, so all that lasts of one that samples nothing is
                 // its keys and values. Whatever comes after the last of those would be dead work.
-                [Op::Project { matrix, into: Target::Product }, Op::Rotate { .. }, later @ ..]
-                    if !later.iter().any(|op| matches!(op, Op::Rotate { .. })) =>
-                {
+                [Op::Project { matrix, .. }, Op::Rotate { .. }, later @ ..]
+                | [
+                    Op::Project { matrix, .. },
+                    Op::AdjustHeads { .. },
+                    Op::Rotate { .. },
+                    later @ ..,
+                ] if !later.iter().any(|op| matches!(op, Op::Rotate { .. })) => {
                     self.live = self.samplers;
                     self.project_qkv(weights.matrix(matrix));
                     1
@@ -93,7 +97,13 @@ impl<'a, 'b> Batch<'a, 'b> {
     fn compute(&mut self, op: &Op) {
         let weights = self.weights;
         match op {
-            Op::Embed(matrix) => self.embed(weights.matrix(matrix)),
+            Op::Embed { matrix, gains } => {
+                self.embed(weights.matrix(matrix), weights.numbers(gains))
+            }
+            Op::AdjustHeads { biases, gains } => {
+                self.adjust_heads(weights.numbers(biases), weights.numbers(gains))
+            }
+            Op::AddNormalised { gains } => self.add_normalised(weights.numbers(gains)),
             Op::Normalise { gains } => self.normalise(weights.numbers(gains)),
             Op::Project { matrix, into } => self.project(weights.matrix(matrix), *into),
             Op::Rotate { layer } => self.rotate(*layer),

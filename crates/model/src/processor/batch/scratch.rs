@@ -16,7 +16,7 @@ pub struct Grids {
     pub query: Grid<i16>,
     pub product: Grid<i32>,
     pub logits: Grid<i32>,
-    /// RoPE's cosines and sines, which are the same in every head and layer.
+    /// RoPE's cosines and sines, which heads and layers share.
     pub rotations: Grid<i32>,
     /// One layer's keys and values, on their way to the cache.
     pub cached: Grid<i16>,
@@ -36,7 +36,7 @@ impl Grids {
         grids.product.reshape(count, layout.product.len() / size_of::<i32>());
         grids.logits.reshape(samplers, shape.padded_vocabulary());
         grids.cached.reshape(count, 2 * shape.kv_width());
-        grids.rotations.reshape(count, shape.padded_head());
+        grids.rotations.reshape(count, shape.ropes() * shape.padded_head());
         for (slot, row) in slots.iter().zip(grids.rotations.rows_mut(0..count)) {
             elementwise::rotations(model.weights(), slot.position, row);
         }

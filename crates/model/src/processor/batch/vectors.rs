@@ -4,16 +4,15 @@ use tollgate_kernels::vectorised;
 
 use super::{Batch, Grids};
 use crate::processor::elementwise;
-use crate::spec::tables::Tables;
 use crate::weights::Matrix;
 
 impl Batch<'_, '_> {
-    pub(super) fn embed(&mut self, embedding: Matrix) {
+    pub(super) fn embed(&mut self, embedding: Matrix, gains: &[i32]) {
         let cycles = self.live * self.weights.shape().width * 4;
         let rows = self.slots.iter().zip(self.grids.residual.rows_mut(0..self.live));
         self.pass.for_each(cycles, rows, |(slot, residual)| {
             let row = self.weights.shape().embedding_row(slot.token);
-            vectorised!(self.isa, elementwise::embed(embedding, row, residual));
+            vectorised!(self.isa, elementwise::embed(embedding, gains, row, residual));
         });
     }
 
@@ -26,8 +25,20 @@ impl Batch<'_, '_> {
         );
     }
 
+    pub(super) fn add_normalised(&mut self, gains: &[i32]) {
+        let (isa, shape, live) = (self.isa, self.weights.shape(), self.live);
+        let Grids { residual, product, .. } = &mut self.grids;
+        let rows = residual.rows_mut(0..live).enumerate();
+        self.pass.for_each(live * gains.len() * 2, rows, |(slot, residual)| {
+            vectorised!(
+                isa,
+                elementwise::add_normalised(shape, product.row(slot), gains, residual)
+            );
+        });
+    }
+
     pub(super) fn activate(&mut self) {
-        let (hidden, tables) = (self.weights.shape().padded_hidden(), Tables::get());
+        let (hidden, tables) = (self.weights.shape().padded_hidden(), self.weights.tables());
         self.set_inputs(
             hidden,
             #[inline(always)]

@@ -47,15 +47,15 @@ impl Input {
         });
     }
 
-    /// Leaves in `gates` the SwiGLU of a panel of gates and the panel of their operands.
-    pub fn activate(&self, isa: Isa, gate: Matrix, up: Matrix, gates: &mut [i32]) {
+    /// Leaves in `gates` the activation of a panel of gates and the panel of their operands.
+    pub fn activate(&self, isa: Isa, tables: &Tables, gate: Matrix, up: Matrix, gates: &mut [i32]) {
         let [mut gate_sums, mut up_sums, mut ups] = [[0; PANEL_ROWS]; 3];
         let panels = [gate, up].map(|matrix| matrix.panels.as_chunks().0);
         isa.multiply_twins(panels, self.vector(), [&mut gate_sums, &mut up_sums]);
         vectorised!(isa, {
             elementwise::scale(&gate_sums, gate.scales, self.shift, Effect::Replace, gates);
             elementwise::scale(&up_sums, up.scales, self.shift, Effect::Replace, &mut ups);
-            elementwise::activate(Tables::get(), gates, &ups);
+            elementwise::activate(tables, gates, &ups);
         });
     }
 

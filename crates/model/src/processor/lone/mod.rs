@@ -86,7 +86,9 @@ impl Walk<'_> {
         let kv_heads = self.weights.shape().kv_heads;
         for (step, ahead) in plan.steps() {
             match step {
-                Step::Embed(embedding) => self.embed(embedding),
+                Step::Embed { matrix, gains } => self.embed(matrix, gains),
+                Step::AdjustHeads { biases, gains } => self.adjust_heads(biases, gains),
+                Step::AddNormalised(gains) => self.add_normalised(gains),
                 Step::Normalise(gains) => self.normalise(gains),
                 Step::Project(matrix, Target::Product) => self.project(matrix, ahead)?,
                 Step::Project(matrix, Target::Residual) => {
@@ -94,7 +96,7 @@ impl Walk<'_> {
                 }
                 Step::Project(matrix, Target::Logits) => self.project_into_logits(matrix),
                 Step::RotateAndAttend { layer } => {
-                    self.rotate_and_attend(&heads[layer * kv_heads..][..kv_heads], ahead)?;
+                    self.rotate_and_attend(layer, &heads[layer * kv_heads..][..kv_heads], ahead)?;
                 }
                 Step::ProjectAndActivate { gate, up } => {
                     self.project_and_activate(gate, up, ahead)?;
@@ -104,16 +106,17 @@ impl Walk<'_> {
         Some(())
     }
 
-    fn embed(&mut self, embedding: Matrix) {
+    fn embed(&mut self, embedding: Matrix, gains: &[i32]) {
         let (weights, shape, rows) = (self.weights, self.weights.shape(), &mut self.rows);
         let longest = shape.qkv_width().max(shape.padded_width()).max(shape.padded_hidden());
         rows.residual.reshape(1, shape.padded_width());
         rows.product.reshape(1, longest);
         rows.logits.reshape(1, shape.padded_vocabulary());
-        rows.rotations.reshape(1, shape.padded_head());
+        rows.rotations.reshape(1, shape.ropes() * shape.padded_head());
         elementwise::rotations(weights, self.slot.position, rows.rotations.row_mut(0));
         elementwise::embed(
             embedding,
+            gains,
             shape.embedding_row(self.slot.token),
             rows.residual.row_mut(0),
         );
@@ -124,6 +127,17 @@ impl Walk<'_> {
         let (shape, normalised) = (self.weights.shape(), &mut product.row_mut(0)[..gains.len()]);
         vectorised!(self.isa, elementwise::normalise(shape, residual.row(0), gains, normalised));
         input.set(self.isa, normalised);
+    }
+
+    fn adjust_heads(&mut self, biases: &[i32], gains: &[i32]) {
+        let (shape, product) = (self.weights.shape(), self.rows.product.row_mut(0));
+        vectorised!(self.isa, elementwise::adjust_heads(shape, biases, gains, product));
+    }
+
+    fn add_normalised(&mut self, gains: &[i32]) {
+        let (product, residual) = (self.rows.product.row(0), self.rows.residual.row_mut(0));
+        let shape = self.weights.shape();
+        vectorised!(self.isa, elementwise::add_normalised(shape, product, gains, residual));
     }
 
     fn project(&mut self, matrix: Matrix, ahead: &[Matrix]) -> Option<()> {
@@ -151,10 +165,16 @@ impl Walk<'_> {
     }
 
     /// A piece is one key head.
-    fn rotate_and_attend(&mut self, heads: &[Mutex<&mut Head>], ahead: &[Matrix]) -> Option<()> {
+    fn rotate_and_attend(
+        &mut self,
+        layer: usize,
+        heads: &[Mutex<&mut Head>],
+        ahead: &[Matrix],
+    ) -> Option<()> {
         let (isa, shape, slot) = (self.isa, self.weights.shape(), self.slot);
         let (means, projected) = self.rows.product.row_mut(0).split_at_mut(shape.query_width());
-        let newest = Newest { isa, shape, slot, rotations: self.rows.rotations.row(0), projected };
+        let newest =
+            Newest { isa, shape, layer, slot, rotations: self.rows.rotations.row(0), projected };
         self.member.contribute(means, shape.group_width(), |columns, means| {
             let number = columns.start / shape.group_width();
             let mut head = heads[number].lock().unwrap_or_else(PoisonError::into_inner);
@@ -168,9 +188,10 @@ impl Walk<'_> {
     /// A piece is some gates and their operands, so only half as many numbers change hands.
     fn project_and_activate(&mut self, gate: Matrix, up: Matrix, ahead: &[Matrix]) -> Option<()> {
         let (isa, Rows { input, product, .. }) = (self.isa, &mut self.rows);
+        let tables = self.weights.tables();
         let activations = &mut product.row_mut(0)[..gate.rows()];
         self.member.contribute(activations, PANEL_ROWS, |rows, activations| {
-            input.activate(isa, gate.slice(rows.clone()), up.slice(rows), activations);
+            input.activate(isa, tables, gate.slice(rows.clone()), up.slice(rows), activations);
         });
         self.member.collect(activations, ahead)?;
         input.set(isa, activations);

@@ -7,7 +7,9 @@ use crate::weights::{Matrix, Weights};
 /// One node or two.
 #[derive(Clone, Copy)]
 pub enum Step<'a> {
-    Embed(Matrix<'a>),
+    Embed { matrix: Matrix<'a>, gains: &'a [i32] },
+    AdjustHeads { biases: &'a [i32], gains: &'a [i32] },
+    AddNormalised(&'a [i32]),
     Normalise(&'a [i32]),
     Project(Matrix<'a>, Target),
     RotateAndAttend { layer: usize },
@@ -32,7 +34,8 @@ impl<'a> Plan<'a> {
             match step {
                 Step::Project(matrix, _) => plan.matrices.push(matrix),
                 Step::ProjectAndActivate { gate, up } => plan.matrices.extend([gate, up]),
-                Step::Embed(_) | Step::Normalise(_) | Step::RotateAndAttend { .. } => {}
+                Step::Embed { .. } | Step::Normalise(_) | Step::RotateAndAttend { .. } => {}
+                Step::AdjustHeads { .. } | Step::AddNormalised(_) => {}
             }
             plan.steps.push((step, plan.matrices.len()));
             ops = &ops[nodes..];
@@ -48,7 +51,8 @@ impl<'a> Plan<'a> {
     /// How many results each step has that the threads share.
     pub fn shared_results(&self, shape: &Shape) -> impl Iterator<Item = usize> {
         self.steps().filter_map(|(step, _)| match step {
-            Step::Embed(_) | Step::Normalise(_) => None,
+            Step::Embed { .. } | Step::Normalise(_) => None,
+            Step::AdjustHeads { .. } | Step::AddNormalised(_) => None,
             Step::Project(matrix, _) => Some(matrix.rows()),
             Step::RotateAndAttend { .. } => Some(shape.query_width()),
             Step::ProjectAndActivate { gate, .. } => Some(gate.rows()),
@@ -60,7 +64,14 @@ impl<'a> Step<'a> {
     /// The step that `ops` begin with, and how many of them it covers.
     fn first_of(weights: &'a Weights, ops: &[Op]) -> Option<(Self, usize)> {
         Some(match ops {
-            [Op::Embed(matrix), ..] => (Self::Embed(weights.matrix(matrix)), 1),
+            [Op::Embed { matrix, gains }, ..] => {
+                (Self::Embed { matrix: weights.matrix(matrix), gains: weights.numbers(gains) }, 1)
+            }
+            [Op::AdjustHeads { biases, gains }, ..] => {
+                let (biases, gains) = (weights.numbers(biases), weights.numbers(gains));
+                (Self::AdjustHeads { biases, gains }, 1)
+            }
+            [Op::AddNormalised { gains }, ..] => (Self::AddNormalised(weights.numbers(gains)), 1),
             [Op::Normalise { gains }, ..] => (Self::Normalise(weights.numbers(gains)), 1),
             [Op::Project { matrix, into: Target::Product }, Op::Activate, ..] => {
                 let (both, half) = (weights.matrix(matrix), matrix.rows / 2);

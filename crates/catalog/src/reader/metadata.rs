@@ -8,8 +8,8 @@ use crate::gguf::{Gguf, GgufError};
 
 /// What is known of a key.
 #[derive(Clone, Copy)]
-enum Known {
-    /// `llama` or `tokenizer` reads it, and refuses the values that it cannot honour.
+pub(super) enum Known {
+    /// `settings` or `tokenizer` reads it, and refuses the values that it cannot honour.
     Read,
     /// No value of it changes the tokens of a prompt, or the logits.
     Harmless,
@@ -24,21 +24,22 @@ enum Known {
 /// Families of keys that only describe the file. The few in `general` that matter are read.
 const HARMLESS_PREFIXES: [&str; 3] = ["general.", "quantize.imatrix.", "tokenizer.chat_template."];
 
-fn known(key: &str) -> Option<Known> {
-    if let Some(name) = key.strip_prefix("llama.") {
-        return known_of_llama(name);
+fn known(key: &str, family: &str, own_keys: &[(&str, Known)]) -> Option<Known> {
+    if let Some(name) = key.strip_prefix(family).and_then(|rest| rest.strip_prefix('.')) {
+        let own = own_keys.iter().find(|(own, _)| *own == name);
+        return own.map(|&(_, known)| known).or_else(|| known_of_every_family(name));
     }
     if let Some(name) = key.strip_prefix("tokenizer.ggml.") {
         return known_of_tokenizer(name);
     }
     match key {
-        "split.count" | "tokenizer.chat_template" => Some(Known::Read),
-        "split.no" | "split.tensors.count" | "tokenizer.chat_templates" => Some(Known::Harmless),
+        "split.count" | "split.no" | "tokenizer.chat_template" => Some(Known::Read),
+        "split.tensors.count" | "tokenizer.chat_templates" => Some(Known::Harmless),
         _ => HARMLESS_PREFIXES.iter().any(|p| key.starts_with(p)).then_some(Known::Harmless),
     }
 }
 
-fn known_of_llama(name: &str) -> Option<Known> {
+fn known_of_every_family(name: &str) -> Option<Known> {
     Some(match name {
         "attention.head_count"
         | "attention.head_count_kv"
@@ -54,10 +55,12 @@ fn known_of_llama(name: &str) -> Option<Known> {
         | "rope.freq_base"
         | "rope.scale_linear"
         | "rope.scaling.factor"
+        | "rope.scaling.original_context_length"
         | "rope.scaling.type"
+        | "rope.scaling.yarn_beta_fast"
+        | "rope.scaling.yarn_beta_slow"
         | "vocab_size" => Known::Read,
-        // Only YaRN uses these, and it is refused.
-        "rope.scaling.finetuned" | "rope.scaling.original_context_length" => Known::Harmless,
+        "rope.scaling.finetuned" => Known::Harmless,
         "attention.causal" => Known::OnlyFlag(true),
         "expert_used_count" => Known::OnlyZero,
         "rope.scaling.attn_factor" => Known::OnlyOne,
@@ -81,9 +84,13 @@ fn known_of_tokenizer(name: &str) -> Option<Known> {
 }
 
 /// Refuses the first key, in alphabetical order, that is not known to be handled rightly.
-pub(crate) fn check(gguf: &Gguf) -> Result<(), GgufError> {
+pub(super) fn check(
+    gguf: &Gguf,
+    family: &str,
+    own_keys: &[(&str, Known)],
+) -> Result<(), GgufError> {
     for key in gguf.keys() {
-        let Some(known) = known(key) else {
+        let Some(known) = known(key, family, own_keys) else {
             return Err(GgufError::Unsupported {
                 what: format!("the metadata key {}", key.escape_debug()),
                 advice: "if it changes nothing in the model, remove it with gguf-new-metadata",

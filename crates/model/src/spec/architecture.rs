@@ -1,0 +1,86 @@
+//! What a layer is made of.
+//!
+//! An [`Architecture`] is all that the graph, the layout of the weights and the VM's program know of a
+//! family of models. What only changes numbers, such as YaRN or a scaled embedding, is worked into the
+//! weights at the import; see [`Blueprint`](crate::Blueprint).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::shape::{MAX_CONTEXT, Shape};
+
+/// How a model's layers differ from Llama's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Architecture {
+    /// Whether a bias is added to each query, key and value.
+    pub biases: bool,
+    /// Whether each query head and key head goes through RMSNorm before RoPE.
+    pub head_norms: bool,
+    /// Whether attention's and the feed-forward network's results go through RMSNorm before they are
+    /// added to the residual stream.
+    pub post_norms: bool,
+    /// What the feed-forward network's gates go through.
+    pub activation: Activation,
+    /// Which layers see only the latest positions, if any do.
+    pub windows: Option<Windows>,
+}
+
+/// A function of the form `x * gate(x)`. Each is only another table of gates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Activation {
+    /// The gate is the sigmoid.
+    Silu,
+    /// The gate is the normal distribution, in the usual approximation by tanh.
+    Gelu,
+}
+
+/// Sliding-window attention. The last layer of each period is *global*, and sees every position. The
+/// others are *local*: they see a window of positions, and have RoPE frequencies of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Windows {
+    /// How many positions a local layer sees, the query's own included.
+    pub positions: usize,
+    /// The distance from one global layer to the next.
+    pub period: usize,
+}
+
+impl Architecture {
+    /// Llama's own.
+    pub const LLAMA: Self = Self {
+        biases: false,
+        head_norms: false,
+        post_norms: false,
+        activation: Activation::Silu,
+        windows: None,
+    };
+
+    /// Whether anything happens to the heads between their projection and RoPE.
+    pub const fn adjusts_heads(&self) -> bool {
+        self.biases || self.head_norms
+    }
+}
+
+impl Shape {
+    /// How many sets of RoPE frequencies there are: that of global layers, and perhaps that of local ones.
+    pub fn ropes(&self) -> usize {
+        1 + usize::from(self.architecture.windows.is_some())
+    }
+
+    /// Which of those sets `layer` uses.
+    pub fn rope(&self, layer: usize) -> usize {
+        self.windows_at(layer).is_some().into()
+    }
+
+    /// The most positions that a query of `layer` sees.
+    pub fn window(&self, layer: usize) -> usize {
+        self.windows_at(layer).map_or(MAX_CONTEXT, |windows| windows.positions)
+    }
+
+    /// The earliest position that a query of `layer` at `position` sees.
+    pub fn first_seen(&self, layer: usize, position: usize) -> usize {
+        (position + 1).saturating_sub(self.window(layer))
+    }
+
+    fn windows_at(&self, layer: usize) -> Option<Windows> {
+        self.architecture.windows.filter(|windows| !(layer + 1).is_multiple_of(windows.period))
+    }
+}
