@@ -99,6 +99,12 @@ impl Layout {
         self.cluster.replicas.iter().enumerate().map(judge).collect()
     }
 
+    /// The mirror, which serves its health, metrics and status at `http`.
+    pub fn mirror(&self, http: SocketAddr) -> Node {
+        let name = Role::Mirror.name(0);
+        self.party(Role::Mirror, &name, http).flag("data", self.data(&name).display())
+    }
+
     /// A node that is no replica, and serves its health and metrics at `http`.
     pub fn party(&self, role: Role, name: &str, http: SocketAddr) -> Node {
         self.command(role, name, &http.to_string()).flag("http", http)

@@ -44,6 +44,8 @@ pub struct Node {
 pub enum Role {
     /// One replica of the judge.
     Judge,
+    /// Checks the judge, and keeps its history.
+    Mirror,
     /// Sells right answers.
     Server,
     /// Sells wrong ones.
@@ -98,6 +100,7 @@ impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::Judge => "judge",
+            Self::Mirror => "mirror",
             Self::Server => "server",
             Self::Cheater => "cheater",
             Self::Watcher => "watcher",

@@ -20,6 +20,7 @@
 //!
 //! A [`Replica`] is everything above the last row, and runs on any [`Host`]. A [`Daemon`] is one on
 //! this machine, and a [`LocalJudge`] is five of those. A [`Solo`] is one replica's log and state alone.
+//! A [`Learner`] is the state alone, for a mirror.
 //!
 //! No two modules depend on each other, however indirectly. Each part holds handles on the parts
 //! below it, and only `serve` and the last row know of the whole [`Replica`].
@@ -34,6 +35,7 @@ mod handover;
 pub mod host;
 mod http;
 mod intake;
+mod learner;
 mod local;
 mod meters;
 mod os;
@@ -59,8 +61,10 @@ pub use config::Config;
 pub use daemon::{Daemon, Listeners, Setup};
 pub use halt::Stopped;
 pub use host::Host;
+pub use learner::{AppliedEntry, CheckedEntry, Durable, Learner, LiveRules, LocalHost, Witness};
 pub use local::LocalJudge;
 pub use meters::Reading;
+pub use os::describe_footprint;
 pub use peer::{Peers, Report, Standing, Vouch};
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};

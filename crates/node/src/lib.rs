@@ -37,9 +37,18 @@ pub fn run_probed<W: Future<Output = anyhow::Result<()>>>(
     http: SocketAddr,
     start: impl AsyncFnOnce(&Probes, Stop) -> anyhow::Result<W>,
 ) -> anyhow::Result<()> {
+    run_probed_with(http, Router::new(), start)
+}
+
+/// The same, with more `routes` beside the probes.
+pub fn run_probed_with<W: Future<Output = anyhow::Result<()>>>(
+    http: SocketAddr,
+    routes: Router,
+    start: impl AsyncFnOnce(&Probes, Stop) -> anyhow::Result<W>,
+) -> anyhow::Result<()> {
     run(async {
         let (stop, probes) = (stop_signal()?.boxed().shared(), Probes::default());
-        tokio::spawn(serve_probes(bind(http)?, probes.router()));
+        tokio::spawn(serve_probes(bind(http)?, probes.router().merge(routes)));
         let work = tokio::select! {
             work = start(&probes, stop.clone()) => work?,
             () = stop.clone() => return Ok(()),

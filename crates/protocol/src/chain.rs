@@ -37,9 +37,10 @@ impl Signable for Head {
 }
 
 impl Head {
-    /// The chain before its first entry.
-    pub fn first(genesis: &Genesis) -> Self {
-        let start = hash("tollgate 1 genesis", genesis).into();
+    /// The chain before its first entry. It names the version of the rules, so that a reader with
+    /// another version finds no log that it can follow, and accuses nobody.
+    pub fn first(genesis: &Genesis, rules_format: u32) -> Self {
+        let start = hash("tollgate 1 genesis", &(genesis, rules_format)).into();
         Self { number: 0, term: 0, index: 0, now: LogTime(0), log: start, results: start }
     }
 

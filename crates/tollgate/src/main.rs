@@ -16,6 +16,7 @@ mod key;
 mod link;
 mod load;
 mod load_share;
+mod mirror;
 mod obligations;
 mod operator;
 mod output;
@@ -68,7 +69,7 @@ enum Command {
     Ask(buy::ask::Args),
     /// Show where an answer stands, and the story of each of its games
     Answer(buy::answer::Args),
-    /// Replay an answer and offer to challenge it, or check a saved receipt or step proof offline
+    /// Replay an answer and offer to challenge it, or check a receipt, a step proof or a mirror's evidence offline
     Verify(buy::verify::Args),
     /// Work out what an answer costs, what is at stake on it, and how long its verdict can take
     Quote(quote::Args),
@@ -89,6 +90,8 @@ enum Command {
     Standby(standby::Args),
     /// Check answers by running them again, and challenge the wrong ones
     Watcher(watcher::Args),
+    /// Check the judge by running its log, keep its history, and relay its feed
+    Mirror(mirror::Args),
     /// Serve web pages that show the market, its answers and their games
     Explorer(explorer::Args),
     /// Run one replica of the judge
@@ -154,6 +157,7 @@ impl Command {
             Self::Server(args) => server::run(args, Arc::new(NoHooks)),
             Self::Standby(args) => standby::run(args, Arc::new(NoHooks)),
             Self::Watcher(args) => watcher::run(args, Arc::new(NoHooks)),
+            Self::Mirror(args) => mirror::execute(args),
             Self::Explorer(args) => explorer::execute(args),
             Self::Judge(args) => judge::execute(args),
             Self::Operator(args) => operator::execute(args, output),

@@ -60,7 +60,7 @@ pub trait Cpu: Send + Sync + 'static {
 
 impl dyn Cpu {
     /// Starts `job` at once. The result is an error only if the replica is stopping.
-    pub(crate) fn run<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+    pub fn run<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
         &self,
         pool: Pool,
         job: F,

@@ -89,7 +89,8 @@ pub trait LogDisk: Send + Sync + 'static {
 }
 
 impl dyn LogDisk {
-    pub(crate) async fn sync(&self) -> io::Result<()> {
+    /// Waits until all earlier writes would survive a power cut.
+    pub async fn sync(&self) -> io::Result<()> {
         let (flushed, result) = oneshot::channel();
         self.flush(Box::new(move |result| drop(flushed.send(result))))?;
         result.await.map_err(|_| io::Error::other("the log's writer has stopped"))?

@@ -19,7 +19,8 @@ mod warming;
 
 pub(crate) use self::addresses::AddressBook;
 pub(crate) use self::directory::claim_directory;
-pub(crate) use self::footprint::{describe_footprint, report_footprint};
+pub use self::footprint::describe_footprint;
+pub(crate) use self::footprint::report_footprint;
 pub(crate) use self::log::FileLog;
 pub(crate) use self::network::{GrpcNetwork, MAX_MESSAGE_BYTES, serve_peers};
 pub(crate) use self::reserve::touch_program;

@@ -11,6 +11,7 @@ use crate::halt::Halt;
 use crate::host::{Changes, Key, StateDisk, TableNo};
 use crate::timing;
 
+/// The last checkpoint's rows, under the writes made since.
 pub struct Buffer {
     disk: Arc<dyn StateDisk>,
     /// On their way to the disk, oldest first, with their sizes. They hide whatever part has arrived.
@@ -21,7 +22,7 @@ pub struct Buffer {
 }
 
 impl Buffer {
-    pub fn new(disk: Arc<dyn StateDisk>, halt: Halt) -> Self {
+    pub(crate) fn new(disk: Arc<dyn StateDisk>, halt: Halt) -> Self {
         Self { disk, frozen: VecDeque::new(), fresh: no_changes(), fresh_bytes: 0, halt }
     }
 

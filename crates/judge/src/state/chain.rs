@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{ClusterId, Event, Genesis, Head, Identity, Signed, encode};
-use tollgate_rules::{Rules, Store, Table};
+use tollgate_rules::{FORMAT, Rules, Store, Table};
 
 use super::{ENTRY_OVERHEAD_BYTES, Effects};
 use crate::host::LogEntry;
@@ -33,7 +33,8 @@ pub(super) struct Chain {
 
 impl Chain {
     pub fn open(store: &impl Store, genesis: &Genesis) -> Self {
-        read(store, CHAIN_ROW).unwrap_or(Self { end: Head::first(genesis), stretch_bytes: 0 })
+        read(store, CHAIN_ROW)
+            .unwrap_or(Self { end: Head::first(genesis, FORMAT), stretch_bytes: 0 })
     }
 
     pub fn save(&self, store: &mut impl Store) {

@@ -11,6 +11,7 @@ mod hashing;
 mod hints;
 mod schedule;
 
+use std::borrow::Borrow;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,14 +20,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 use tollgate_protocol::{
-    AnswerNo, Done, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
+    AnswerNo, Done, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
 };
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
-pub(crate) use self::buffer::Buffer;
+pub use self::buffer::Buffer;
 pub(crate) use self::chain::HEAD_PERIOD_MS;
 use self::chain::{Chain, Heads};
-use self::checkpoint::Checkpoint;
+pub(crate) use self::checkpoint::Checkpoint;
 use self::hashing::Hashes;
 use self::hints::Hints;
 pub(crate) use self::schedule::ENTRY_OVERHEAD_BYTES;
@@ -91,8 +92,23 @@ pub(crate) struct Machine {
 impl Machine {
     /// The state as of the last checkpoint. Blocks.
     pub fn open(config: &Config, host: Host, halt: Halt) -> Result<Self, Stopped> {
+        let schedule = Schedule::new(config.id, config.log_retention_bytes);
+        Self::open_with(&config.genesis, schedule, host, halt)
+    }
+
+    /// The same, for a process that is no replica.
+    pub fn open_apart(genesis: &Genesis, host: Host, halt: Halt) -> Result<Self, Stopped> {
+        Self::open_with(genesis, Schedule::new(0, Config::LOG_RETENTION_BYTES), host, halt)
+    }
+
+    fn open_with(
+        genesis: &Genesis,
+        schedule: Schedule,
+        host: Host,
+        halt: Halt,
+    ) -> Result<Self, Stopped> {
         let position = host.state.position().map_err(|error| Stopped::disk(&error))?;
-        let mut rules = open_rules(&config.genesis, &host, &halt)?;
+        let mut rules = open_rules(genesis, &host, &halt)?;
         if position == Position::default() {
             // The rows name the genesis. Without them, another cluster's log would pass for ours.
             rules.save();
@@ -100,7 +116,7 @@ impl Machine {
             written.map_err(|error| Stopped::disk(&error))?;
             rules.store_mut().release();
         }
-        let chain = Chain::open(rules.store(), &config.genesis);
+        let chain = Chain::open(rules.store(), genesis);
         let heads = chain.heads(rules.store());
         halt.check().map_err(|error| Stopped::disk(&error))?;
         let progress = Progress::of(&rules, position);
@@ -110,14 +126,14 @@ impl Machine {
             rules: Mutex::new(rules),
             progress: watch::Sender::new(progress),
             durable: watch::Sender::new(position),
-            schedule: Mutex::new(Schedule::new(config.id, config.log_retention_bytes)),
+            schedule: Mutex::new(schedule),
             hints,
             chain: Mutex::new(chain),
             heads: watch::Sender::new(heads),
             hashes: watch::Sender::default(),
             readers: Mutex::default(),
-            feed: Feed::new(position.index, progress.now, config.genesis.settings),
-            genesis: config.genesis.clone(),
+            feed: Feed::new(position.index, progress.now, genesis.settings),
+            genesis: genesis.clone(),
             meters: Arc::default(),
             host,
             halt,
@@ -157,7 +173,7 @@ impl Machine {
         Stopwatch::start(&*self.host.cpu, &self.meters, subject)
     }
 
-    fn rules(&self) -> MutexGuard<'_, Rules<Buffer>> {
+    pub fn rules(&self) -> MutexGuard<'_, Rules<Buffer>> {
         self.rules.lock()
     }
 
@@ -207,11 +223,24 @@ impl Machine {
         entry: &LogEntry,
         checkpoints: &mut Vec<Checkpoint>,
     ) -> io::Result<Vec<Effects>> {
-        let (mut commands, mut effects, mut hash) = (&entry.commands[..], vec![], false);
+        let mut bytes = &entry.commands[..];
+        let decode = || (!bytes.is_empty()).then(|| Command::deserialize(&mut bytes));
+        self.apply_commands(entry, std::iter::from_fn(decode), checkpoints, |_, _, _| Ok(()))
+    }
+
+    /// Applies the `commands` that `entry` holds, and tells `witness` what came of them.
+    pub fn apply_commands(
+        &self,
+        entry: &LogEntry,
+        commands: impl Iterator<Item = io::Result<impl Borrow<Command>>>,
+        checkpoints: &mut Vec<Checkpoint>,
+        witness: impl FnOnce(&[Effects], &[Event], &mut Rules<Buffer>) -> io::Result<()>,
+    ) -> io::Result<Vec<Effects>> {
+        let (mut effects, mut hash) = (vec![], false);
         let mut time = Duration::ZERO;
-        while !commands.is_empty() {
-            match self.halt.disk(Command::deserialize(&mut commands))? {
-                Command::Rules(command) => effects.push(self.apply_command(&command, &mut time)),
+        for command in commands {
+            match self.halt.disk(command)?.borrow() {
+                Command::Rules(command) => effects.push(self.apply_command(command, &mut time)),
                 Command::HashState => hash = true,
                 Command::WallClock { .. } => {}
             }
@@ -220,6 +249,7 @@ impl Machine {
 
         let mut rules = self.rules();
         let (events, insiders) = rules.news();
+        self.halt.check().and_then(|()| witness(&effects, &events, &mut rules))?;
         let head = self.chain.lock().extend(entry, (&effects, &events), &mut rules, hash);
         checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, head.filter(|_| hash)));
         let progress = Progress::of(&rules, entry.position);

@@ -4,6 +4,7 @@ pub mod answer;
 pub mod ask;
 pub mod balance;
 mod challenge;
+mod deviation;
 mod evidence;
 pub mod stake;
 pub mod verify;

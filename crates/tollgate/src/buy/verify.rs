@@ -13,7 +13,7 @@ use tollgate_model::{Engine, Replay};
 use tollgate_protocol::{AnswerId, AnswerRef, Status, Transcript};
 
 use super::challenge::challenge;
-use super::{Place, evidence, look_up};
+use super::{Place, deviation, evidence, look_up};
 use crate::output::Output;
 use crate::patience::patiently;
 
@@ -21,7 +21,8 @@ use crate::patience::patiently;
 pub struct Args {
     #[command(flatten)]
     place: Place,
-    /// An answer's id, which is the `id` of its completion, or a saved receipt or step proof
+    /// An answer's id, which is the `id` of its completion, a saved receipt or step proof, or a
+    /// mirror's evidence against the judge
     #[arg(value_name = "ID|FILE")]
     subject: PathBuf,
     /// Where this machine has the model [default: found by the name that the judge gives it]
@@ -52,6 +53,9 @@ struct Report {
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let Some(id) = args.subject.to_str().and_then(|subject| subject.parse().ok()) else {
         ensure!(!args.challenge, "--challenge takes an answer's id, and not a file");
+        if deviation::is_evidence(&args.subject) {
+            return output.print(&deviation::check(&args.subject, &args.place)?);
+        }
         return output.print(&evidence::check(&args.subject, &args.place)?);
     };
     // A key is needed only to challenge, and its absence is reported then.

@@ -61,6 +61,7 @@ impl Local {
         };
         start(layout.judges())?;
         let client = Client::connect(layout.cluster());
+        let mirror = layout.mirror(ports.take()?).flag("relay", ports.take()?);
         let parties = parties(&layout, &plan, &mut ports)?;
         endow(&client, &layout, manifest, &parties).await?;
         if let Some(share) = wishes.audit_share {
@@ -71,7 +72,7 @@ impl Local {
         }
         let (gateway_url, pages) = (format!("http://{api}/v1"), ports.take()?);
         let explorer = explorer(&layout, &plan, ports.take()?)?;
-        start(parties)?;
+        start([mirror].into_iter().chain(parties).collect())?;
         let (api_key, api_keys) = api_key(&layout)?;
         let gateway = layout.party(Role::Gateway, "gateway", ports.take()?);
         start(vec![

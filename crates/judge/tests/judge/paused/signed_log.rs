@@ -62,7 +62,7 @@ async fn all_five_sign_the_same_head_each_second_and_it_covers_the_entries_that_
     for node in &bench.nodes {
         assert_eq!(node.heads(1).take(4).collect::<Vec<_>>().await, heads);
     }
-    let mut log = Head::first(&genesis()).log;
+    let mut log = Head::first(&genesis(), tollgate_rules::FORMAT).log;
     let logs = Vec::from_iter(records.await.unwrap().into_iter().map(|record| {
         log = Head::link(log, record.term, record.index, &record.commands);
         log

@@ -1,0 +1,231 @@
+//! From a signature that the mirror rejects to evidence on its disk.
+//!
+//! One or two deviant replicas are reported and no longer counted, and the mirror goes on with the
+//! rest. If it stopped for them, any one replica could stop every mirror. Three stop it, since they
+//! are a quorum: the judge itself has then broken its rules.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tollgate_protocol::{Head, REPLICAS, Refusal, Signable, Signed, Snapshot};
+
+use crate::QUORUM;
+use crate::base::Base;
+use crate::evidence::{Charge, is_fork, is_same_log, write_header};
+use crate::folder::Folder;
+use crate::frames;
+use crate::log::{Log, Signatures};
+use crate::parts::Parts;
+use crate::status::Deviation;
+
+/// How long other replicas are given to sign the same, so that one file names them all.
+const GATHERING: Duration = Duration::from_secs(2);
+
+/// Holds every signature that it has heard against what the mirror has made. `in_log` are wrong ones
+/// from the log itself.
+pub async fn charge_deviants(parts: &Parts, in_log: Signatures) -> io::Result<()> {
+    let mut wrong = take_wrong_heads(parts);
+    wrong.extend(in_log.iter().cloned());
+    let mut has_gathered = false;
+    while let Some(suspect) = find_suspect(parts, &wrong, &in_log).await? {
+        if !has_gathered {
+            sleep(GATHERING).await;
+            wrong.extend(take_wrong_heads(parts));
+            has_gathered = true;
+        }
+        let base = parts.base.lock().await;
+        let (charge, accused) = suspect.charge(parts, &base, &wrong);
+        // The base may have moved past it meanwhile. The replica's next head will be wrong too.
+        if charge.last_entry().is_some_and(|last| last < base.head(&parts.genesis).index) {
+            break;
+        }
+        file(parts, &base, charge, accused, None).await?;
+    }
+    Ok(())
+}
+
+/// Entry `index`, which a quorum has signed, is one that no honest leader would have let in.
+pub async fn charge_forgery(parts: &Parts, index: u64, why: &Refusal) -> io::Result<()> {
+    tracing::error!("entry {index} of the signed log is forged: {why}");
+    sleep(GATHERING).await;
+    let (base, last) = (parts.base.lock().await, parts.tip().index);
+    let around = parts.read_log(move |log| {
+        Ok((log.signed_up_to(index - 1)?, log.signed_after(index - 1, last)?))
+    });
+    let (before, after) = around.await?;
+    let before = before.map_or(base.head(&parts.genesis), |signatures| signatures[0].body);
+    let mut heads = after.expect("only signed entries are checked");
+    heads.extend(parts.tally.borrow().signatures_on(&heads[0].body));
+    let heads = one_each(heads);
+    let accused = signers(parts, &heads);
+    let charge = Charge::Forgery { log: before.log, heads };
+    file(parts, &base, charge, accused, Some(before.index)).await
+}
+
+/// The heads that the tally has, that the mirror has got as far as, and that it has not made.
+fn take_wrong_heads(parts: &Parts) -> Signatures {
+    let mut votes = vec![];
+    parts.tally.send_if_modified(|tally| {
+        votes = tally.take_up_to(parts.learner.latest_head());
+        !votes.is_empty()
+    });
+    let mut wrong = vec![];
+    for vote in votes {
+        let head = vote.signed.body;
+        if parts.learner.head(head.number) == Some(head) {
+            parts.history.iter().for_each(|it| it.note_signature(vote.replica, head.index));
+        } else if head.epoch() >= parts.tip().epoch() {
+            // Otherwise it was lost at a restore from before this mirror's time.
+            wrong.push(vote.signed);
+        }
+    }
+    wrong
+}
+
+/// Something that can be shown to be wrong.
+enum Suspect {
+    /// It is of the mirror's log, and has other results.
+    Results(Head),
+    /// It cannot be of the same log as these heads of the mirror's.
+    Fork(Head, Signatures),
+    /// Its head is right, and its rows are not.
+    Rows(Head),
+}
+
+async fn find_suspect(
+    parts: &Parts,
+    wrong: &Signatures,
+    in_log: &Signatures,
+) -> io::Result<Option<Suspect>> {
+    let base_index = parts.base_signatures.borrow().first().map_or(0, |it| it.body.head.index);
+    let (last, keys) = (parts.tip().index, parts.genesis.replicas);
+    for (replica, key) in keys.into_iter().enumerate() {
+        if parts.tally.borrow().is_shunned(replica) {
+            continue;
+        }
+        // Each costs a search of the log. The first says most, and the last is the surest to be proved.
+        let its = || wrong.iter().filter(|it| it.signer == key).map(|it| it.body);
+        let ends = [its().min_by_key(|it| it.number), its().max_by_key(|it| it.number)];
+        for head in ends.into_iter().flatten() {
+            let own = parts.learner.head(head.number);
+            let mut of_our_log = own.iter().chain(in_log.iter().map(|it| &it.body));
+            if of_our_log.any(|it| is_same_log(it, &head)) && head.index >= base_index {
+                return Ok(Some(Suspect::Results(head)));
+            }
+            let nearest = parts.read_log(move |log| {
+                Ok([log.signed_from(head.number, last)?, log.signed_up_to(last)?])
+            });
+            let mut nearest = nearest.await?.into_iter().flatten();
+            if let Some(ours) = nearest.find(|ours| is_fork(&ours[0].body, &head)) {
+                return Ok(Some(Suspect::Fork(head, ours)));
+            }
+        }
+    }
+    let is_provable = |it: &Snapshot| it.head.index >= base_index && has_wrong_rows(parts, it);
+    Ok(parts.tally.borrow().snapshots(is_provable).first().map(|it| Suspect::Rows(it.body.head)))
+}
+
+fn has_wrong_rows(parts: &Parts, snapshot: &Snapshot) -> bool {
+    let own = parts.learner.snapshot(snapshot.head.index);
+    own.is_some_and(|own| own.head == snapshot.head && own.rows != snapshot.rows)
+}
+
+impl Suspect {
+    /// The charge against all who have signed such a thing, and who they are.
+    fn charge(self, parts: &Parts, base: &Base, wrong: &Signatures) -> (Charge, BTreeSet<usize>) {
+        let like = |head| one_each(wrong.iter().filter(|it| is_same_log(&it.body, &head)).cloned());
+        let base = base.signatures.clone();
+        match self {
+            Self::Results(head) => {
+                let heads = like(head);
+                let accused = signers(parts, &heads);
+                (Charge::Results { base, heads }, accused)
+            }
+            Self::Fork(head, ours) => {
+                let theirs = like(head);
+                let accused = signers(parts, &theirs);
+                (Charge::Fork { sides: [ours, theirs] }, accused)
+            }
+            Self::Rows(head) => {
+                let is_wrong = |it: &Snapshot| it.head == head && has_wrong_rows(parts, it);
+                let snapshots = parts.tally.borrow().snapshots(is_wrong);
+                let accused = signers(parts, &snapshots);
+                (Charge::Rows { base, snapshots }, accused)
+            }
+        }
+    }
+}
+
+fn one_each(signatures: impl IntoIterator<Item = Signed<Head>>) -> Signatures {
+    BTreeMap::from_iter(signatures.into_iter().map(|it| (it.signer, it))).into_values().collect()
+}
+
+fn signers<T: Signable>(parts: &Parts, signatures: &[Signed<T>]) -> BTreeSet<usize> {
+    signatures.iter().filter_map(|it| parts.genesis.replica_that_signed(it)).collect()
+}
+
+/// Saves the evidence and then tells of it. Its entries follow `after`, or else the base.
+async fn file(
+    parts: &Parts,
+    base: &Base,
+    charge: Charge,
+    accused: BTreeSet<usize>,
+    after: Option<u64>,
+) -> io::Result<()> {
+    // A snapshot's signatures may have made way for later ones.
+    let Ok(finding) = charge.finding(&parts.genesis) else {
+        parts.tally.send_modify(|tally| tally.shun(accused));
+        return Ok(());
+    };
+    let mut status = parts.status.borrow().clone();
+    status.deviants.extend(&accused);
+    status.stopped = REPLICAS - status.deviants.len() < QUORUM;
+    let evidence = format!("evidence-{}", status.deviants.len());
+    let told = format!("{finding} The evidence is in {evidence}.");
+    status.deviation = Some(Deviation { finding, evidence: evidence.clone() });
+
+    parts.learner.flush_witness().await?;
+    let after = after.unwrap_or(base.head(&parts.genesis).index);
+    let (folder, log, history) = (parts.folder.clone(), parts.log.clone(), parts.history.clone());
+    let (base, saved) = (base.clone(), status.clone());
+    let saving = parts.on_disk(move || {
+        let mut file = folder.create(&evidence)?;
+        write_evidence(&mut file, &charge, (&base, &*folder), (&log, after))?;
+        file.commit()?;
+        tracing::error!(stopped = saved.stopped, "{told}");
+        history.filter(|_| saved.stopped).map_or(Ok(()), |history| history.note_stop(told))?;
+        saved.save(&*folder)
+    });
+    saving.await?;
+    parts.tally.send_modify(|tally| tally.shun(accused));
+    parts.status.send_modify(|now| {
+        now.deviation = status.deviation;
+        now.deviants = status.deviants;
+        now.stopped = status.stopped;
+    });
+    // Nothing more may be filed or run, and the mirror is about to drop this task.
+    if status.stopped { std::future::pending().await } else { Ok(()) }
+}
+
+fn write_evidence(
+    file: &mut dyn Write,
+    charge: &Charge,
+    (base, folder): (&Base, &dyn Folder),
+    (log, mut after): (&Log, u64),
+) -> io::Result<()> {
+    write_header(file, charge)?;
+    if charge.base().is_some_and(|signatures| !signatures.is_empty()) {
+        io::copy(&mut base.rows(folder)?.expect("it is not the genesis"), file)?;
+    }
+    let Some(last) = charge.last_entry() else { return Ok(()) };
+    loop {
+        let records = Vec::from_iter(log.read(after, last)?.into_iter().map(|it| it.record));
+        frames::write_records(file, &records)?;
+        after += records.len() as u64;
+        if records.is_empty() {
+            return Ok(());
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! The *base*: the latest state that three replicas have signed, or else the genesis.
+//!
+//! To show a stranger that a result is wrong, a mirror must hand over a state that the stranger can
+//! believe, and every entry since. So it keeps that state in a file, and all of the log that follows.
+//! The rows are in one of two files, and a small third says which. Replacing that is the one step
+//! that changes the base.
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_judge::host::{Staged, StateDisk};
+use tollgate_protocol::{Genesis, Head, Signed, Snapshot, encode};
+use tollgate_rules::FORMAT;
+
+use crate::folder::{Draft, Folder};
+use crate::frames;
+
+const FILE: &str = "base";
+const ROW_FILES: [&str; 2] = ["base-0.rows", "base-1.rows"];
+
+/// Its methods may block.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Base {
+    /// None for the genesis.
+    pub signatures: Vec<Signed<Snapshot>>,
+    /// See [`Status::skipped`](crate::Status::skipped).
+    pub skipped: u64,
+    is_in_second_file: bool,
+}
+
+impl Base {
+    pub fn read(folder: &dyn Folder) -> io::Result<Self> {
+        let saved = folder.read(FILE)?.map(|bytes| borsh::from_slice(&bytes)).transpose()?;
+        let base: Self = saved.unwrap_or_default();
+        base.discard_next(folder).map(|()| base)
+    }
+
+    pub fn head(&self, genesis: &Genesis) -> Head {
+        self.signatures.first().map_or_else(|| Head::first(genesis, FORMAT), |it| it.body.head)
+    }
+
+    /// Its rows, in frames. The genesis has none.
+    pub fn rows(&self, folder: &dyn Folder) -> io::Result<Option<Box<dyn Read + Send>>> {
+        if self.signatures.is_empty() {
+            return Ok(None);
+        }
+        let name = ROW_FILES[usize::from(self.is_in_second_file)];
+        folder.open(name)?.map(Some).ok_or_else(|| io::Error::other(format!("{name} is missing")))
+    }
+
+    /// A file for the rows of the next base.
+    pub fn draft_next(&self, folder: &dyn Folder) -> io::Result<Box<dyn Draft>> {
+        folder.create(ROW_FILES[usize::from(!self.is_in_second_file)])
+    }
+
+    pub fn discard_next(&self, folder: &dyn Folder) -> io::Result<()> {
+        folder.remove(ROW_FILES[usize::from(!self.is_in_second_file)])
+    }
+
+    /// Makes `rows` the base. It lies `skipped` entries past the last that the mirror has run.
+    pub fn replace(
+        &self,
+        folder: &dyn Folder,
+        mut rows: Box<dyn Draft>,
+        signatures: Vec<Signed<Snapshot>>,
+        skipped: u64,
+    ) -> io::Result<Self> {
+        frames::write_rows(&mut rows, &[])?;
+        rows.commit()?;
+        let is_in_second_file = !self.is_in_second_file;
+        let next = Self { signatures, skipped: self.skipped + skipped, is_in_second_file };
+        folder.write(FILE, &encode(&next))?;
+        next.discard_next(folder).map(|()| next)
+    }
+}
+
+/// Puts the rows in `file` beside `state`. They must be known to have a signed hash.
+pub fn stage(file: &mut dyn Read, state: &dyn StateDisk) -> io::Result<Box<dyn Staged>> {
+    let mut staged = state.stage()?;
+    while let Some(rows) = frames::read_rows(file)? {
+        staged.extend(rows)?;
+    }
+    Ok(staged)
+}

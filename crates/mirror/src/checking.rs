@@ -1,0 +1,116 @@
+//! Running the log, and holding every signature against what comes of it.
+
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::{Stream, TryStreamExt, stream};
+use tokio::time::sleep;
+use tollgate_judge::CheckedEntry;
+use tollgate_judge::host::Pool;
+use tollgate_protocol::{Genesis, Refusal};
+
+use crate::QUORUM;
+use crate::accusing;
+use crate::log::{Signatures, Stored};
+use crate::parts::Parts;
+
+/// How many groups of entries have their signatures checked while an earlier one is applied.
+const GROUPS_AHEAD: usize = 4;
+/// Signatures that come after their entries have been run are gathered for this long.
+const LATE_SIGNATURES_PAUSE: Duration = Duration::from_millis(50);
+
+/// Entries that are applied together. They end with a stretch, or before it does.
+#[derive(Default)]
+struct Group {
+    entries: Vec<CheckedEntry>,
+    signatures: Signatures,
+    /// The index of the next entry, if that fails a check that needs no state, and why it does.
+    forgery: Option<(u64, Refusal)>,
+}
+
+/// Returns once a forged entry has stopped the mirror, or the disk fails.
+pub async fn run(parts: &Parts) -> io::Result<()> {
+    let applied = parts.learner.applied();
+    let last_signed = parts.read_log(move |log| log.signed_up_to(applied)).await?;
+    compare(parts, last_signed.unwrap_or_default()).await?;
+    let check = |stored| {
+        let genesis = parts.genesis.clone();
+        parts.host.cpu.run(Pool::Signatures, move || check(&genesis, stored))
+    };
+    let mut groups = pin!(groups(parts).map_ok(check).try_buffered(GROUPS_AHEAD));
+    loop {
+        let group = tokio::select! {
+            biased;
+            group = groups.try_next() => group?.expect("the log has no end"),
+            () = late_signatures(parts) => Group::default(),
+        };
+        let has_entries = !group.entries.is_empty();
+        if has_entries {
+            parts.learner.apply(group.entries).await?;
+        }
+        if let Some((index, why)) = group.forgery {
+            return accusing::charge_forgery(parts, index, &why).await;
+        }
+        compare(parts, group.signatures).await?;
+        if parts.learner.applied() == parts.tip().index {
+            parts.learner.flush_witness().await?;
+        }
+    }
+}
+
+/// The log from the first entry that has not been applied, as it becomes signed.
+fn groups(parts: &Parts) -> impl Stream<Item = io::Result<Vec<Stored>>> {
+    let read = move |after: u64| async move {
+        let mut tip = parts.tip.subscribe();
+        let last = tip.wait_for(|tip| tip.index > after).await.map_err(io::Error::other)?.index;
+        // The state has jumped, if it has taken a snapshot.
+        let after = after.max(parts.learner.applied());
+        let entries = parts.read_log(move |log| log.read(after, last)).await?;
+        if entries.is_empty() && after < last {
+            return Err(io::Error::other("its log lacks an entry; empty its data directory"));
+        }
+        let after = after + entries.len() as u64;
+        let mut groups: Vec<Vec<Stored>> = vec![vec![]];
+        for entry in entries {
+            let is_signed = !entry.signatures.is_empty();
+            groups.last_mut().expect("there is one").push(entry);
+            groups.extend(is_signed.then(Vec::new));
+        }
+        groups.retain(|group| !group.is_empty());
+        Ok(Some((stream::iter(groups.into_iter().map(Ok)), after)))
+    };
+    stream::try_unfold(parts.learner.applied(), read).try_flatten()
+}
+
+fn check(genesis: &Genesis, entries: Vec<Stored>) -> Group {
+    let mut group = Group::default();
+    for Stored { record, signatures } in entries {
+        let index = record.index;
+        match CheckedEntry::new(genesis, record) {
+            Ok(entry) => group.entries.push(entry),
+            Err(why) => return Group { forgery: Some((index, why)), ..group },
+        }
+        group.signatures = signatures;
+    }
+    group
+}
+
+async fn late_signatures(parts: &Parts) {
+    let mut tally = parts.tally.subscribe();
+    let _ = tally.wait_for(|tally| tally.has_up_to(parts.learner.latest_head())).await;
+    sleep(LATE_SIGNATURES_PAUSE).await;
+}
+
+/// `signatures` are those in the log on the last entry that has been applied, if it has any.
+async fn compare(parts: &Parts, signatures: Signatures) -> io::Result<()> {
+    let own = signatures.first().and_then(|first| parts.learner.head(first.body.number));
+    let (right, wrong): (Signatures, _) =
+        signatures.into_iter().partition(|it| Some(it.body) == own);
+    match own {
+        Some(own) if right.len() >= QUORUM => parts.note_verified(&own),
+        // Whoever waits for the state to move must hear of it.
+        _ => parts.status.send_modify(|_| {}),
+    }
+    accusing::charge_deviants(parts, wrong).await
+}

@@ -1,0 +1,175 @@
+//! What replicas are accused of, and who is at fault if that is so.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_protocol::{Genesis, Head, Root, Signable, Signed, Snapshot};
+
+use super::Rejection;
+use crate::QUORUM;
+
+/// Whether two heads name the same point of the same log, whatever their results.
+pub fn is_same_log(a: &Head, b: &Head) -> bool {
+    (a.number, a.term, a.index, a.log) == (b.number, b.term, b.index, b.log)
+}
+
+/// Whether no one log can have both heads. Along a log, numbers and indexes rise and terms never fall.
+pub fn is_fork(a: &Head, b: &Head) -> bool {
+    let (earlier, later) = if a.number <= b.number { (a, b) } else { (b, a) };
+    match earlier.number == later.number {
+        true => !is_same_log(a, b),
+        false => earlier.index >= later.index || earlier.term > later.term,
+    }
+}
+
+/// A `base` with no signatures is the genesis.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Charge {
+    /// The two sides have signed different logs.
+    Fork { sides: [Vec<Signed<Head>>; 2] },
+    /// The entries from the hash `log` to these heads include one that fails a check.
+    Forgery { log: Root, heads: Vec<Signed<Head>> },
+    /// The entries lead from `base` to none of these heads.
+    Results { base: Vec<Signed<Snapshot>>, heads: Vec<Signed<Head>> },
+    /// The entries lead from `base` to none of these snapshots.
+    Rows { base: Vec<Signed<Snapshot>>, snapshots: Vec<Signed<Snapshot>> },
+}
+
+/// A way to break the rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// Two logs have been signed. A rollback is one too, as soon as it is followed by an entry.
+    Fork,
+    /// The same, where the operator has restored the judge from a backup in between.
+    Restore,
+    /// The log holds an act that its party did not sign, or that fails another check.
+    ForgedEntry,
+    /// An outcome, an event or the ledger is not what the rules make of the log.
+    WrongResult,
+    /// A snapshot's rows are not.
+    WrongState,
+}
+
+/// What a file of evidence proves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finding {
+    /// What was done.
+    pub kind: Kind,
+    /// It was done at this entry or before it.
+    pub entry: u64,
+    /// The replicas that have signed it.
+    pub at_fault: BTreeSet<usize>,
+    /// If the proof rests on the word of a quorum, those replicas. Either all of them are at fault, or
+    /// all of `at_fault` are.
+    pub unless: BTreeSet<usize>,
+}
+
+impl Charge {
+    pub fn base(&self) -> Option<&[Signed<Snapshot>]> {
+        match self {
+            Self::Fork { .. } | Self::Forgery { .. } => None,
+            Self::Results { base, .. } | Self::Rows { base, .. } => Some(base),
+        }
+    }
+
+    /// The head at which its entries end, if it needs any.
+    pub fn end(&self) -> Option<Head> {
+        match self {
+            Self::Fork { .. } => None,
+            Self::Forgery { heads, .. } | Self::Results { heads, .. } => Some(heads.first()?.body),
+            Self::Rows { snapshots, .. } => Some(snapshots.first()?.body.head),
+        }
+    }
+
+    pub fn last_entry(&self) -> Option<u64> {
+        self.end().map(|head| head.index)
+    }
+
+    /// Checks the signatures, and says what follows if the rows and the entries bear the charge out.
+    pub fn finding(&self, genesis: &Genesis) -> Result<Finding, Rejection> {
+        let (kind, at_fault) = match self {
+            Self::Fork { sides } => return fork(genesis, sides),
+            Self::Forgery { heads, .. } => {
+                (Kind::ForgedEntry, signers(genesis, heads, is_same_log)?)
+            }
+            Self::Results { heads, .. } => {
+                (Kind::WrongResult, signers(genesis, heads, is_same_log)?)
+            }
+            Self::Rows { snapshots, .. } => {
+                (Kind::WrongState, signers(genesis, snapshots, |a, b| a.head == b.head)?)
+            }
+        };
+        let mut unless = BTreeSet::new();
+        if let Some(base) = self.base().filter(|base| !base.is_empty()) {
+            unless = signers(genesis, base, Snapshot::eq)?;
+            if unless.len() < QUORUM {
+                return Err(Rejection::Unsound(
+                    "fewer than three replicas have signed its snapshot",
+                ));
+            }
+            // One that has signed the base too has contradicted itself.
+            if at_fault.is_subset(&unless) {
+                unless.clear();
+            }
+        }
+        Ok(Finding { kind, entry: self.last_entry().unwrap_or(0), at_fault, unless })
+    }
+}
+
+/// Two quorums share a replica, which has then signed both logs. Fewer signers may share none, and it
+/// is then their word against a quorum's.
+fn fork(genesis: &Genesis, sides: &[Vec<Signed<Head>>; 2]) -> Result<Finding, Rejection> {
+    let one = signers(genesis, &sides[0], is_same_log)?;
+    let other = signers(genesis, &sides[1], is_same_log)?;
+    let [a, b] = sides.each_ref().map(|side| side[0].body);
+    if !is_fork(&a, &b) {
+        return Err(Rejection::Innocent);
+    }
+    let (at_fault, unless) = match &one & &other {
+        both if !both.is_empty() => (both, BTreeSet::new()),
+        _ if one.len() >= QUORUM => (other, one),
+        _ if other.len() >= QUORUM => (one, other),
+        _ => return Err(Rejection::Unsound("it does not show which of its signers is at fault")),
+    };
+    let kind = if a.epoch() == b.epoch() { Kind::Fork } else { Kind::Restore };
+    Ok(Finding { kind, entry: a.index.max(b.index), at_fault, unless })
+}
+
+/// The replicas that have signed, if there are some and they have all signed `alike`.
+fn signers<T: Signable>(
+    genesis: &Genesis,
+    signatures: &[Signed<T>],
+    alike: impl Fn(&T, &T) -> bool,
+) -> Result<BTreeSet<usize>, Rejection> {
+    let first = signatures.first().ok_or(Rejection::Unsound("it lacks a signature"))?;
+    let signers = signatures.iter().map(|signed| genesis.replica_that_signed(signed));
+    let signers = signers.collect::<Option<_>>().ok_or(Rejection::BadSignature)?;
+    match signatures.iter().all(|signed| alike(&first.body, &signed.body)) {
+        true => Ok(signers),
+        false => Err(Rejection::Unsound("its signatures are on different things")),
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = |replicas: &BTreeSet<usize>| {
+            let numbers = Vec::from_iter(replicas.iter().map(usize::to_string)).join(", ");
+            format!("{} {numbers}", if replicas.len() == 1 { "replica" } else { "replicas" })
+        };
+        let what = match self.kind {
+            Kind::Fork => "Two different logs have been signed: a fork or a rollback",
+            Kind::Restore => "A restore from a backup has undone entries that had been signed",
+            Kind::ForgedEntry => "The signed log holds a forged or malformed act",
+            Kind::WrongResult => "A signed verdict, outcome or balance is not what the rules give",
+            Kind::WrongState => "A signed snapshot is not the state that the rules give",
+        };
+        write!(f, "{what}, by entry {}. At fault: {}", self.entry, names(&self.at_fault))?;
+        match self.unless.is_empty() {
+            true => write!(f, "."),
+            false => write!(f, ", unless {} have all lied.", names(&self.unless)),
+        }
+    }
+}

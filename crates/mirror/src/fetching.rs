@@ -1,0 +1,165 @@
+//! Getting the entries that three replicas have signed.
+//!
+//! The signatures come first, and fix the hash of the next stretch. Its entries can then come from
+//! anybody. A source that sends others, or none, costs a few seconds and is left for the next.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use tokio::time::{Instant, sleep};
+use tollgate_protocol::Head;
+use tollgate_wire::{LogPart, LogRequest, Record};
+
+use crate::log::Signatures;
+use crate::parts::Parts;
+use crate::snapshots;
+use crate::sources::{Patience, Source, Sources};
+
+const PATIENCE: Duration = Duration::from_secs(3);
+/// What a source earns with each stretch, which is a second of an idle log, and with each entry.
+const TIME_PER_STRETCH: Duration = Duration::from_millis(500);
+const TIME_PER_ENTRY: Duration = Duration::from_millis(1);
+/// The pause after every source has failed.
+const ROUND_PAUSE: Duration = Duration::from_millis(300);
+/// A snapshot leaves entries unchecked, so every source is asked for them this often first.
+const ROUNDS_BEFORE_SNAPSHOT: usize = 2;
+/// How long the judge takes the place of an upstream mirror that has failed.
+const UPSTREAM_PAUSE: Duration = Duration::from_secs(30);
+/// Several times the largest that a leader makes, and less than the store's limit.
+const MAX_ENTRY_BYTES: usize = 3 << 20;
+/// Several times all the log that a replica keeps. It bounds what a liar can put on the disk.
+const MAX_STRETCH_BYTES: usize = 2 << 30;
+/// Entries wait in memory until the log is flushed.
+const FLUSH_BYTES: usize = 8 << 20;
+
+/// Why a source is left.
+#[derive(Debug, PartialEq, Eq)]
+enum Miss {
+    Silent,
+    Compacted,
+    Wrong,
+}
+
+/// Returns only if the disk fails.
+pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
+    let count = sources.all.len();
+    let (mut misses, mut is_compacted) = (0_usize, false);
+    for (turn, source) in sources.all.iter().enumerate().cycle() {
+        let before = parts.tip();
+        let is_standing_in = sources.has_upstream && turn > 0;
+        let until = is_standing_in.then(|| Instant::now() + UPSTREAM_PAUSE);
+        let mut miss = follow(parts, source, until).await?;
+        if miss.is_none() {
+            miss = follow(parts, &sources.all[0], None).await?;
+        }
+        if parts.tip() != before {
+            (misses, is_compacted) = (0, false);
+        }
+        misses += 1;
+        is_compacted |= miss == Some(Miss::Compacted);
+        if miss == Some(Miss::Wrong) && misses.is_power_of_two() {
+            tracing::warn!(
+                after = parts.tip().index,
+                "a source has sent other entries than were signed; if all do, see that this mirror \
+                 is of the judge's release"
+            );
+        }
+        if is_compacted && misses >= ROUNDS_BEFORE_SNAPSHOT * count {
+            snapshots::join(parts, sources).await?;
+            (misses, is_compacted) = (0, false);
+        } else if misses.is_multiple_of(count) {
+            sleep(ROUND_PAUSE).await;
+        }
+    }
+    Ok(())
+}
+
+/// Takes stretches from `source` until it misses one, or `until` has passed.
+async fn follow(
+    parts: &Parts,
+    source: &Source,
+    until: Option<Instant>,
+) -> io::Result<Option<Miss>> {
+    let mut reader = None;
+    while until.is_none_or(|until| Instant::now() < until) {
+        let tip = parts.tip();
+        let target = next_target(parts, &tip).await;
+        let reader = reader.get_or_insert_with(|| Reader {
+            stream: source.read(LogRequest::Entries { after: tip.index }),
+            records: VecDeque::new(),
+            patience: Patience::new(PATIENCE),
+        });
+        if let Err(miss) = reader.fetch(parts, &tip, &target).await? {
+            return parts.log.cut_after(tip.index).map(|()| Some(miss));
+        }
+        parts.host.log.sync().await?;
+        parts.tip.send_replace(target[0].body);
+    }
+    Ok(None)
+}
+
+async fn next_target(parts: &Parts, tip: &Head) -> Signatures {
+    let mut tally = parts.tally.subscribe();
+    loop {
+        if let Some(target) = tally.borrow_and_update().next_target(tip) {
+            return target;
+        }
+        tally.changed().await.expect("the parts hold the sender");
+    }
+}
+
+struct Reader {
+    stream: BoxStream<'static, LogPart>,
+    /// Those that have come ahead of their signatures.
+    records: VecDeque<Record>,
+    patience: Patience,
+}
+
+impl Reader {
+    /// Appends the stretch from `tip` to `target`. After a miss, a part of it may be in the log.
+    async fn fetch(
+        &mut self,
+        parts: &Parts,
+        tip: &Head,
+        target: &Signatures,
+    ) -> io::Result<Result<(), Miss>> {
+        let (end, mut log) = (target[0].body, tip.log);
+        let (mut bytes, mut flushed_bytes) = (0, 0);
+        self.patience.add(TIME_PER_STRETCH);
+        for index in tip.index + 1..=end.index {
+            let record = match self.next().await {
+                Ok(record) => record,
+                Err(miss) => return Ok(Err(miss)),
+            };
+            bytes += size_of::<Record>() + record.commands.len();
+            log = Head::link(log, record.term, record.index, &record.commands);
+            let is_last = index == end.index;
+            let fits = record.commands.len() <= MAX_ENTRY_BYTES && bytes <= MAX_STRETCH_BYTES;
+            if record.index != index || !fits || (is_last && log != end.log) {
+                return Ok(Err(Miss::Wrong));
+            }
+            parts.log.append(&record, if is_last { target } else { &[] })?;
+            if bytes >= flushed_bytes + FLUSH_BYTES {
+                parts.host.log.sync().await?;
+                flushed_bytes = bytes;
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    async fn next(&mut self) -> Result<Record, Miss> {
+        if self.records.is_empty() {
+            match self.patience.next(&mut self.stream).await.ok_or(Miss::Silent)? {
+                LogPart::Entries(records) => self.records = records.into(),
+                LogPart::Compacted => return Err(Miss::Compacted),
+                _ => return Err(Miss::Wrong),
+            }
+        }
+        let record = self.records.pop_front().ok_or(Miss::Wrong)?;
+        self.patience.add(TIME_PER_ENTRY);
+        self.patience.add_for_bytes(record.commands.len());
+        Ok(record)
+    }
+}

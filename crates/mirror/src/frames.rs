@@ -1,0 +1,59 @@
+//! Rows and entries in a file that may be larger than memory, and may come from anyone.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::encode;
+use tollgate_wire::{Record, Row};
+
+/// A frame ends with the row or the entry that takes it past this.
+pub const FRAME_BYTES: usize = 256 << 10;
+/// Above any message that a source can send, so that a false length cannot exhaust memory.
+const MAX_FRAME_BYTES: u32 = 300 << 20;
+
+/// A length and then Borsh.
+pub fn write(file: &mut dyn Write, value: &impl BorshSerialize) -> io::Result<()> {
+    let bytes = encode(value);
+    file.write_all(&(bytes.len() as u32).to_le_bytes())?;
+    file.write_all(&bytes)
+}
+
+pub fn read<T: BorshDeserialize>(file: &mut dyn Read) -> io::Result<T> {
+    let length = u32::deserialize_reader(&mut &mut *file)?;
+    let mut bytes = vec![];
+    file.take(length.min(MAX_FRAME_BYTES).into()).read_to_end(&mut bytes)?;
+    if bytes.len() != length as usize {
+        return Err(io::Error::new(ErrorKind::InvalidData, "the file is cut short"));
+    }
+    borsh::from_slice(&bytes)
+}
+
+/// An empty frame ends the rows.
+pub fn write_rows(file: &mut dyn Write, rows: &[Row]) -> io::Result<()> {
+    write(file, &Vec::from_iter(rows.iter().map(|row| (row.table, &row.key[..], &row.value[..]))))
+}
+
+pub fn read_rows(file: &mut dyn Read) -> io::Result<Option<Vec<Row>>> {
+    let rows: Vec<(u8, Vec<u8>, Vec<u8>)> = read(file)?;
+    let row = |(table, key, value): (u8, Vec<u8>, Vec<u8>)| Row {
+        table,
+        key: key.into(),
+        value: value.into(),
+    };
+    Ok((!rows.is_empty()).then(|| rows.into_iter().map(row).collect()))
+}
+
+/// An empty frame ends the entries.
+pub fn write_records(file: &mut dyn Write, records: &[Record]) -> io::Result<()> {
+    write(file, &Vec::from_iter(records.iter().map(|it| (it.term, it.index, &it.commands[..]))))
+}
+
+pub fn read_records(file: &mut dyn Read) -> io::Result<Option<Vec<Record>>> {
+    let records: Vec<(u64, u64, Vec<u8>)> = read(file)?;
+    let record = |(term, index, commands): (u64, u64, Vec<u8>)| Record {
+        term,
+        index,
+        commands: commands.into(),
+    };
+    Ok((!records.is_empty()).then(|| records.into_iter().map(record).collect()))
+}

@@ -1,0 +1,49 @@
+//! Feeding the archive.
+
+use std::io;
+use std::path::Path;
+
+use parking_lot::Mutex;
+use tollgate_archive::Recorder;
+use tollgate_judge::{AppliedEntry, Durable, LiveRules, Witness};
+use tollgate_protocol::Genesis;
+
+/// The [archive](tollgate_archive) that a mirror keeps.
+pub struct History(Mutex<Recorder>);
+
+impl History {
+    /// Opens the one in `directory`, or makes one.
+    pub fn open(directory: &Path, genesis: &Genesis) -> io::Result<Self> {
+        Recorder::open(directory, genesis).map(|it| Self(it.into())).map_err(io::Error::other)
+    }
+
+    pub(crate) fn note_signature(&self, replica: usize, index: u64) {
+        self.0.lock().signed(replica, index);
+    }
+
+    /// Blocks.
+    pub(crate) fn note_stop(&self, why: String) -> io::Result<()> {
+        let flush = self.0.lock().deviation(why);
+        flush.and_then(|flush| flush.wait()).map_err(io::Error::other)
+    }
+}
+
+impl Witness for History {
+    fn resume(&self, index: u64, rules: &mut LiveRules) -> io::Result<()> {
+        self.0.lock().resume(index, rules).map_err(io::Error::other)
+    }
+
+    fn record(&self, entry: &AppliedEntry, rules: &mut LiveRules) -> io::Result<()> {
+        let mut recorder = self.0.lock();
+        recorder.record(entry.index, &entry.acts, entry.events, rules).map_err(io::Error::other)?;
+        if let Some(unix_ms) = entry.unix_ms {
+            recorder.clock(rules.now(), unix_ms);
+        }
+        Ok(())
+    }
+
+    fn flush(&self, rules: &mut LiveRules) -> io::Result<Durable> {
+        let flush = self.0.lock().flush(rules).map_err(io::Error::other)?;
+        Ok(Box::new(|| flush.wait().map_err(io::Error::other)))
+    }
+}

@@ -1,0 +1,112 @@
+//! A mirror: it checks the judge by running the judge's log, and needs no key.
+//!
+//! ```text
+//! sources -> tally -> fetching -> log -> checking -> state, history, feed -> relay
+//!                        `-> snapshots <-'    `-> accusing -> evidence
+//! ```
+//!
+//! | Module | Its part |
+//! |---|---|
+//! | `sources`, `tally` | hearing what each replica has signed |
+//! | `fetching`, `log` | keeping the entries that three replicas have signed, and no others |
+//! | `checking` | checking their signatures, running them, and comparing the heads |
+//! | `accusing`, `evidence` | turning a wrong signature into a file that anyone can [`verify`] |
+//! | `snapshots`, `base` | the signed state from which such a file's entries are run |
+//! | `relay`, `history` | passing the log and the feed on, and keeping the archive |
+//!
+//! Nothing that a source sends is believed. Like a replica, a mirror reaches its machine only through
+//! traits, so the simulator runs it unchanged.
+
+mod accusing;
+mod base;
+mod checking;
+mod evidence;
+mod fetching;
+mod folder;
+mod frames;
+mod history;
+mod log;
+mod parts;
+mod relay;
+mod snapshots;
+mod sources;
+mod status;
+mod tally;
+
+use std::io;
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use tollgate_judge::LocalHost;
+use tollgate_protocol::{Genesis, REPLICAS};
+use tollgate_wire::{Dial, Judge};
+
+pub use crate::evidence::{Finding, Kind, MAGIC, Rejection, verify};
+pub use crate::folder::{Directory, Draft, Folder};
+pub use crate::history::History;
+use crate::parts::Parts;
+use crate::sources::Sources;
+pub use crate::status::{Deviation, Status};
+
+/// How many replicas must sign something before a mirror acts on it.
+const QUORUM: usize = REPLICAS / 2 + 1;
+
+/// What a mirror is started with.
+pub struct Config {
+    /// The judge's keys and settings.
+    pub genesis: Genesis,
+    /// The way to its replicas.
+    pub judge: Arc<dyn Dial>,
+    /// Another mirror, which is asked for entries first. It need not be honest.
+    pub upstream: Option<Arc<dyn Dial>>,
+    /// Mirrors with different seeds take their entries from different replicas.
+    pub seed: u64,
+    /// Its two stores and its threads.
+    pub host: LocalHost,
+    /// Where its snapshot and its evidence are kept.
+    pub folder: Arc<dyn Folder>,
+    /// The archive, if it is to keep one.
+    pub history: Option<Arc<History>>,
+}
+
+/// A mirror. It does nothing until it is [run](Self::run).
+pub struct Mirror {
+    parts: Arc<Parts>,
+    sources: Sources,
+}
+
+impl Mirror {
+    /// Takes up what is on its disk, wherever the last process was killed.
+    pub async fn open(config: Config) -> io::Result<Self> {
+        let Config { genesis, judge, upstream, seed, host, folder, history } = config;
+        let parts = Arc::new(Parts::open(genesis, host, folder, history).await?);
+        Ok(Self { parts, sources: Sources::new(upstream, judge, seed) })
+    }
+
+    /// How far it has got, now and from now on.
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.parts.status.subscribe()
+    }
+
+    /// Its log and its feed, as a replica offers them. It takes no acts and answers no queries.
+    pub fn relay(&self) -> Arc<dyn Judge> {
+        Arc::new(relay::Relay::new(self.parts.clone()))
+    }
+
+    /// Verifies the log until a deviation [stops](Status::stopped) it. An error means that its own
+    /// disk has failed.
+    pub async fn run(&self) -> io::Result<()> {
+        let Self { parts, sources } = self;
+        let mut status = self.status();
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| status.stopped) => {}
+            why = parts.learner.stopped() => return Err(io::Error::other(why)),
+            () = sources.listen(parts) => {}
+            result = fetching::run(parts, sources) => result?,
+            result = checking::run(parts) => result?,
+            result = snapshots::keep_base_recent(parts) => result?,
+        }
+        Ok(())
+    }
+}

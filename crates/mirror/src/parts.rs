@@ -1,0 +1,130 @@
+//! What a mirror's tasks share, and how it is put together again after a kill.
+//!
+//! Three things are on disk, and each is durable before the next: the base, the log, and the state's
+//! checkpoint. So the state is never ahead of the log, and a base that is ahead of either is installed.
+
+use std::io;
+use std::sync::Arc;
+
+use tokio::sync::{Mutex, watch};
+use tollgate_judge::host::Pool;
+use tollgate_judge::{Learner, LocalHost};
+use tollgate_protocol::{Genesis, Head, Signed, Snapshot};
+
+use crate::base::{self, Base};
+use crate::folder::Folder;
+use crate::history::History;
+use crate::log::Log;
+use crate::status::Status;
+use crate::tally::Tally;
+
+pub struct Parts {
+    pub genesis: Genesis,
+    pub host: LocalHost,
+    pub folder: Arc<dyn Folder>,
+    pub history: Option<Arc<History>>,
+    pub learner: Learner,
+    pub log: Log,
+    /// The end of the log's last stretch. Only what it says of the log is known to be right.
+    pub tip: watch::Sender<Head>,
+    /// Held while the base changes, or is copied with the log that follows it.
+    pub base: Mutex<Base>,
+    /// The base's signatures, for those who must not wait for that.
+    pub base_signatures: watch::Sender<Vec<Signed<Snapshot>>>,
+    pub tally: watch::Sender<Tally>,
+    pub status: watch::Sender<Status>,
+}
+
+impl Parts {
+    pub async fn open(
+        genesis: Genesis,
+        host: LocalHost,
+        folder: Arc<dyn Folder>,
+        history: Option<Arc<History>>,
+    ) -> io::Result<Self> {
+        let witness = history.clone().map(|history| history as _);
+        let learner = Learner::open(genesis.clone(), host.clone(), witness).await?;
+        let log = Log(host.log.clone());
+        let reading = host.cpu.run(Pool::Disk, {
+            let (folder, log) = (folder.clone(), log.clone());
+            move || {
+                io::Result::Ok((
+                    Base::read(&*folder)?,
+                    Status::read(&*folder)?,
+                    log.signed_up_to(u64::MAX)?,
+                ))
+            }
+        });
+        let (base, status, signed) = reading.await??;
+        let tip = signed.map_or(base.head(&genesis), |signatures| signatures[0].body);
+        log.cut_after(tip.index)?;
+        let mut tally = Tally::default();
+        tally.shun(status.deviants.iter().copied());
+        let parts = Self {
+            genesis,
+            host,
+            folder,
+            history,
+            learner,
+            log,
+            tip: watch::Sender::new(tip),
+            base_signatures: watch::Sender::default(),
+            base: base.clone().into(),
+            tally: watch::Sender::new(tally),
+            status: watch::Sender::new(status),
+        };
+        parts.take_up(&base).await.map(|()| parts)
+    }
+
+    /// Brings the log and the state as far as `base`, unless they are there already.
+    pub async fn take_up(&self, base: &Base) -> io::Result<()> {
+        let head = base.head(&self.genesis);
+        if self.host.log.state().last.index < head.index {
+            self.log.skip_to(head.index)?;
+            self.host.log.sync().await?;
+        }
+        if self.learner.applied() < head.index {
+            let (base, folder, state) =
+                (base.clone(), self.folder.clone(), self.host.state.clone());
+            let staging = self.on_disk(move || {
+                base::stage(&mut base.rows(&*folder)?.expect("it is not the genesis"), &*state)
+            });
+            self.learner.install(staging.await?, head).await?;
+        }
+        self.base_signatures.send_replace(base.signatures.clone());
+        self.status.send_modify(|status| status.skipped = base.skipped);
+        self.note_verified(&head);
+        if self.tip().index < head.index {
+            self.tip.send_replace(head);
+        }
+        Ok(())
+    }
+
+    pub fn tip(&self) -> Head {
+        *self.tip.borrow()
+    }
+
+    pub fn note_verified(&self, head: &Head) {
+        self.status.send_modify(|status| {
+            if head.index > status.verified {
+                status.verified = head.index;
+                status.log_time_ms = head.now.0;
+            }
+        });
+    }
+
+    pub async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.host.cpu.run(Pool::Disk, work).await?
+    }
+
+    pub async fn read_log<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Log) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let log = self.log.clone();
+        self.host.cpu.run(Pool::Log, move || read(&log)).await?
+    }
+}

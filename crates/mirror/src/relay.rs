@@ -1,0 +1,157 @@
+//! The log and the feed, for other mirrors and for watchers.
+//!
+//! Readers are strangers. They read the disk one at a time, so the mirror's own work waits for at
+//! most one of them.
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, Stream, StreamExt};
+use tokio::sync::Semaphore;
+use tollgate_judge::host::Pool;
+use tollgate_protocol::{Query, Reply, Topics};
+use tollgate_wire::{
+    Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
+};
+
+use crate::frames;
+use crate::log::Stored;
+use crate::parts::Parts;
+
+/// Ticks are tiny, and each may be a read of its own.
+const PART_ENTRIES: u64 = 1024;
+/// Each holds a file, which may be one that has been replaced.
+const DOWNLOADS: usize = 4;
+
+#[derive(Clone)]
+pub struct Relay {
+    parts: Arc<Parts>,
+    turn: Arc<Semaphore>,
+    downloads: Arc<Semaphore>,
+}
+
+impl Judge for Relay {
+    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+        stream::pending().boxed()
+    }
+
+    fn submit(&self, _: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        stream::empty().boxed()
+    }
+
+    fn query(&self, _: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        ready(Err(Unavailable("this is a mirror; ask a replica".to_owned()))).boxed()
+    }
+
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+        self.parts.learner.feed(after, topics)
+    }
+
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        let relay = self.clone();
+        match request {
+            LogRequest::Entries { after } => relay.entries(after).boxed(),
+            LogRequest::Heads { from } => {
+                stream::select(relay.clone().heads(from), relay.base_signatures()).boxed()
+            }
+            LogRequest::Snapshot => {
+                stream::once(relay.base()).flat_map(stream::iter).flatten().boxed()
+            }
+        }
+    }
+}
+
+impl Relay {
+    pub fn new(parts: Arc<Parts>) -> Self {
+        Self { parts, turn: Semaphore::new(1).into(), downloads: Semaphore::new(DOWNLOADS).into() }
+    }
+
+    /// The turn is taken by a task of its own, since a reader that is not polled would hold up the line.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let (turn, cpu) = (self.turn.clone(), self.parts.host.cpu.clone());
+        let reading = async move {
+            let turn = turn.acquire_owned().await.ok()?;
+            cpu.run(Pool::Log, move || (read(), drop(turn)).0).await.ok()?.ok()
+        };
+        let (reading, result) = reading.remote_handle();
+        tokio::spawn(reading);
+        result.await
+    }
+
+    /// The next signed entries, once there are any. They are none if the first is no longer kept.
+    async fn after(&self, after: u64) -> Option<Vec<Stored>> {
+        let last = self.parts.tip.subscribe().wait_for(|tip| tip.index > after).await.ok()?.index;
+        let log = self.parts.log.clone();
+        self.in_turn(move || log.read(after, last.min(after + PART_ENTRIES))).await
+    }
+
+    fn entries(self, after: u64) -> impl Stream<Item = LogPart> {
+        stream::unfold((self, Some(after)), |(relay, after)| async move {
+            let records =
+                Vec::from_iter(relay.after(after?).await?.into_iter().map(|it| it.record));
+            let last = records.last().map(|last| last.index);
+            let part = if last.is_some() { LogPart::Entries(records) } else { LogPart::Compacted };
+            Some((part, (relay, last)))
+        })
+    }
+
+    /// Those that are in the log, so at least three on each head that it has.
+    fn heads(self, from: u64) -> impl Stream<Item = LogPart> {
+        stream::unfold((self, None), move |(relay, after): (Self, Option<u64>)| async move {
+            let mut after = match after {
+                Some(after) => after,
+                None => relay.find(from).await?,
+            };
+            loop {
+                after = after.max(relay.parts.log.purged());
+                let entries = relay.after(after).await.filter(|it| !it.is_empty())?;
+                after += entries.len() as u64;
+                let heads = Vec::from_iter(entries.into_iter().flat_map(|it| it.signatures));
+                if !heads.is_empty() {
+                    return Some((LogPart::Heads(heads), (relay, Some(after))));
+                }
+            }
+        })
+    }
+
+    /// The index before that of the first head from `number` on, or of the last head.
+    async fn find(&self, number: u64) -> Option<u64> {
+        let (log, tip) = (self.parts.log.clone(), self.parts.tip());
+        let found =
+            self.in_turn(move || log.signed_from(number.min(tip.number), tip.index)).await?;
+        Some(found.map_or(tip.index, |signatures| signatures[0].body.index - 1))
+    }
+
+    fn base_signatures(self) -> impl Stream<Item = LogPart> {
+        let mut signatures = self.parts.base_signatures.subscribe();
+        signatures.mark_changed();
+        let each_base = stream::unfold(signatures, |mut signatures| async move {
+            signatures.changed().await.ok()?;
+            let latest = signatures.borrow_and_update().clone();
+            Some((stream::iter(latest), signatures))
+        });
+        each_base.flatten().map(|signed| LogPart::Snapshot(signed.into()))
+    }
+
+    /// None while the base is the genesis, since the whole log is then here.
+    async fn base(self) -> Option<impl Stream<Item = LogPart>> {
+        let place = self.downloads.clone().try_acquire_owned().ok()?;
+        // A reader that waited for the lock could be left holding it.
+        let base = self.parts.base.try_lock().ok()?.clone();
+        let (signatures, folder) = (base.signatures.clone(), self.parts.folder.clone());
+        let head = signatures.first()?.body.head;
+        let file = self.in_turn(move || base.rows(&*folder)).await??;
+        let rows = stream::unfold((self, file, place), |(relay, mut file, place)| async move {
+            let read = move || frames::read_rows(&mut file).map(|rows| (file, rows));
+            let (file, rows) = relay.in_turn(read).await?;
+            Some((LogPart::Rows(rows?), (relay, file, place)))
+        });
+        let signatures = signatures.into_iter().map(|signed| LogPart::Snapshot(signed.into()));
+        Some(stream::iter([LogPart::Start(head)]).chain(rows).chain(stream::iter(signatures)))
+    }
+}

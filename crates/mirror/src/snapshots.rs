@@ -1,0 +1,166 @@
+//! The two ways to a new [base](crate::base): a state that the mirror has made itself and that three
+//! replicas have signed, or one that it must take from them since the entries before it are gone.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use tollgate_judge::host::Export;
+use tollgate_protocol::{Head, RowHasher, Signed, Snapshot};
+use tollgate_wire::{LogPart, LogRequest};
+
+use crate::QUORUM;
+use crate::base::Base;
+use crate::evidence::is_fork;
+use crate::folder::Draft;
+use crate::frames::{self, FRAME_BYTES};
+use crate::parts::Parts;
+use crate::sources::{Patience, Source, Sources};
+
+/// The leader rations snapshots, and each replica takes its own time to hash one.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Makes each snapshot the base once it is signed, so that old entries can go. Returns only if the
+/// disk fails.
+pub async fn keep_base_recent(parts: &Parts) -> io::Result<()> {
+    let mut made = parts.learner.next_snapshot().await;
+    while let Some((head, export)) = made {
+        // The signatures on an old one may never come.
+        let mut next = Box::pin(parts.learner.next_snapshot());
+        let signing = async {
+            let own = parts.learner.finished_snapshot(head.index).await?;
+            Some(signatures_on(parts, own).await)
+        };
+        made = tokio::select! {
+            biased;
+            Some(signatures) = signing => {
+                rebase(parts, export, signatures).await?;
+                next.await
+            }
+            made = &mut next => made,
+        };
+    }
+    Err(io::Error::other("the state has stopped"))
+}
+
+async fn signatures_on(parts: &Parts, snapshot: Snapshot) -> Vec<Signed<Snapshot>> {
+    let mut tally = parts.tally.subscribe();
+    loop {
+        let signatures = tally.borrow_and_update().snapshots(|it| *it == snapshot);
+        if signatures.len() >= QUORUM {
+            return signatures;
+        }
+        tally.changed().await.expect("the parts hold the sender");
+    }
+}
+
+async fn rebase(
+    parts: &Parts,
+    mut export: Export,
+    signatures: Vec<Signed<Snapshot>>,
+) -> io::Result<()> {
+    let (mut base, index) = (parts.base.lock().await, export.position.index);
+    if index <= base.head(&parts.genesis).index {
+        return Ok(());
+    }
+    let mut draft = draft_next(parts, &base).await?;
+    let mut has_more = true;
+    // A frame at a time, so that checkpoints get their turns.
+    while has_more {
+        let copy = move || copy_frame(&mut export, &mut *draft).map(|more| (export, draft, more));
+        (export, draft, has_more) = parts.on_disk(copy).await?;
+    }
+    replace(parts, &mut base, draft, signatures, 0).await?;
+    parts.log.trim(index)
+}
+
+/// Says whether there were any rows left.
+fn copy_frame(export: &mut Export, file: &mut dyn Draft) -> io::Result<bool> {
+    let (mut rows, mut bytes) = (vec![], 0);
+    while bytes < FRAME_BYTES
+        && let Some(row) = export.rows.next().transpose()?
+    {
+        bytes += row.key.len() + row.value.len();
+        rows.push(row);
+    }
+    if rows.is_empty() { Ok(false) } else { frames::write_rows(file, &rows).map(|()| true) }
+}
+
+/// Takes a snapshot from the first source that has a good one, if any does.
+pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
+    // The entries that it has are checked first.
+    let tip = parts.tip();
+    let mut status = parts.status.subscribe();
+    while parts.learner.applied() < tip.index {
+        status.changed().await.expect("the parts hold the sender");
+    }
+    tracing::warn!(after = tip.index, "no source keeps the next entry, so asking for a snapshot");
+    for source in &sources.all {
+        let mut base = parts.base.lock().await;
+        if let Some((rows, signatures)) = download(parts, source, &base).await? {
+            let head = signatures[0].body.head;
+            replace(parts, &mut base, rows, signatures, head.index - tip.index).await?;
+            return Ok(());
+        }
+        let (base, folder) = (base.clone(), parts.folder.clone());
+        parts.on_disk(move || base.discard_next(&*folder)).await?;
+    }
+    Ok(())
+}
+
+type Download = (Box<dyn Draft>, Vec<Signed<Snapshot>>);
+
+/// None unless three replicas have signed just what `source` sends.
+async fn download(parts: &Parts, source: &Source, base: &Base) -> io::Result<Option<Download>> {
+    let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(PATIENCE));
+    let tip = parts.tip();
+    let is_later = |head: &Head| head.number > tip.number && !is_fork(&tip, head);
+    let head = match patience.next(&mut stream).await {
+        Some(LogPart::Start(head)) if is_later(&head) => head,
+        _ => return Ok(None),
+    };
+    let (mut draft, mut hasher) = (draft_next(parts, base).await?, RowHasher::default());
+    let mut signatures = 0;
+    patience.add(PATIENCE);
+    loop {
+        match patience.next(&mut stream).await {
+            Some(LogPart::Rows(rows)) if !rows.is_empty() => {
+                patience.add_for_bytes(rows.iter().map(|it| it.key.len() + it.value.len()).sum());
+                let write = move || {
+                    rows.iter().for_each(|row| hasher.add(row.table, &row.key, &row.value));
+                    frames::write_rows(&mut draft, &rows).map(|()| (draft, hasher))
+                };
+                (draft, hasher) = parts.on_disk(write).await?;
+            }
+            // A replica sends its own signature, and a mirror a quorum's.
+            Some(LogPart::Snapshot(signed)) if signatures < QUORUM => {
+                signatures += 1;
+                source.add_snapshot(*signed, parts);
+            }
+            _ => break,
+        }
+    }
+    let snapshot = Snapshot { head, rows: hasher.finish() };
+    if parts.tally.borrow().snapshots(|it| *it == snapshot).is_empty() {
+        return Ok(None);
+    }
+    let signatures = timeout(PATIENCE, signatures_on(parts, snapshot)).await;
+    Ok(signatures.ok().map(|signatures| (draft, signatures)))
+}
+
+async fn draft_next(parts: &Parts, base: &Base) -> io::Result<Box<dyn Draft>> {
+    let (base, folder) = (base.clone(), parts.folder.clone());
+    parts.on_disk(move || base.draft_next(&*folder)).await
+}
+
+async fn replace(
+    parts: &Parts,
+    base: &mut Base,
+    rows: Box<dyn Draft>,
+    signatures: Vec<Signed<Snapshot>>,
+    skipped: u64,
+) -> io::Result<()> {
+    let (old, folder) = (base.clone(), parts.folder.clone());
+    *base = parts.on_disk(move || old.replace(&*folder, rows, signatures, skipped)).await?;
+    parts.take_up(base).await
+}

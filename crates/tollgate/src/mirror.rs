@@ -1,0 +1,151 @@
+//! `tollgate mirror`: checks the judge by running its log, keeps its history, and relays its feed.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::Context;
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde_json::json;
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+use tollgate_judge::{LocalHost, describe_footprint};
+use tollgate_mirror::{Config, History, Mirror, Status};
+use tollgate_node::{Probes, in_bulkhead};
+use tollgate_wire::{Directory, Encodings, Judge, MAX_REQUEST_BYTES, MirrorUrl};
+
+use crate::link;
+
+/// A mirror that is further behind than this is not ready.
+const READY_LAG_MS: u64 = 10_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file
+    #[arg(long, value_name = "FILE")]
+    cluster: PathBuf,
+
+    /// Where to keep the log, the state, the history and any evidence
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+
+    /// Where to serve /livez, /readyz, /metrics and /v1/status
+    #[arg(long, value_name = "ADDRESS")]
+    http: SocketAddr,
+
+    /// Where to serve the feed and the log, to watchers and other mirrors [default: nowhere]
+    #[arg(long, value_name = "ADDRESS")]
+    relay: Option<SocketAddr>,
+
+    /// Another mirror to take the log from, as http://HOST:PORT. The judge takes its place if it lies
+    /// or lags [default: take it from the judge]
+    #[arg(long, value_name = "URL")]
+    upstream: Option<MirrorUrl>,
+}
+
+pub fn execute(args: Args) -> anyhow::Result<()> {
+    let status = Arc::new(OnceLock::new());
+    tollgate_node::run_probed_with(args.http, routes(status.clone()), async |probes, stop| {
+        let directory = link::directory(&args.cluster, Some(&args.data))?;
+        let in_data = || format!("cannot use {}", args.data.display());
+        let (config, threads) =
+            block_in_place(|| configure(&args, &directory)).with_context(in_data)?;
+        let mirror = Mirror::open(config).await.with_context(in_data)?;
+        publish(probes, status.get_or_init(|| mirror.status()));
+        if let Some(address) = args.relay {
+            tokio::spawn(relay(address, mirror.relay(), directory)?);
+        }
+        tracing::info!(verified = mirror.status().borrow().verified, "following the judge");
+        let failure = in_data();
+        Ok(async move {
+            let _threads = threads;
+            // A mirror that a deviation has stopped stays up to say so.
+            tokio::select! {
+                () = stop => Ok(()),
+                Err(error) = mirror.run() => Err(error).context(failure),
+            }
+        })
+    })
+}
+
+fn configure(args: &Args, directory: &Directory) -> anyhow::Result<(Config, impl Send + use<>)> {
+    let genesis = directory.cluster().genesis;
+    let (host, threads) = LocalHost::open(&args.data)?;
+    let config = Config {
+        history: Some(History::open(&args.data, &genesis)?.into()),
+        genesis,
+        judge: Arc::new(directory.clone()),
+        upstream: args.upstream.clone().map(|url| Arc::new(url) as _),
+        seed: u64::from_le_bytes(tollgate_wire::random()),
+        host,
+        folder: Arc::new(tollgate_mirror::Directory(args.data.clone())),
+    };
+    Ok((config, threads))
+}
+
+/// Strangers get threads of their own, so they can neither slow the checking much nor end it.
+fn relay(
+    address: SocketAddr,
+    mirror: Arc<dyn Judge>,
+    directory: Directory,
+) -> anyhow::Result<impl Future<Output = ()>> {
+    drop(tollgate_node::listen(address)?);
+    Ok(async move {
+        loop {
+            let service =
+                tollgate_wire::service(mirror.clone(), directory.clone(), Encodings::default());
+            let serving = async move {
+                let (port, never) = (tollgate_node::listen(address)?, std::future::pending());
+                tollgate_listener::http2::serve(port, service, MAX_REQUEST_BYTES, never).await;
+                Ok(())
+            };
+            if let Err(error) = in_bulkhead("relay", 1, serving).await {
+                tracing::error!("cannot relay for a moment: {error:#}");
+            }
+            tokio::time::sleep(crate::party::RETRY).await;
+        }
+    })
+}
+
+fn routes(status: Arc<OnceLock<watch::Receiver<Status>>>) -> Router {
+    let describe = move || {
+        let status = status.get().map(|status| status.borrow().clone());
+        let described = status.map(|status| {
+            let mut body = json!(status);
+            body["lag_ms"] = status.lag_ms().into();
+            describe_footprint(&mut body);
+            Json(body)
+        });
+        std::future::ready(described.ok_or((StatusCode::SERVICE_UNAVAILABLE, "starting\n")))
+    };
+    Router::new().route("/v1/status", get(describe))
+}
+
+fn publish(probes: &Probes, status: &watch::Receiver<Status>) {
+    let gauge = |name, help, read: fn(&Status) -> f64| {
+        let status = status.clone();
+        probes.gauge(name, help, move || read(&status.borrow()));
+    };
+    gauge("mirror_verified_entries", "The last entry verified", |it| it.verified as f64);
+    gauge("mirror_skipped_entries", "Entries that it took a snapshot for", |it| it.skipped as f64);
+    gauge("mirror_lag_seconds", "Log time that is signed and not yet verified", |it| {
+        it.lag_ms() as f64 / 1e3
+    });
+    gauge("mirror_deviants", "Replicas that have signed something wrong", |it| {
+        it.deviants.len() as f64
+    });
+    gauge("mirror_stopped", "1 once a quorum has", |it| u8::from(it.stopped).into());
+    let status = status.clone();
+    probes.ready_when(move || match &*status.borrow() {
+        Status { stopped: true, deviation: Some(deviation), .. } => {
+            Err(format!("stopped. {}", deviation.finding))
+        }
+        Status { signed: 0, .. } | Status { verified: 0, .. } => {
+            Err("waiting for three replicas to sign the log".to_owned())
+        }
+        status if status.lag_ms() > READY_LAG_MS => Err("catching up with the log".to_owned()),
+        _ => Ok(()),
+    });
+}
