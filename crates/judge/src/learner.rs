@@ -71,12 +71,15 @@ impl CheckedEntry {
 /// The rules, as a [`Witness`] sees them.
 pub type LiveRules = Rules<Buffer>;
 
+/// A signer, some of its acts, and what became of each.
+pub type Acts<'a> = (PartyKey, &'a [Act], &'a [Result<Done, Refusal>]);
+
 /// What an entry held, and what came of it.
 pub struct AppliedEntry<'a> {
     /// Its place in the log.
     pub index: u64,
-    /// Runs of acts, each with its signer and its outcomes.
-    pub acts: Vec<(PartyKey, &'a [Act], &'a [Result<Done, Refusal>])>,
+    /// In order.
+    pub acts: Vec<Acts<'a>>,
     /// In order.
     pub events: &'a [Event],
     /// The leader's wall clock, if the entry tells it.

@@ -61,7 +61,9 @@ pub use config::Config;
 pub use daemon::{Daemon, Listeners, Setup};
 pub use halt::Stopped;
 pub use host::Host;
-pub use learner::{AppliedEntry, CheckedEntry, Durable, Learner, LiveRules, LocalHost, Witness};
+pub use learner::{
+    Acts, AppliedEntry, CheckedEntry, Durable, Learner, LiveRules, LocalHost, Witness,
+};
 pub use local::LocalJudge;
 pub use meters::Reading;
 pub use os::describe_footprint;

@@ -19,6 +19,8 @@ use crate::parts::Parts;
 const GROUPS_AHEAD: usize = 4;
 /// Signatures that come after their entries have been run are gathered for this long.
 const LATE_SIGNATURES_PAUSE: Duration = Duration::from_millis(50);
+/// The archive is written this often even with no entries, which shows its readers that the mirror lives.
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
 /// Entries that are applied together. They end with a stretch, or before it does.
 #[derive(Default)]
@@ -43,12 +45,13 @@ pub async fn run(parts: &Parts) -> io::Result<()> {
         let group = tokio::select! {
             biased;
             group = groups.try_next() => group?.expect("the log has no end"),
-            () = late_signatures(parts) => Group::default(),
+            () = late_signatures(parts) => {
+                compare(parts, vec![]).await?;
+                continue;
+            }
+            () = sleep(IDLE_PAUSE) => Group::default(),
         };
-        let has_entries = !group.entries.is_empty();
-        if has_entries {
-            parts.learner.apply(group.entries).await?;
-        }
+        parts.learner.apply(group.entries).await?;
         if let Some((index, why)) = group.forgery {
             return accusing::charge_forgery(parts, index, &why).await;
         }

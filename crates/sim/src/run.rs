@@ -19,6 +19,8 @@ const BACKUP_MS: u64 = 1000;
 const RESTART_MS: u64 = 300;
 /// How long a standby is down when its disk is wiped.
 const WIPING_MS: u64 = 200;
+/// How long the mirror goes between kills, on average.
+const MIRROR_LIFE_MS: u64 = 8000;
 const OPENING_MS: u64 = 20_000;
 /// The most replicas that may be without what they once had on disk.
 const LOST_DISKS: usize = 2;
@@ -30,6 +32,7 @@ struct Run {
     /// From when the market is open.
     nemesis: Option<Nemesis>,
     luck: Luck,
+    mirror_luck: Luck,
     coming: Vec<Spell>,
     in_force: Vec<Spell>,
     /// The replicas whose disks have failed them, and that have yet to say that they have rejoined.
@@ -53,6 +56,7 @@ pub fn simulate(seed: u64, kind: Kind) -> Story {
         machines: Default::default(),
         nemesis: None,
         luck: Luck::new(seed, "losses"),
+        mirror_luck: Luck::new(seed, "mirror"),
         coming: vec![],
         in_force: vec![],
         bereft: BTreeSet::new(),
@@ -91,10 +95,25 @@ impl Run {
         self.world.advance();
         let now_ms = self.world.now_ms();
         self.update_faults(now_ms);
+        self.trouble_mirror(now_ms);
         Node::all().for_each(|node| self.take_turn(node));
         self.bury_stopped_replicas();
         if now_ms.is_multiple_of(SURVEY_MS) {
             self.take_stock(now_ms);
+        }
+    }
+
+    /// Kills it at any point. Now and then it loses its disk, or stays down while the log is compacted.
+    fn trouble_mirror(&mut self, now_ms: u64) {
+        let (luck, step_ms) = (&self.mirror_luck, self.world.scenario.step_ms);
+        if luck.one_in(MIRROR_LIFE_MS / step_ms) && self.milestones.lock().healed_at_ms.is_none() {
+            let (down_ms, is_wiped) = (luck.choose(&[0, 0, 300, 15_000]), luck.one_in(8));
+            self.kill(Node::MIRROR, Outage::PowerCut);
+            self.machines[Node::MIRROR.index()].starts_at_ms = now_ms + down_ms;
+            if is_wiped {
+                self.swap_disk(Node::MIRROR, Loss::Everything);
+            }
+            self.world.history.lock().story.count("kills of the mirror");
         }
     }
 

@@ -8,6 +8,7 @@ mod figures;
 mod freeze;
 mod http;
 mod hub;
+mod mirror;
 mod monitor;
 mod options;
 mod prepare;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::sync::watch;
@@ -113,15 +115,19 @@ pub async fn drive(workload: Workload, options: Options) -> Result<Report> {
     run.phase.send_modify(|phase| phase.zero = Some(zero));
     tasks.spawn(run.clone().sample_reads());
     tasks.spawn(run.clone().follow_audits());
+    let (sightings, seen) = watch::channel(Default::default());
+    let mirror = run.on_site(|site| site.mirror);
+    mirror.inspect(|&at| _ = tasks.spawn(run.clone().watch_mirror(at, sightings)));
     let ended = run.see_through(zero).await;
     let judge = run.monitor.lock().report();
     run.dismiss_shares().await;
+    let mirror = OptionFuture::from(mirror.map(|_| run.hear_mirror(seen))).await;
     tasks.shutdown().await;
 
     eprintln!("reading back every acknowledged answer");
     let findings = run.read_back(&backlog).await;
     ensure!(run.scribe.flush().await, "cannot write the history; is the disk full?");
-    Ok(run.report(zero, ended, judge, findings))
+    Ok(run.report(zero, ended, judge, mirror, findings))
 }
 
 impl Run {

@@ -121,6 +121,11 @@ impl Monitor {
         Usage { cores, rss_mib: resident.map(mib) }
     }
 
+    /// The furthest that a replica has got.
+    pub fn most_applied(&self) -> u64 {
+        self.latest.values().map(|(_, status)| status.applied).max().unwrap_or(0)
+    }
+
     pub fn forget_cpu(&mut self) {
         self.cpu_at_zero = Some(self.read_cpu());
         self.cpu_lately = self.cpu_at_zero.clone();

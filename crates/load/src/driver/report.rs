@@ -8,6 +8,7 @@ use tollgate_protocol::{AuditStatus, MAX_ACT_BYTES};
 
 use super::Run;
 use super::figures::{Figure, Spread, Wait, longest_outage_s};
+use super::mirror::MirrorReport;
 use super::monitor::JudgeReport;
 use super::readback::{Audits, Findings, Gains};
 use super::tally::{Beat, Fight, Life, Tally};
@@ -42,6 +43,8 @@ pub struct Report {
     longest_freeze_s: Figure,
     transfers: Transfers,
     judge: JudgeReport,
+    /// None if the replicas are not the driver's.
+    mirror: Option<MirrorReport>,
     replicas_pinned: bool,
     party_cpu_s: Figure,
     replays: u64,
@@ -67,6 +70,7 @@ impl Run {
         zero: Moment,
         ended: Moment,
         judge: JudgeReport,
+        mirror: Option<MirrorReport>,
         findings: Findings,
     ) -> Report {
         let mut tally = self.tally.lock();
@@ -117,6 +121,7 @@ impl Run {
             longest_freeze_s: Figure(self.monitor.lock().clock.longest_freeze_s(zero, ended)),
             transfers: tally.transfers,
             judge,
+            mirror,
             replicas_pinned: self.site.lock().as_ref().is_some_and(Site::has_pinned_replicas),
             party_cpu_s: Figure(players().map(|spent| spent.cpu_s).sum()),
             replays: players().map(|spent| spent.replays).sum(),
@@ -285,6 +290,9 @@ impl fmt::Display for Report {
         writeln!(f, "longest freeze     {:.2} s", self.longest_freeze_s.0)?;
         if let Transfers { tried: tried @ 1.., moved } = self.transfers {
             writeln!(f, "transfers          {moved} of {tried} moved the lead")?;
+        }
+        if let Some(mirror) = &self.mirror {
+            writeln!(f, "mirror             {mirror}")?;
         }
         writeln!(f, "largest check      {} bytes", self.judge.largest_check_bytes)?;
         write!(f, "{}", self.judge.timing)?;

@@ -10,6 +10,7 @@ const LISTED_OF_A_KIND: usize = 10;
 pub enum Broken {
     Check,
     HonestForfeit,
+    Mirror,
     Party,
     Purchase,
     Rollback,
@@ -52,6 +53,7 @@ impl Broken {
         match self {
             Self::Check => "check",
             Self::HonestForfeit => "honest forfeit",
+            Self::Mirror => "mirror",
             Self::Party => "party",
             Self::Purchase => "purchase",
             Self::Rollback => "rollback",

@@ -56,6 +56,11 @@ pub struct Place {
     pub count: usize,
 }
 
+impl Place {
+    /// Two of the parties' cores.
+    pub const NARROWEST: Self = Self { index: 0, count: usize::MAX };
+}
+
 /// Runs `start` on the slice of the caller's cores that falls to `place`. A role sizes its threads
 /// by the cores that it has, so hundreds of them then fit on one machine with no flags.
 pub fn lend_slice<T>(place: Option<Place>, start: impl FnOnce() -> T) -> T {

@@ -52,6 +52,8 @@ impl fmt::Display for Host {
 pub struct Site {
     supervisor: Supervisor,
     pub layout: Layout,
+    /// Where the mirror serves its status.
+    pub mirror: SocketAddr,
     program: PathBuf,
     ports: Ports,
     cores: Cores,
@@ -64,7 +66,7 @@ pub struct Site {
 }
 
 impl Site {
-    /// Founds a cluster in `dir`, and waits until its replicas are ready.
+    /// Founds a cluster in `dir`, and waits until its replicas and its mirror are ready.
     pub fn open(
         dir: &Path,
         settings: Settings,
@@ -80,6 +82,7 @@ impl Site {
         let mut site = Self {
             supervisor,
             layout,
+            mirror: ports.take()?,
             program,
             ports,
             cores,
@@ -95,6 +98,8 @@ impl Site {
             node.change_flag("cluster", view.display());
             site.cores.lend(replica, || site.supervisor.start(node))?;
         }
+        let mirror = site.layout.mirror(site.mirror);
+        cores::lend_slice(Some(Place::NARROWEST), || site.supervisor.start(mirror))?;
         site.supervisor.wait_ready(STARTUP_PATIENCE)?;
         Ok(site)
     }

@@ -37,6 +37,11 @@ impl Actor {
         .await;
         self.wait_for("every answer to settle", || self.close_books(&client)).await;
         self.wait_for("all five replicas to hash", || self.compare_hashes()).await;
+        self.wait_for("the mirror to verify all of it", || async {
+            let milestones = self.milestones.lock();
+            milestones.mirrored >= milestones.hashed_at
+        })
+        .await;
         self.milestones.lock().is_audited = true;
     }
 
@@ -119,6 +124,7 @@ impl Actor {
         let hashing = async {
             let asked = join_all(ids.clone().map(|leader| peers.hash_state(leader))).await;
             let index = asked.into_iter().flatten().next()?;
+            self.milestones.lock().hashed_at = index;
             try_join_all(ids.map(|replica| peers.state_hash(replica, index))).await.ok()
         };
         let Ok(Some(hashes)) = timeout(Duration::from_secs(5), hashing).await else { return false };

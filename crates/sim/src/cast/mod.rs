@@ -4,6 +4,7 @@ mod auditor;
 mod challengers;
 mod flooders;
 mod gateway;
+mod mirror;
 mod paced;
 mod schemer;
 mod server;
@@ -39,6 +40,10 @@ pub struct Milestones {
     pub errands: std::collections::BTreeMap<usize, bool>,
     /// Whether the attacker has nothing more to begin.
     pub has_attack_ended: bool,
+    /// The last entry that the mirror has verified.
+    pub mirrored: u64,
+    /// The entry at which all five replicas had the same state, in the end.
+    pub hashed_at: u64,
     /// What the auditor is waiting for.
     pub awaited: String,
     pub is_audited: bool,
@@ -60,6 +65,7 @@ impl Actor {
             Node::GATEWAY => self.buy().boxed(),
             Node::SERVER | Node::CHEATER => self.sell().boxed(),
             Node::STANDBY => self.stand_by().boxed(),
+            Node::MIRROR => self.mirror().boxed(),
             Node::MOB => self.harass().boxed(),
             Node::ATTACKER => self.attack().boxed(),
             node if self.world.scenario.watchers.contains(&node) => self.watch().boxed(),

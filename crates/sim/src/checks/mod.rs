@@ -55,6 +55,8 @@ pub enum Promise {
     Conservation,
     /// All replicas hold the same state.
     Agreement,
+    /// A mirror finds nothing wrong in what honest replicas sign.
+    Verifiability,
     /// Once the faults are over, everything settles.
     Progress,
     /// No check costs over 1 ms by the work meter, or reads the disk.

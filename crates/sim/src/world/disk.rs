@@ -22,6 +22,7 @@ use crate::luck::Luck;
 pub struct Disk {
     pub(super) log: Log,
     pub(super) state: State,
+    pub(super) files: BTreeMap<String, Vec<u8>>,
     outbox: BTreeMap<AnswerId, Vec<u8>>,
     /// Whether it has corrupt blocks. They have checksums, so reading one is an error.
     pub is_damaged: bool,

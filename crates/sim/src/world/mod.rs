@@ -4,6 +4,7 @@ mod conditions;
 mod cores;
 mod cpu;
 mod disk;
+mod folder;
 mod links;
 mod log;
 mod network;
@@ -47,7 +48,8 @@ impl Node {
     pub const ATTACKER: Self = Self(12);
     /// Honest or lying, in the runs that have one.
     pub const STANDBY: Self = Self(13);
-    pub const COUNT: usize = 14;
+    pub const MIRROR: Self = Self(14);
+    pub const COUNT: usize = 15;
 
     pub fn all() -> impl Iterator<Item = Self> {
         (0..Self::COUNT as u8).map(Self)
@@ -74,6 +76,7 @@ impl fmt::Display for Node {
             "mob",
             "attacker",
             "standby",
+            "mirror",
         ];
         match self.replica() {
             Some(id) => write!(f, "judge-{id}"),
