@@ -16,7 +16,7 @@ fn a_cluster_is_ready_when_it_says_so_and_resumes_with_its_answers_and_its_api_k
     let roles: Vec<_> = first.nodes.iter().map(|node| node.role.to_string()).collect();
     assert_eq!(
         roles.join(" "),
-        "judge judge judge judge judge server server cheater watcher gateway"
+        "judge judge judge judge judge mirror server server cheater watcher gateway"
     );
     for node in &first.nodes {
         for probe in ["livez", "readyz", "metrics"] {
