@@ -32,6 +32,8 @@ mod snapshots;
 mod sources;
 mod status;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;

@@ -11,6 +11,7 @@ mod games;
 mod gpus;
 mod local;
 mod lying_mirrors;
+mod mirrors;
 mod monitoring;
 mod moves;
 mod newcomers;

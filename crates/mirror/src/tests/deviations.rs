@@ -1,0 +1,151 @@
+//! Replicas that break the rules. The evidence of each is verified.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use tollgate_protocol::TERMS_PER_EPOCH;
+
+use super::Running;
+use super::judge::{Scripted, forged_issue, issue};
+use crate::Kind;
+
+fn set(replicas: Range<usize>) -> BTreeSet<usize> {
+    replicas.collect()
+}
+
+/// A judge three seconds old, and a mirror that has verified them.
+async fn followed() -> (Scripted, Running) {
+    let judge = Scripted::after(3).await;
+    let mirror = Running::start(&judge).await;
+    mirror.until_level_with(&judge).await;
+    (judge, mirror)
+}
+
+/// The deviants issue more than the operator has signed for.
+async fn create_credits(judge: &mut Scripted) {
+    judge.second_as(issue(100), [issue(100), issue(101)]).await;
+}
+
+#[tokio::test]
+async fn a_quorum_that_creates_credits_stops_the_mirror_for_good() {
+    let (mut judge, mirror) = followed().await;
+    let verified = judge.last_index();
+    judge.deviants = 0..5;
+    create_credits(&mut judge).await;
+    let (finding, _) = mirror.evidence().await;
+    assert_eq!(
+        (finding.kind, finding.at_fault, finding.unless),
+        (Kind::WrongResult, set(0..5), set(0..0))
+    );
+
+    let mirror = mirror.restart(&judge).await;
+    mirror.evidence().await;
+    let status = mirror.until(|status| status.stopped).await;
+    assert_eq!(status.verified, verified);
+    mirror.task.await.unwrap();
+}
+
+#[tokio::test]
+async fn one_or_two_deviants_are_reported_and_the_mirror_goes_on_with_the_others() {
+    for deviants in [0..1, 3..5] {
+        let (mut judge, mirror) = followed().await;
+        judge.deviants = deviants.clone();
+        create_credits(&mut judge).await;
+        assert_eq!(mirror.evidence().await.0.at_fault, set(deviants.clone()));
+        let mirror = mirror.restart(&judge).await;
+        judge.second(issue(200)).await;
+        let status = mirror.until_level_with(&judge).await;
+        assert_eq!((status.stopped, status.deviants), (false, set(deviants)));
+    }
+}
+
+#[tokio::test]
+async fn two_honest_replicas_are_not_blamed_for_the_other_three() {
+    let (mut judge, mirror) = followed().await;
+    judge.deviants = 1..4;
+    judge.second_as(issue(100), [issue(100), vec![]]).await;
+    assert_eq!(mirror.evidence().await.0.at_fault, set(1..4));
+    mirror.until(|status| status.stopped).await;
+}
+
+#[tokio::test]
+async fn a_forged_act_is_never_run_and_its_evidence_needs_no_state() {
+    let (mut judge, mirror) = followed().await;
+    let verified = judge.last_index();
+    judge.second_as(forged_issue(100), [issue(100), issue(100)]).await;
+    let (finding, file) = mirror.evidence().await;
+    assert_eq!((finding.kind, finding.at_fault), (Kind::ForgedEntry, set(0..5)));
+    assert!(file.len() < 2000);
+    mirror.until(|status| status.stopped).await;
+    assert_eq!(mirror.mirror.parts.learner.applied(), verified);
+}
+
+#[tokio::test]
+async fn a_wrong_result_is_proved_from_the_last_signed_snapshot() {
+    let (mut judge, mirror) = followed().await;
+    let at = judge.snapshot().await.head.index;
+    mirror.until_base_is_at(at).await;
+    judge.deviants = 0..5;
+    create_credits(&mut judge).await;
+    assert_eq!(mirror.evidence().await.0.at_fault, set(0..5));
+}
+
+#[tokio::test]
+async fn a_snapshot_with_other_rows_is_caught_though_every_head_is_right() {
+    for deviants in [4..5, 0..5] {
+        let (mut judge, mirror) = followed().await;
+        judge.deviants = deviants.clone();
+        judge.snapshot().await;
+        let (finding, _) = mirror.evidence().await;
+        assert_eq!((finding.kind, finding.at_fault), (Kind::WrongState, set(deviants)));
+    }
+}
+
+/// Has `replicas` serve what they have signed in `other` from now on.
+fn switch(judge: &Scripted, replicas: Range<usize>, other: &Scripted) {
+    let other = other.script.borrow();
+    judge.edit(|script| {
+        script.signed[replicas.clone()].clone_from_slice(&other.signed[replicas]);
+        script.boots += 1;
+    });
+}
+
+#[tokio::test]
+async fn a_rollback_is_caught_at_its_first_head() {
+    for (term, kind) in [(1, Kind::Fork), (2, Kind::Fork), (TERMS_PER_EPOCH, Kind::Restore)] {
+        let (judge, mirror) = followed().await;
+        let mut again = Scripted::after(1).await;
+        again.term = term;
+        again.second(issue(100)).await;
+        switch(&judge, 0..5, &again);
+        let (finding, _) = mirror.evidence().await;
+        assert!(finding.kind == kind && finding.at_fault.len() >= 3 && finding.unless.is_empty());
+        mirror.until(|status| status.stopped).await;
+    }
+}
+
+#[tokio::test]
+async fn a_fork_between_two_quorums_names_the_replica_that_is_in_both() {
+    let (judge, mut other) = (Scripted::after(3).await, Scripted::after(2).await);
+    other.second(issue(100)).await;
+    judge.edit(|script| script.down = 3..5);
+    let mirror = Running::start(&judge).await;
+    mirror.until_level_with(&judge).await;
+    judge.edit(|script| script.down = 0..0);
+    switch(&judge, 2..5, &other);
+    mirror.until(|status| status.stopped).await;
+    let (finding, _) = mirror.evidence().await;
+    assert_eq!((finding.kind, finding.at_fault), (Kind::Fork, set(2..3)));
+}
+
+#[tokio::test]
+async fn a_replica_that_signs_a_log_of_its_own_has_its_word_set_against_a_quorums() {
+    let (mut judge, mut other) = (Scripted::after(3).await, Scripted::after(2).await);
+    other.second(issue(100)).await;
+    switch(&judge, 4..5, &other);
+    let mirror = Running::start(&judge).await;
+    let (finding, _) = mirror.evidence().await;
+    assert!(finding.at_fault == set(4..5) && finding.unless.len() >= 3);
+    judge.second(issue(200)).await;
+    assert!(!mirror.until_level_with(&judge).await.stopped);
+}
