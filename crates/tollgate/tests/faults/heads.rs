@@ -20,7 +20,7 @@ impl SignedHeads {
     async fn gather(&mut self, judges: &Judges, after: u64) -> Head {
         judges.serving(&ALL).await;
         let cluster = judges.cluster();
-        let mut last = Head::first(&cluster.genesis);
+        let mut last = Head::first(&cluster.genesis, tollgate_rules::FORMAT);
         for replica in ALL {
             let judge = cluster.dial(replica as u64).await.unwrap();
             let mut parts = judge.log(LogRequest::Heads { from: 1 });
