@@ -107,6 +107,20 @@ tests:
         exp_samples:
           - {labels: '{alertname="LogTimeSlow"}', value: 1}
 
+  - name: a model whose last auditor has lost its seat, and one whose auditor has not
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_judge_models_without_auditor{job="lost"}', values: 0+0x35 1+0x5}
+      - {series: 'tollgate_judge_audit_seats_lost{job="lost"}', values: 2+0x35 3+0x5}
+      - {series: 'tollgate_judge_models_without_auditor{job="kept"}', values: 0+0x41}
+      - {series: 'tollgate_judge_audit_seats_lost{job="kept"}', values: 2+0x41}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="NoAuditor"}', value: 1}
+          - {labels: '{alertname="AuditSeatLost"}', value: 1}
+
   - name: a jammed port
     interval: 1m
     input_series:

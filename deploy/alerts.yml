@@ -159,6 +159,21 @@ groups:
           summary: "Bonded parties cannot get in at {{ $labels.instance }}, so it holds log time"
           action: If parties_crowded_out rises, there are too many. If not, filter the flood, and see that the replica can dial its own port.
 
+      - alert: NoAuditor
+        expr: max by (job) (tollgate_judge_models_without_auditor) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: A model has no auditor, so its drawn answers wait, and ordered audits fail
+          action: Run `tollgate operator audits` to see which, and have a watcher of that model take a seat.
+
+      - alert: AuditSeatLost
+        expr: max by (job) (tollgate_judge_audit_seats_lost) > max by (job) (tollgate_judge_audit_seats_lost offset 30m)
+        labels: {severity: warning}
+        annotations:
+          summary: An auditor has missed an audit or lost a game, and its audits are drawn again
+          action: Run `tollgate operator audits`, and see that enough seats are left.
+
       - alert: CheckOverLimit
         expr: tollgate_judge_metered_check_seconds > 0.001 or tollgate_judge_disk_reads_in_checks_total > 0
         labels: {severity: warning}

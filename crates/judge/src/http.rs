@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tollgate_node::Probes;
-use tollgate_protocol::{AnswerRef, AnswerView, GameView, Query, Reply};
+use tollgate_protocol::{AnswerRef, AnswerView, AuditView, GameView, Query, Reply};
 
 use crate::os::AddressBook;
 use crate::reads::Asker;
@@ -155,12 +155,22 @@ fn describe_answer(view: &AnswerView) -> Value {
         "price": view.receipt.price,
         "refunded": view.is_refunded(),
         "refunded_by": view.refunded_by,
+        "audit": view.audit.as_ref().map(describe_audit),
         "claimed_at_ms": view.receipt.claimed_at,
         "window_closes_at_ms": view.receipt.window_closes_at,
         "log_time_ms": view.now,
         "games": Vec::from_iter(view.games.items.iter().map(describe_game)),
         "pruned": view.is_pruned.then_some(PRUNED),
         "more_games": view.games.next.is_some(),
+    })
+}
+
+fn describe_audit(audit: &AuditView) -> Value {
+    json!({
+        "status": audit.status.to_string(),
+        "ordered": audit.is_ordered,
+        "auditor": audit.auditor,
+        "deadline_ms": audit.deadline,
     })
 }
 

@@ -197,6 +197,12 @@ impl Default for Terms {
 }
 
 impl Terms {
+    /// With audits, finality waits for the answers that are drawn, so a flood cannot bury their lies
+    /// and an hour is enough. Without, volunteers need time to get through a flood.
+    pub fn usual_challenge_window_ms(&self) -> u64 {
+        if self.audit_share_ppm > 0 { 3_600_000 } else { Settings::default().challenge_window_ms }
+    }
+
     /// Checks that a loser always burns something, a winner always gets something, and a server has
     /// time to renew its offer.
     pub fn check(&self) -> Result<(), Refusal> {

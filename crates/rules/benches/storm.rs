@@ -7,6 +7,7 @@
 #[expect(dead_code, unused_imports, reason = "the tests use the rest")]
 mod courtroom;
 #[path = "../tests/rules/toy.rs"]
+#[expect(dead_code, reason = "the tests use the rest")]
 mod toy;
 
 use std::collections::BTreeMap;

@@ -9,8 +9,9 @@ use serde::Serialize;
 use tollgate_catalog::{Catalog, ModelName};
 use tollgate_model::Shape;
 use tollgate_protocol::{Credits, Lengths, Manifest, Refusal, Settings, Speed, Tariff, Terms};
-use tollgate_rules::{Outlook, Quote, default_tariff, least_tariff};
+use tollgate_rules::{Outlook, Quote, audit_price, default_tariff, least_tariff, seat_bond};
 
+use crate::operator::{USUAL_SHARE, parse_share};
 use crate::output::{Output, rough_span};
 
 #[derive(clap::Args)]
@@ -30,6 +31,9 @@ pub struct Args {
     /// How long an answer can be challenged [default: as for `tollgate operator init`]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     challenge_window: Option<Duration>,
+    /// The share of answers that are drawn for an audit, from 0 to 1
+    #[arg(long, value_name = "X", value_parser = parse_share, default_value = USUAL_SHARE)]
+    audit_share: u32,
     /// The server's declared speed, in floors [default: the least at which the judge takes the claims]
     #[arg(long, value_name = "V")]
     speed: Option<NonZeroU32>,
@@ -58,6 +62,8 @@ struct Report {
     reserve: Credits,
     bond: Credits,
     collateral: Credits,
+    audit: Credits,
+    seat_bond: Credits,
     speed: u64,
     challenged: u64,
     silent_verdict_s: f64,
@@ -77,8 +83,8 @@ impl Prices {
 }
 
 pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
-    let settings = args.settings()?;
-    let terms = Terms::default();
+    let terms = Terms { audit_share_ppm: args.audit_share, ..Terms::default() };
+    let settings = args.settings(terms)?;
     let manifest = manifest(&args.model)?;
     let lengths = Lengths { prompt: args.prompt_tokens.get(), output: args.output_tokens.get() };
     ensure!(
@@ -102,6 +108,8 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
         reserve: quote.reserve,
         bond: quote.bond,
         collateral: quote.collateral(price),
+        audit: audit_price(terms, &manifest, lengths),
+        seat_bond: seat_bond(terms, &manifest),
         speed: speed.floors(),
         challenged,
         silent_verdict_s: silent_ms as f64 / 1e3,
@@ -110,8 +118,11 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
 }
 
 impl Args {
-    fn settings(&self) -> Result<Settings, Refusal> {
-        let mut settings = Settings::default();
+    fn settings(&self, terms: Terms) -> Result<Settings, Refusal> {
+        let mut settings = Settings {
+            challenge_window_ms: terms.usual_challenge_window_ms(),
+            ..Settings::default()
+        };
         if let Some(window) = self.challenge_window {
             settings.challenge_window_ms = window.as_millis().try_into().unwrap_or(u64::MAX);
         }
@@ -137,6 +148,12 @@ impl fmt::Display for Report {
             ("reserve", self.reserve, "set aside by a challenge, for all its fees"),
             ("bond", self.bond, "lost with a game"),
             ("collateral", self.collateral, "lost with the answer"),
+            (
+                "audit",
+                self.audit,
+                "earned by a pass; the buyer pays if it ordered one, else the server",
+            ),
+            ("seat bond", self.seat_bond, "lost with an auditor's game, or with a missed audit"),
         ] {
             let prices = amount.0 as f64 / self.price.0 as f64;
             writeln!(f, "{name:10} {:>14} credits, {prices:>7.1} prices: {meaning}", amount.0)?;

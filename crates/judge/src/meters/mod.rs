@@ -80,6 +80,10 @@ meters! {
     seats_taken, false, "Connections that bonded parties have open";
     door_held_clock_ms, false, "Time for which this replica, as leader, held log time because bonded parties could not get in";
     connection_bytes, false, "What parties' connections are charged for holding";
+    models_without_auditor, false, "Models that have no seat for audits, though audits are drawn or wait";
+    audits_waiting, false, "Audits that have no auditor";
+    audit_seats_lost, false, "Seats that auditors have ever forfeited, by a lost game or a missed audit";
+    answers_unaudited, false, "Answers that have ever waited in vain for an auditor";
     dispute_bytes, false, "The memory that disputes take";
     largest_check_bytes, false, "The largest act applied";
     metered_check_us, false, "The dearest check by the work meter";

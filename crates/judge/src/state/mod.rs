@@ -253,6 +253,9 @@ impl Machine {
         let head = self.chain.lock().extend(entry, (&effects, &events), &mut rules, hash);
         checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, head.filter(|_| hash)));
         let progress = Progress::of(&rules, entry.position);
+        if head.is_some() {
+            self.measure_audits(&rules);
+        }
         drop(rules);
         self.halt.check()?;
         if let Some(head) = head {
@@ -262,6 +265,17 @@ impl Machine {
         self.feed.publish(entry.position.index, progress.now, events, &insiders);
         self.progress.send_replace(progress);
         Ok(effects)
+    }
+
+    fn measure_audits(&self, rules: &Rules<Buffer>) {
+        let Reply::Overview(overview) = rules.query(&Query::Overview) else { return };
+        let Reply::Staffing(models) = rules.query(&Query::Staffing) else { return };
+        let is_drawing = overview.terms.audit_share_ppm > 0;
+        let unstaffed = models.iter().filter(|it| it.seats == 0 && (is_drawing || it.waiting > 0));
+        self.meters.models_without_auditor.set(unstaffed.count() as u64);
+        self.meters.audits_waiting.set(models.iter().map(|model| model.waiting).sum());
+        self.meters.audit_seats_lost.set(overview.counts.seats_lost);
+        self.meters.answers_unaudited.set(overview.counts.unaudited);
     }
 
     /// Adds the processor time of its checks to `time`.

@@ -136,6 +136,11 @@ impl Court {
 
     fn check_may_sit(&self, party: AccountNo, model: ModelNo) -> Result<(), Refusal> {
         let account = &self.ledger[self.bonded(Some(party))?];
+        if self.manifest(model).image.depths.cache == 0 {
+            return Err(Refusal::malformed(
+                "this model's cache is one leaf, which no pass can open",
+            ));
+        }
         if account.offer.is_some() || account.obligations.has_answers() {
             return Err(Refusal::SellerAndAuditor);
         }

@@ -2,6 +2,10 @@
 //! attack follow the numbering of `docs/security.md`.
 
 mod amounts;
+mod audit_attacks;
+mod audit_properties;
+mod auditing;
+mod audits;
 mod claims;
 mod clocks;
 mod contradictions;
@@ -28,6 +32,7 @@ mod pruning;
 mod reference;
 mod refunds;
 mod rows;
+mod seats;
 mod speeds;
 mod standbys;
 mod tariffs;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use tollgate_merkle::{Tree, root_of};
+use tollgate_merkle::{Tree, empty, root_of};
 use tollgate_protocol::{
     Course, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, StepIndex, Task,
     Token,
@@ -23,6 +23,7 @@ pub struct Toy {
     pub manifest: Manifest,
     program: Program,
     nothing: Tree,
+    empty_cache: Tree,
 }
 
 pub fn task() -> Task {
@@ -46,7 +47,7 @@ impl Toy {
         });
         let (program, graph) = link(&[(3, vec![count]), (1, vec![emit])]);
         let nothing = Tree::new(&[], 0, 0);
-        let depths = Depths { program: program.depth(), weights: 0, cache: 0, scratch: 0 };
+        let depths = Depths { program: program.depth(), weights: 0, cache: 1, scratch: 0 };
         let image = Image::new(depths, program.root(), nothing.root());
         let floor = FloorSpeed {
             prefill_ns: 1_000_000,
@@ -57,7 +58,7 @@ impl Toy {
         };
         let manifest =
             Manifest { name: "toy".into(), image, graph, vocabulary: 10, context: 4096, floor };
-        Self { manifest, program, nothing }
+        Self { manifest, program, nothing, empty_cache: Tree::new(&[], 1, 1) }
     }
 
     fn rom(&self) -> Rom<'_> {
@@ -67,7 +68,7 @@ impl Toy {
             weights: &[],
             rows: 0,
             past: &(),
-            cache_tree: &self.nothing,
+            cache_tree: &self.empty_cache,
         }
     }
 }
@@ -115,14 +116,19 @@ impl Run {
     }
 
     pub fn cache_root(&self) -> Root {
-        root_of(self.memories[NODES as usize].get(Segment::Cache), 0)
+        root_of(self.memories[NODES as usize].get(Segment::Cache), 1)
+    }
+
+    /// What a pass shows.
+    pub fn cache_children(&self) -> Box<[Root; 2]> {
+        Box::new([root_of(self.memories[NODES as usize].get(Segment::Cache), 0), empty(0)])
     }
 
     fn memory_root(&self, node: u32) -> Root {
         let ram = &self.memories[node as usize];
         let mut roots = TOY.manifest.image.start_memory(&task());
         roots.header = root_of(ram.get(Segment::Header), 0);
-        roots.cache = root_of(ram.get(Segment::Cache), 0);
+        roots.cache = root_of(ram.get(Segment::Cache), 1);
         roots.root()
     }
 

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, Claim, Contradiction, Course, Credits, Excerpt, Manifest, Offer, Order,
-    Root, Settings, Status, Task, Terms, encoded_len,
+    Act, AnswerNo, Batch, Claim, Contradiction, Course, Credits, Entropy, Excerpt, MOST_SEATS,
+    Manifest, Offer, Order, Permit, Root, Settings, Status, Task, Terms, encoded_len,
 };
 use tollgate_rules::{Observer, Rules};
 use tollgate_vm::{Image, MAX_STOP_TOKENS, MAX_TOKENS, Stage, StepBound, tokens_root};
@@ -44,6 +44,7 @@ pub fn run(games: u32, meter: Meter) {
     ordeal.contradiction();
     let longest = ordeal.longest_claim();
     ordeal.scatter(longest);
+    ordeal.audits(games / 50);
     ordeal.batches();
     ordeal.time_passes();
 }
@@ -124,6 +125,7 @@ impl Ordeal<'_> {
         self.act("unstake", SERVER, Act::Unstake { total: Credits(1) });
         let terms = Terms::default().into();
         self.screen_and_act("amend", OPERATOR, Act::Amend { version: 1, terms });
+        self.act("seat", WATCHER, seat(1, true));
     }
 
     /// The rules never look at the order's signature, so one serves for all.
@@ -176,6 +178,51 @@ impl Ordeal<'_> {
         let answer = AnswerNo(self.sell(1, server).start);
         self.besiege(answer);
         self.play_out(proof, answer, (server, mob), self.mob.clone());
+    }
+
+    /// Every seat is taken, and one of them is lost with a great many audits in hand.
+    fn audits(&mut self, count: u32) {
+        let terms = Terms { audit_share_ppm: 900_000, seat_ration: MOST_SEATS, ..Terms::default() };
+        self.act("amend", OPERATOR, Act::Amend { version: 2, terms: terms.into() });
+        let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+        let answers = self.sell(count, &honest).map(AnswerNo);
+        self.restart();
+        self.draw();
+        let is_drawn = |&answer: &AnswerNo| self.room.answer(answer).audit.is_some();
+        let drawn = Vec::from_iter(answers.filter(is_drawn).take(20));
+        self.restart();
+        for &answer in &drawn[1..] {
+            self.act("pass", WATCHER, Act::Pass { answer, children: honest.cache_children() });
+        }
+        self.act("auditor's challenge", WATCHER, Act::challenge(drawn[0]));
+        let seated = Vec::from_iter(self.mob.clone().take(MOST_SEATS as usize - 1).map(Party));
+        seated.iter().rev().for_each(|&party| self.act("seat", party, seat(1, true)));
+        self.play_out(
+            "proof that takes a seat",
+            drawn[0],
+            (&honest, &lie),
+            WATCHER.0..WATCHER.0 + 1,
+        );
+        self.restart();
+        while self.room.rules.has_chores() {
+            let rules = &mut self.room.rules;
+            (self.meter)("tick", &mut |inspector| rules.tick_observed(0, inspector));
+            rules.events();
+        }
+        self.draw();
+        self.act("seat", seated[0], seat(2, false));
+        let permit = Permit { version: 1, is_granted: false };
+        self.act("permit", OPERATOR, Act::Permit { to: seated[1].key(), permit });
+        self.act("amend", OPERATOR, Act::Amend { version: 3, terms: Terms::default().into() });
+    }
+
+    fn draw(&mut self) {
+        let rules = &mut self.room.rules;
+        while let Some(before) = rules.awaits_draw() {
+            let entropy = Entropy([7; 32]);
+            (self.meter)("draw beside a tick", &mut |it| rules.draw_observed(before, entropy, it));
+            rules.events();
+        }
     }
 
     fn contradiction(&mut self) {
@@ -243,6 +290,10 @@ impl Ordeal<'_> {
             }
         }
     }
+}
+
+fn seat(version: u64, is_taken: bool) -> Act {
+    Act::Seat { version, model: TOY.manifest.root(), is_taken }
 }
 
 fn made_up() -> Root {

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use tollgate_protocol::{ClusterId, Settings, Terms};
 use tollgate_wire::{Addresses, Founding};
 
-use super::{parse_host, replicas};
+use super::{USUAL_SHARE, parse_host, parse_share, replicas};
 use crate::output::{Output, span};
 
 /// Make the keys and the cluster file for five hosts
@@ -19,9 +19,13 @@ pub struct Args {
     #[arg(required = true, value_name = "HOST[:PORT]", value_parser = parse_host)]
     hosts: Vec<Addresses>,
 
-    /// How long an answer can be challenged
-    #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().challenge_window_ms))]
-    challenge_window: humantime::Duration,
+    /// The share of answers that are drawn for an audit, from 0 to 1; it can be changed later
+    #[arg(long, value_name = "X", value_parser = parse_share, default_value = USUAL_SHARE)]
+    audit_share: u32,
+
+    /// How long an answer can be challenged [default: 1h, or 7days with an audit share of 0]
+    #[arg(long, value_name = "DURATION")]
+    challenge_window: Option<humantime::Duration>,
 
     /// The least time given for a move
     #[arg(long, value_name = "DURATION", default_value_t = span(Settings::default().response_window_ms))]
@@ -66,7 +70,9 @@ struct Replica {
 pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
     let cluster_file = Founding::cluster_path(dir);
     ensure!(!cluster_file.exists(), "{} holds a cluster already; use another --dir", dir.display());
-    let challenge_window_ms = args.challenge_window.as_millis().try_into()?;
+    let terms = Terms { audit_share_ppm: args.audit_share, ..Terms::default() };
+    let window_ms = args.challenge_window.map(|it| it.as_millis().try_into()).transpose()?;
+    let challenge_window_ms = window_ms.unwrap_or(terms.usual_challenge_window_ms());
     let horizon_ms = args.horizon.map(|horizon| horizon.as_millis().try_into()).transpose()?;
     let settings = Settings {
         arity: args.arity,
@@ -77,7 +83,7 @@ pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
         retention_ms: args.retention.as_millis().try_into()?,
         horizon_ms: horizon_ms.unwrap_or(Settings::usual_horizon_ms(challenge_window_ms)),
     };
-    let founding = tollgate_wire::found(args.hosts, settings, Terms::default())?;
+    let founding = tollgate_wire::found(args.hosts, settings, terms)?;
     founding.write(dir)?;
     let replica = |(id, at): (_, Addresses)| Replica {
         address: at.parties,

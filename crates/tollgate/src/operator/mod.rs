@@ -1,10 +1,12 @@
 //! `tollgate operator`: founding a cluster, looking after its replicas, and the operator's acts.
 
+mod audits;
 mod backup;
 mod hand_over;
 mod hashes;
 mod init;
 mod issue;
+mod permit;
 mod prune;
 mod register;
 mod replace;
@@ -22,7 +24,11 @@ use tollgate_judge::Peers;
 use tollgate_protocol::Identity;
 use tollgate_wire::{Addresses, Cluster, Founding, REPLICAS, ReplicaId, ReplicaSecrets, read_key};
 
+pub use self::audits::parse_share;
 use crate::output::Output;
+
+/// The share of answers that a new cluster audits, unless it is told otherwise.
+pub const USUAL_SHARE: &str = "0.05";
 
 /// A hash reads the whole state, which at a week's answers is tens of gigabytes.
 const HASHING: Duration = Duration::from_secs(3600);
@@ -53,6 +59,8 @@ enum Command {
     Issue(issue::Args),
     Register(register::Args),
     Prune(prune::Args),
+    Audits(audits::Args),
+    Permit(permit::Args),
 }
 
 pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()> {
@@ -71,6 +79,8 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::Vouch(args) => vouch::execute(args, &open()?, output).await,
             Command::Issue(args) => issue::execute(args, &open()?, output).await,
             Command::Prune(args) => prune::execute(args, &open()?, output).await,
+            Command::Audits(args) => audits::execute(args, &open()?, output).await,
+            Command::Permit(args) => permit::execute(args, &open()?, output).await,
             Command::Register(args) => register::execute(args, &open()?, output).await,
         }
     })

@@ -3,6 +3,7 @@
 use std::fs;
 
 use tollgate_cluster::{Node, Ports, Role, Supervisor};
+use tollgate_protocol::Settings;
 use tollgate_wire::{Cluster, Founding, new_identity, write_key};
 
 use crate::judges::{ALL, Disk, Judges, PROGRAM, get, name, operate};
@@ -45,6 +46,16 @@ fn a_founded_cluster_comes_up_and_takes_the_operators_acts_only_with_the_operato
     let register = ["register", "--model", "tiny"];
     assert_eq!(operate(dir, &register).unwrap(), operate(dir, &register).unwrap());
     operate(dir, &["hashes"]).unwrap();
+
+    let Settings { challenge_window_ms, horizon_ms, .. } = cluster.genesis.settings;
+    assert_eq!((challenge_window_ms, horizon_ms), (3_600_000, 7_200_000));
+    let audits = operate(dir, &["audits"]).unwrap();
+    assert_eq!((&audits["share"], &audits["models"][0]["seats"]), (&0.05.into(), &0.into()));
+    let audits = operate(dir, &["audits", "--share", "0.5", "--ration", "0"]).unwrap();
+    assert_eq!((&audits["share"], &audits["ration"]), (&0.5.into(), &0.into()));
+    assert!(operate(dir, &["audits", "--wait", "8days"]).unwrap_err().contains("at most 7 days"));
+    assert_eq!(operate(dir, &["permit", &key]).unwrap()["granted"], true);
+    assert_eq!(operate(dir, &["permit", &key, "--deny"]).unwrap()["granted"], false);
 
     fs::remove_file(Founding::operator_path(dir)).unwrap();
     assert!(operate(dir, &register).unwrap_err().contains("needs the operator's key"));

@@ -1,0 +1,54 @@
+//! Decides who may hold seats.
+
+use std::fmt;
+
+use tollgate_protocol::{Act, PartyKey, Permit, Refusal};
+
+use super::Office;
+use crate::output::Output;
+use crate::patience::patiently;
+
+/// Let a watcher take seats for audits beyond the ration, or bar it from them
+#[derive(clap::Args)]
+pub struct Args {
+    /// The watcher's public key
+    #[arg(value_name = "KEY")]
+    to: PartyKey,
+
+    /// Put it out of its seats and keep it out. Its bonds go back, and its audits are drawn again
+    #[arg(long)]
+    deny: bool,
+}
+
+#[derive(serde::Serialize)]
+struct Report {
+    to: PartyKey,
+    granted: bool,
+}
+
+pub async fn execute(
+    Args { to, deny }: Args,
+    office: &Office,
+    output: Output,
+) -> anyhow::Result<()> {
+    let operator = office.party()?;
+    let is_granted = !deny;
+    loop {
+        let last = patiently(operator.client().account(to)).await?.and_then(|it| it.permit);
+        if last.is_some_and(|last| last.is_granted == is_granted) {
+            return output.print(&Report { to, granted: is_granted });
+        }
+        let permit = Permit { version: last.map_or(0, |last| last.version) + 1, is_granted };
+        match patiently(operator.act(Act::Permit { to, permit })).await? {
+            Ok(_) | Err(Refusal::Repeated) => {}
+            Err(refusal) => return Err(refusal.into()),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = if self.granted { "may take seats" } else { "has no seat, and may take none" };
+        write!(f, "{:.16} {what}.", self.to)
+    }
+}
