@@ -4,6 +4,7 @@
 #[expect(dead_code, unused_imports, reason = "the rules' tests use the rest")]
 mod courtroom;
 #[path = "../../../rules/tests/rules/toy.rs"]
+#[expect(dead_code, reason = "the rules' own tests use the rest")]
 mod toy;
 
 mod history;
