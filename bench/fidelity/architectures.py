@@ -96,6 +96,7 @@ CASES = {
     "llama with YaRN": (model("llama", settings=YARN), [setting("rope.scaling.type", "linear"), setting("rope.scaling.yarn_beta_fast", 4.0)]),
     "qwen2": (model("qwen2", BIASES), [flattened(name) for name in BIASES]),
     "qwen2 with YaRN, in several files": (model("qwen2", BIASES, YARN, is_tied=True), [setting("rope.scaling.factor", 2.0)]),
+    "qwen3": (model("qwen3", HEAD_NORMS, head=64), [flattened(name) for name in HEAD_NORMS]),
     "gemma3": (
         model("gemma3", GEMMA_NORMS, GEMMA | {"rope.scaling.type": "linear", "rope.scaling.factor": 8.0}, layers=7, head=256, is_tied=True),
         [flattened(name) for name in GEMMA_NORMS]

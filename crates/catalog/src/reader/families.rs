@@ -1,5 +1,5 @@
 //! Every family of models that can be imported. To add one whose parts the engine has, add it here, and
-//! hold it against llama.cpp with `bench/architectures.py`.
+//! hold it against llama.cpp with `bench/fidelity`.
 
 use tollgate_model::{Activation, Architecture, Pairing};
 
@@ -39,6 +39,12 @@ const FAMILIES: &[Family] = &[
     Family {
         name: "qwen2",
         layers: Architecture { biases: true, ..Architecture::LLAMA },
+        pairing: Pairing::Halves,
+        ..LLAMA
+    },
+    Family {
+        name: "qwen3",
+        layers: Architecture { head_norms: true, ..Architecture::LLAMA },
         pairing: Pairing::Halves,
         ..LLAMA
     },

@@ -38,6 +38,10 @@ fn each_family_has_its_own_parts() {
     let llama = Architecture::LLAMA;
     assert_eq!(architecture(of_family("mistral3", &[])), llama);
     assert_eq!(architecture(of_family("qwen2", &BIASES)), Architecture { biases: true, ..llama });
+    assert_eq!(
+        architecture(of_family("qwen3", &HEAD_NORMS)),
+        Architecture { head_norms: true, ..llama }
+    );
     let windows = Some(Windows { positions: 8, period: 6 });
     let activation = Activation::Gelu;
     let gemma = Architecture { head_norms: true, post_norms: true, activation, windows, ..llama };
