@@ -17,7 +17,7 @@ from engines import divergence, log_softmax, of_llama, of_tollgate, write
 WIDTH, HIDDEN, HEADS, KV_HEADS, POSITIONS = 128, 192, 4, 2, 256
 WORDS = ["<unk>", "<s>", "</s>"] + [f"<0x{byte:02X}>" for byte in range(256)]
 # The mean KL divergence that rounding to eight bits may cost.
-TOLERANCE = 0.002
+TOLERANCE = 0.001
 
 BIASES = ["attn_q.bias", "attn_k.bias", "attn_v.bias"]
 HEAD_NORMS = ["attn_q_norm.weight", "attn_k_norm.weight"]
