@@ -29,6 +29,9 @@ pub fn check_books(
         if node == Node::GATEWAY {
             check_user(&mut history.story, account, answers);
         }
+        if Node::WATCHERS.contains(&node) {
+            check_refunder(&mut history.story, account, answers);
+        }
         let is_unbeaten = Node::WATCHERS.contains(&node) && account.record.challenges_lost == 0;
         let loss = funds.total_issued.0.saturating_sub(wealth(funds).0);
         require!(
@@ -78,6 +81,22 @@ fn unrepaid_fees(
         Some(own - own * for_fees.min(all) / all)
     };
     answers.iter().filter_map(unrepaid).sum()
+}
+
+/// A challenger that has refunded a user gets the price back, unless the answer becomes final. Its
+/// rewards are far larger, but go to its stake, so they hide no loss from its balance.
+fn check_refunder(story: &mut Story, challenger: &AccountView, answers: &[AnswerView]) {
+    let is_lost =
+        |it: &&AnswerView| (it.refunded_by, it.status) == (Some(challenger.key), Status::Final);
+    let lost: Credits = answers.iter().filter(is_lost).map(|answer| answer.receipt.price).sum();
+    let Funds { balance, total_issued, total_staked, total_unstaked, .. } = challenger.funds;
+    require!(
+        story,
+        Conservation,
+        balance + lost + total_staked >= total_issued + total_unstaked,
+        "a challenger has lost {lost} by refunds, and has {:?}",
+        challenger.funds
+    );
 }
 
 /// A user pays for the final answers that no challenger bought, and for no others. Only a
