@@ -17,7 +17,8 @@ mod write;
 
 pub use crate::read::{Answers, Archive, Found, Parties};
 pub use crate::records::{
-    Account, Answer, Audit, Game, Gap, Head, Party, Pick, Round, Seats, Signature, Story, Tokens,
+    Account, Answer, Audit, Deviation, Game, Gap, Head, Party, Pick, Round, Seats, Signature,
+    Story, Tokens,
 };
 pub use crate::write::{Batch, Flush, Recorder, State};
 

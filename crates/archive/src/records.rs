@@ -25,10 +25,19 @@ pub struct Head {
     pub uncopied: Range<u64>,
     /// The latest good signature of each replica.
     pub signatures: [Option<Signature>; 5],
-    /// How the judge has broken its rules, if it has. The mirror has then stopped.
-    pub deviation: Option<String>,
+    /// The latest time that replicas have broken the rules, if they ever have.
+    pub deviation: Option<Deviation>,
     /// When the mirror wrote this, by its own clock.
     pub written_unix_ms: u64,
+}
+
+/// What the mirror has caught replicas doing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Deviation {
+    /// In words, with where the evidence is.
+    pub finding: String,
+    /// Whether the mirror has stopped, because too few honest replicas are left to follow.
+    pub has_stopped: bool,
 }
 
 /// One model's auditors.

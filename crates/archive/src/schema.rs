@@ -12,7 +12,7 @@ use crate::{Error, Head, Result};
 
 const FILE: &str = "archive.sqlite";
 /// Changes whenever the tables, or the encoding of a value in them, change.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// How long a reader waits for the recovery after a kill, and the writer for readers.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -24,7 +24,8 @@ pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<Connection> 
     db.set_prepared_statement_cache_capacity(32);
     db.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0;
-         PRAGMA cache_size = -65536; PRAGMA temp_store = MEMORY;",
+         PRAGMA cache_size = -65536; PRAGMA temp_store = MEMORY;
+         PRAGMA journal_size_limit = 134217728;",
     )?;
     if format(&db)? == 0 {
         let first = db.transaction()?;

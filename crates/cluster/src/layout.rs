@@ -105,16 +105,25 @@ impl Layout {
         self.party(Role::Mirror, &name, http).flag("data", self.data(&name).display())
     }
 
+    /// The explorer of that mirror, which serves its health and metrics at `http`.
+    pub fn explorer(&self, http: SocketAddr) -> Node {
+        let node = self.bare(Role::Explorer, "explorer", &http.to_string()).flag("http", http);
+        node.flag("mirror", self.data(&Role::Mirror.name(0)).display())
+    }
+
     /// A node that is no replica, and serves its health and metrics at `http`.
     pub fn party(&self, role: Role, name: &str, http: SocketAddr) -> Node {
         self.command(role, name, &http.to_string()).flag("http", http)
     }
 
     fn command(&self, role: Role, name: &str, http: &str) -> Node {
+        self.bare(role, name, http).flag("cluster", Founding::cluster_path(&self.dir).display())
+    }
+
+    fn bare(&self, role: Role, name: &str, http: &str) -> Node {
         let argv = vec![self.program.display().to_string(), role.to_string()];
         let (data, http) = (self.data(name), format!("http://{http}"));
-        let node = Node { name: name.to_owned(), role, pid: 0, argv, data, http };
-        node.flag("cluster", Founding::cluster_path(&self.dir).display())
+        Node { name: name.to_owned(), role, pid: 0, argv, data, http }
     }
 }
 

@@ -1,33 +1,37 @@
 //! Web pages that show the market, its answers and their games.
 //!
-//! The explorer is an ordinary party with no key. Browsers never reach the judge through it: they
-//! read what it has sampled (`monitor`) or remembers (`records`), and all that it asks on their
-//! behalf comes out of one small budget (`memo`), however many of them there are.
+//! The explorer reads a mirror's archive, and nothing else. It has no key and no connection to the
+//! judge or to the mirror, so no number of browsers can put work on either.
 
 mod api;
-mod memo;
-mod monitor;
 mod pages;
 mod playground;
-mod records;
+mod reruns;
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::http::Uri;
+use tokio::sync::Semaphore;
+use tollgate_archive::Archive;
 use tollgate_catalog::Tokenizer;
-use tollgate_client::Client;
-use tollgate_protocol::PartyKey;
+use tollgate_model::Model;
+use tollgate_protocol::{PartyKey, Root};
 
-use crate::monitor::Monitor;
-use crate::records::Records;
+use crate::reruns::Reruns;
 
-/// What an explorer knows that the judge does not.
+/// The most requests that read the archive at once, and so the most cores that pages take.
+const READERS: usize = 2;
+
+/// Where the archive is, and what the explorer knows beside it.
 pub struct Config {
-    /// By the name under which each model is registered. Other models' tokens show as numbers.
-    pub tokenizers: BTreeMap<String, Tokenizer>,
-    /// Watchers to list by name. The judge keeps no list; others are met in their games.
+    /// The mirror's data directory.
+    pub mirror: PathBuf,
+    /// The models that it can show as text, and run. Other models' tokens show as numbers.
+    pub models: Vec<(Arc<Model>, Tokenizer)>,
+    /// Names for watchers, which have none on the judge.
     pub watchers: BTreeMap<PartyKey, String>,
     /// The base URL of the gateway that the playground buys from, if there is to be a playground.
     pub gateway: Option<Uri>,
@@ -35,21 +39,15 @@ pub struct Config {
 
 /// The state behind the pages.
 pub struct Explorer {
-    client: Client,
     config: Config,
-    monitor: Monitor,
-    records: Records,
+    readers: Arc<Semaphore>,
+    reruns: Reruns,
 }
 
 impl Explorer {
-    /// Starts following the market, for as long as the runtime lives.
-    pub fn start(client: Client, config: Config) -> Arc<Self> {
-        let (monitor, records) = (Monitor::default(), Records::new(client.clone()));
-        let explorer = Arc::new(Self { client, config, monitor, records });
-        tokio::spawn(explorer.clone().sample_totals());
-        tokio::spawn(explorer.clone().follow_settlements());
-        tokio::spawn(explorer.clone().meet_challengers());
-        explorer
+    /// It needs no archive until a page is asked for.
+    pub fn new(config: Config) -> Arc<Self> {
+        Arc::new(Self { config, readers: Semaphore::new(READERS).into(), reruns: Reruns::start() })
     }
 
     /// The pages, and the JSON under `/api` that they are drawn from.
@@ -58,8 +56,12 @@ impl Explorer {
         pages::around(Router::new().nest("/api", api))
     }
 
-    /// How many times it has gone to the judge on behalf of browsers.
-    pub fn lookups(&self) -> u64 {
-        self.records.lookups()
+    /// Whether there is an archive to read. Its mirror may have stopped, which the pages then say.
+    pub fn readiness(&self) -> Result<(), String> {
+        Archive::open(&self.config.mirror).map(drop).map_err(|error| error.to_string())
+    }
+
+    fn model(&self, root: Root) -> Option<&(Arc<Model>, Tokenizer)> {
+        self.config.models.iter().find(|(model, _)| model.root() == root)
     }
 }

@@ -18,8 +18,17 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 
 /// Every page is this one, whose script draws what the path names.
 const SHELL: Html<&str> = Html(include_str!("../web/index.html"));
-const PAGES: [&str; 5] =
-    ["/", "/parties", "/playground", "/answers/{answer}", "/answers/{answer}/games/{challenger}"];
+const PAGES: [&str; 9] = [
+    "/",
+    "/answers",
+    "/answers/{answer}",
+    "/answers/{answer}/games/{challenger}",
+    "/parties",
+    "/parties/{key}",
+    "/mirror",
+    "/playground",
+    "/search",
+];
 
 macro_rules! files {
     ($($kind:literal: $($name:literal),*;)*) => {
@@ -29,7 +38,8 @@ macro_rules! files {
 
 const FILES: &[(&str, &str, &str)] = &files! {
     "text/javascript": "main.js", "dom.js", "live.js", "words.js", "chart.js", "funnel.js",
-        "market.js", "answer.js", "game.js", "parties.js", "playground.js";
+        "market.js", "answer.js", "game.js", "parties.js", "playground.js", "lists.js",
+        "party.js", "mirror.js", "search.js";
     "text/css": "base.css", "parts.css", "game.css";
     "image/svg+xml": "icon.svg";
 };

@@ -1,11 +1,12 @@
-// One answer: its text, its receipt, where it stands and its games.
+// One answer: its text, its receipt, where it stands, its audit and its games.
 
 import { card, facts, h, notice, show, table } from "./dom.js";
+import { pager, place } from "./lists.js";
 import { follow } from "./live.js";
 import {
-  clock,
+  auditPill,
   count,
-  gameCount,
+  exactly,
   harmless,
   hash,
   outcome,
@@ -16,72 +17,166 @@ import {
 } from "./words.js";
 
 export function answerPage(main, name) {
-  const [top, text, rest] = [h("div.stack"), h("div.columns"), h("div.stack")];
-  main.append(top, text, rest);
-  const draw = (answer) => {
-    document.title = `Answer #${answer.number} · Tollgate`;
-    const title = h("div.title", h("h1", `Answer #${count(answer.number)}`), status(answer));
-    show(top, title, standing(answer));
-    show(rest, games(answer), receipt(answer));
-    return answer.status !== "pending";
-  };
-  const missing = (why) => main.replaceChildren(notice("No such answer", why));
-  follow(`answers/${name}`, 500, draw, missing);
-
-  const quote = (title, pieces) =>
-    card(title, plural(pieces.length, "token"), h("p.quote", harmless(pieces.join(""))));
-  const drawText = ({ prompt, output }) => {
-    show(text, quote("Prompt", prompt), quote("Output", output));
+  const [top, texts, rest] = [h("div.stack"), h("div.stack"), h("div.stack")];
+  main.append(top, texts, rest);
+  let [text, rightCard, right, isFound] = [];
+  const drawTexts = () => text && show(texts, quotes(text, rightCard, right));
+  const onText = (latest) => {
+    text = latest;
+    drawTexts();
     return true;
   };
-  follow(`answers/${name}/text`, 1000, drawText, (why) => show(text, h("p.empty", why)));
+  const onRightText = (...latest) => {
+    [rightCard, right] = latest;
+    drawTexts();
+  };
+  const draw = (answer) => {
+    document.title = `Answer #${answer.number} · Tollgate`;
+    const heading = h("h1", `Answer #${count(answer.number)}`);
+    const title = h("div.title", heading, status(answer), auditPill(answer, "audit "));
+    show(top, title, standing(answer), gapNote(answer));
+    show(rest, games(answer), h("div.columns", receipt(answer), checks(answer)));
+    const noText = (why) => show(texts, h("p.empty", why));
+    if (!isFound) follow(`answers/${name}/text`, 1000, onText, noText);
+    isFound = true;
+    const isOver = answer.status !== "pending" && !answer.is_uncopied;
+    if (isOver && answer.status === "overturned") followRightText(answer, onRightText);
+    return isOver;
+  };
+  const missing = (why) => show(top, notice("No such answer", why));
+  follow(`answers/${name}?${place("after")}`, 500, draw, missing);
+}
+
+/** The pieces from `sameTokens` on are marked. */
+function quote(pieces, tone, sameTokens = pieces.length) {
+  const [same, different] = [pieces.slice(0, sameTokens), pieces.slice(sameTokens)];
+  const mark = different.length > 0 && h(`mark.${tone}`, harmless(different.join("")));
+  return h("p.quote", harmless(same.join("")), mark);
+}
+
+function quotes({ prompt, output }, rightCard, right) {
+  const tokens = (pieces) => plural(pieces.length, "token");
+  const hasDiverged = right && right.same_tokens < right.output.length;
+  const claimed = quote(output, "overturned", hasDiverged ? right.same_tokens : undefined);
+  const cards = [
+    card("Prompt", tokens(prompt), quote(prompt)),
+    card(rightCard ? "The server's output" : "Output", tokens(output), claimed),
+  ];
+  return rightCard ? [cards[0], h("div.columns", cards[1], rightCard())] : h("div.columns", cards);
+}
+
+/**
+ * Has the explorer run an overturned answer's order. `draw` is given a function that makes a card of
+ * the right output so far, and that output.
+ */
+export function followRightText({ id }, draw) {
+  const title = "The right output";
+  const onRun = (right) => {
+    const body = () => [
+      quote(right.output, "final", right.same_tokens),
+      h("p.aside.note", remark(right)),
+    ];
+    draw(() => card(title, plural(right.output.length, "token"), body()), right);
+    return right.is_over;
+  };
+  const missing = (why) => draw(() => card(title, null, h("p.empty", why)));
+  follow(`answers/${id}/right-text`, 500, onRun, missing);
+}
+
+function remark({ output, same_tokens, is_over, is_whole, has_claimed_root }) {
+  if (!is_over) return "The explorer is running the order again…";
+  if (!is_whole) return "The order is too long for the explorer to run to its end.";
+  if (has_claimed_root) return "The claim was right. It fell because of what its server did next.";
+  if (same_tokens < output.length) {
+    return `The explorer ran the order again. The two part at token ${count(same_tokens + 1)}.`;
+  }
+  return "The same words. The server's run had wrong numbers in it, too small to change one.";
 }
 
 /** What has become of it, or how long it may still be challenged. */
 export function standing(answer) {
   if (answer.settlement) return h(`p.banner.${answer.status}`, answer.settlement);
-  const leftMs = Math.max(0, answer.window_closes_at_ms - answer.log_time_ms);
-  const share = 1 - leftMs / (answer.window_closes_at_ms - answer.claimed_at_ms);
+  const [opensMs, closesMs] = [answer.claimed_at.log_ms, answer.window_closes_at.log_ms];
+  const leftMs = Math.max(0, closesMs - answer.log_time_ms);
+  const share = 1 - leftMs / (closesMs - opensMs);
   const words = leftMs
     ? `Pending: it can be challenged for another ${span(leftMs)}.`
-    : "Pending: its window has closed, and it waits for its games.";
+    : `Pending: its window has closed, and it waits for its ${answer.open_games ? "games" : "audit"}.`;
   const open = answer.open_games > 0 && ` In dispute now, in ${plural(answer.open_games, "game")}.`;
   const refund = answer.refunded && " A challenger has refunded the user already.";
   return h("p.banner.pending", words, open, refund, h("span.meter", { "--share": share }));
 }
 
+/** What is missing of an answer, if the mirror did not see all of its life. */
+export function gapNote({ has_gap, is_uncopied, was_pruned }) {
+  const lack = is_uncopied
+    ? "The mirror is still copying it from a snapshot."
+    : was_pruned
+      ? "The judge had pruned any games from then before the mirror took its snapshot."
+      : "Any dissections from then are missing, and so are the times of moves.";
+  const gap = h("a", { href: "/mirror" }, "a gap in the mirror's log");
+  return (
+    has_gap && h("p.banner.disputed", "Part of this answer's history lies in ", gap, ". ", lack)
+  );
+}
+
+export function gameLink(answer, { challenger }) {
+  return h("a.more", { href: `/answers/${answer.id}/games/${challenger.key}` }, "See the game");
+}
+
 export function games(answer) {
-  const link = (game) => {
-    const href = `/answers/${answer.id}/games/${game.challenger.key}`;
-    return h("a.more", { href }, "See the game");
-  };
-  const isCut = answer.games.length < answer.game_count;
-  const listed = table(answer.games, "Nobody has challenged it.", [
+  const none = answer.was_pruned ? "None is known." : "Nobody has challenged it.";
+  const listed = table(answer.games, none, [
     ["Challenger", (game) => party(game.challenger)],
     ["Rounds", (game) => game.rounds, ".number"],
     ["Narrowed to", (game) => game.place, ".minor"],
     ["Verdict", outcome, ".minor"],
-    ["", link, ".number"],
+    ["", (game) => gameLink(answer, game), ".number"],
   ]);
-  const note = isCut ? `${answer.games.length} of ${gameCount(answer)}` : gameCount(answer);
-  return card("Games", answer.game_count > 1 && note, h("div.tall", listed));
+  const total = answer.game_count > 1 && count(answer.game_count);
+  const hasPages = location.pathname.startsWith("/answers/");
+  return card("Games", total, listed, hasPages && pager("after", answer.next));
 }
 
 function receipt(answer) {
   const pairs = [
     ["Id", hash(answer.id)],
     ["Server", party(answer.server)],
-    ["User", hash(answer.user)],
+    ["User", party(answer.user)],
     ["Model", [harmless(answer.model.name), " ", h("code.aside", answer.model.root.slice(0, 12))]],
     ["Claimed root", hash(answer.root)],
     ["Output's root", hash(answer.output_root)],
     ["Price", plural(answer.price, "credit")],
-    ...(answer.refunded_by ? [["Refunded by", party(answer.refunded_by)]] : []),
+    answer.refunded_by && ["Refunded by", party(answer.refunded_by)],
     ["Collateral", plural(answer.collateral, "credit")],
-    [
-      "Window",
-      `${clock(answer.claimed_at_ms)} to ${clock(answer.window_closes_at_ms)}, in log time`,
-    ],
   ];
   return card("Receipt", null, facts(pairs));
+}
+
+const AUDIT_WORDS = {
+  undrawn: "An auditor is about to be drawn.",
+  waiting: "It has no auditor. The answer stays pending while it waits for one.",
+  owed: "The answer stays pending until the auditor passes it or challenges it.",
+  challenged: "The auditor reached another state, and has a game.",
+  passed: "The auditor replayed the answer, and proved that it reached the claimed state.",
+  failed: "The answer was overturned before any auditor passed it.",
+  unaudited: "No auditor took it in time. Nobody is known to have checked the answer.",
+};
+
+function checks({ audit, model, status, ...answer }) {
+  const isOpen = answer.window_closes_at.log_ms > answer.log_time_ms;
+  const none = ["None was ordered or drawn.", model.seats === 0 && " The model has no auditor."];
+  const pairs = [
+    ["Claimed", exactly(answer.claimed_at)],
+    [isOpen ? "Window closes" : "Window closed", exactly(answer.window_closes_at)],
+    status !== "pending" && [
+      status === "final" ? "Paid" : "Overturned",
+      exactly(answer.settled_at),
+    ],
+    ["Audit", audit ? AUDIT_WORDS[audit.status] : none],
+    audit && ["Asked for by", audit.is_ordered ? "the buyer" : "the judge's draw"],
+    audit?.auditor && ["Auditor", party(audit.auditor)],
+    audit && ["A pass earns", plural(audit.price, "credit")],
+  ];
+  return card("Times and audit", null, facts(pairs));
 }

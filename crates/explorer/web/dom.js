@@ -46,7 +46,9 @@ function reconcile(parent, wanted) {
 }
 
 function copyAttributes(from, to) {
-  for (const name of to.getAttributeNames()) if (!from.hasAttribute(name)) to.removeAttribute(name);
+  // Whether a `details` is open is up to the reader.
+  const isStale = (name) => name !== "open" && !from.hasAttribute(name);
+  for (const name of to.getAttributeNames().filter(isStale)) to.removeAttribute(name);
   for (const { name, value } of from.attributes) {
     // The page's policy forbids writing a style attribute.
     if (name === "style") to.style.cssText = value;
@@ -74,10 +76,17 @@ export function table(rows, whenEmpty, columns) {
   return h("div.scroll", h("table", h("thead", h("tr", headings)), body));
 }
 
+/** A row of links, one of which is current. Each choice is `[text, href, isCurrent]`. */
+export function choices(all) {
+  const link = ([text, href, isCurrent]) => h("a", { href, "aria-current": isCurrent }, text);
+  return h("span.choices", all.map(link));
+}
+
+/** A pair that is false is left out. */
 export function facts(pairs) {
   return h(
     "dl.facts",
-    pairs.map(([name, value]) => [h("dt", name), h("dd", value)]),
+    pairs.filter(Boolean).map(([name, value]) => [h("dt", name), h("dd", value)]),
   );
 }
 

@@ -1,9 +1,10 @@
 // One game: from the whole run to one instruction, and what came of running it.
 
-import { card, h, notice, show, tile } from "./dom.js";
+import { gapNote } from "./answer.js";
+import { card, facts, h, notice, show, tile } from "./dom.js";
 import { funnel } from "./funnel.js";
 import { follow } from "./live.js";
-import { count, harmless, hash, outcome, party } from "./words.js";
+import { count, harmless, hash, outcome, party, when } from "./words.js";
 
 /** How many tokens are shown on either side of those in dispute. */
 const CONTEXT_TOKENS = 120;
@@ -16,8 +17,7 @@ export function gamePage(main, answer, challenger) {
     game = latest;
     document.title = `A game on answer #${game.answer.number} · Tollgate`;
     draw();
-    // The verdict and the answer are read apart, so the one may be a moment ahead of the other.
-    return game.winner === "server" || (game.winner !== null && game.answer.settlement !== null);
+    return game.winner !== null && !game.answer.is_uncopied;
   };
   const onText = (latest) => {
     text = latest;
@@ -33,16 +33,21 @@ function page(game, text, path) {
   const back = h("a", { href: `/answers/${answer.id}` }, `answer #${count(answer.number)}`);
   const ending = ruling
     ? judgement(ruling, path)
-    : h("p.unproven", "The step has not been proven.");
+    : h(
+        "p.unproven",
+        `The step has not been proven${answer.has_gap ? ", as far as the mirror knows" : ""}.`,
+      );
   return [
     h(
       "div",
       h("p.eyebrow", party(game.challenger), " challenges ", party(answer.server), " on ", back),
       h("div.title", h("h1", headline(game)), outcome(game)),
     ),
+    gapNote(answer),
     figures(game),
     h("section.card", h("div", text && tokens(text, story.at(-1))), funnel(story, ending)),
     verdict(game),
+    moves(game),
     card("How a game goes", null, h("p.prose", RULES)),
   ];
 }
@@ -58,11 +63,11 @@ function headline({ winner, ruling, story, place }) {
   return [winner ? "Ended at " : "Narrowed to ", h("em", place)];
 }
 
-function figures({ story, nodes, rounds, round_bound, ruling, model }) {
+function figures({ story, nodes, rounds, round_bound, ruling, answer }) {
   const steps = story.find((round) => round.scale === "step");
   return h(
     "div.tiles",
-    tile("The run", count(nodes), `nodes of ${harmless(model)}`),
+    tile("The run", count(nodes), `nodes of ${harmless(answer.model.name)}`),
     tile("The node", steps ? count(steps.end) : "–", "steps at most"),
     tile("The game", count(rounds), `rounds, of at most ${round_bound}`),
     ruling
@@ -125,6 +130,32 @@ function judgement(ruling, path) {
       h("code", "tollgate verify FILE"),
     ),
   );
+}
+
+/** Each round's dissection and pick, with every root that the server stated. */
+function moves({ story, started_at }) {
+  // In log time, since that is what deadlines are in. A dissection may be older than the game.
+  const since = (time) => {
+    if (!started_at) return when(time);
+    const s = (time.log_ms - started_at.log_ms) / 1000;
+    return s < 0 ? "earlier" : `at +${s.toFixed(2)} s`;
+  };
+  const round = ({ span, segments, roots, agreed, disputed, at, pick, picked_at }, place) => {
+    const ends = [...(roots ?? segments.slice(1).map(() => null)), disputed];
+    const root = (hex) => (hex ? hash(hex) : h("span.aside", "not known"));
+    const row = (name, n) => [h(n === pick ? "b.picked" : "span", `After ${name}`), root(ends[n])];
+    const times = [
+      at && ["dissected ", since(at)],
+      picked_at && [at && ", ", "picked ", since(picked_at)],
+    ];
+    return h(
+      "details",
+      h("summary", h("b", `Round ${place + 1}`), ` ${span}`, h("span.aside", times)),
+      facts([["At the start", root(agreed)], ...segments.map(row)]),
+    );
+  };
+  const rounds = story.filter(({ segments }) => segments.length).map(round);
+  return card("Moves", ["challenged ", when(started_at)], h("div.moves", rounds));
 }
 
 function verdict({ winner, by, ruling, answer }) {

@@ -20,16 +20,17 @@ export async function request(path, options) {
 
 /**
  * Calls `draw` with what is at `path`, again and again until it returns true. `missing` is told
- * if nothing is there. Other errors leave the page as it was, under a banner.
+ * while nothing is there, since the mirror may not have come to it yet. Other errors leave the
+ * page as it was, under a banner.
  */
 export async function follow(path, intervalMs, draw, missing) {
   for (;;) {
     const reply = await read(path).catch((error) => error);
     const isMissing = missing && reply.status === 404;
     report(path, reply instanceof Error && !isMissing && reply.message);
-    if (isMissing) return missing(reply.message);
+    if (isMissing) missing(reply.message);
     if (!(reply instanceof Error) && draw(reply) === true) return;
-    await new Promise((resolve) => setTimeout(resolve, intervalMs));
+    await new Promise((resolve) => setTimeout(resolve, isMissing ? 1000 : intervalMs));
     // A tab that nobody sees gets no frames, and so asks for nothing.
     await new Promise(requestAnimationFrame);
   }

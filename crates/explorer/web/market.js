@@ -1,54 +1,64 @@
-// The market: its totals, the last minutes, the replicas and the latest answers.
+// The market: its totals, its recent past, the replicas and the latest answers.
 
 import { chart } from "./chart.js";
-import { card, h, show, table, tile } from "./dom.js";
-import { follow, report } from "./live.js";
-import { clock, count, gameCount, party, span, status } from "./words.js";
+import { card, choices, h, show, table, tile } from "./dom.js";
+import { COLUMNS } from "./lists.js";
+import { follow } from "./live.js";
+import { onMirror, replicas, unstaffed } from "./mirror.js";
+import { count, span } from "./words.js";
 
-const SPANS_S = [15, 60, 120];
-/** Rates are over about this many samples, a second's worth. */
-const SMOOTHING = 4;
-const STALE_MS = 3000;
+const SPANS_S = [60, 3600, 86_400, 30 * 86_400];
+/** Rates are over this many samples. */
+const SMOOTHING = 2;
+const LISTED = 8;
 
 export function marketPage(main) {
   document.title = "Market · Tollgate";
   const asked = Number(new URLSearchParams(location.search).get("span"));
-  const spanS = SPANS_S.includes(asked) ? asked : 60;
-  const [totals, latest] = [h("div.stack"), h("div.columns")];
-  main.append(totals, latest);
-  follow("market", 500, (market) => show(totals, overview(market, spanS)));
-  follow("latest", 1000, (answers) => show(latest, lists(answers)));
+  const spanS = SPANS_S.includes(asked) ? asked : SPANS_S[0];
+  const [warnings, totals, judge] = [h("div.stack"), h("div.stack"), h("div.stack")];
+  const spans = choices(SPANS_S.map((s) => [span(s * 1000), `?span=${s}`, s === spanS]));
+  const { answer, server, tokens, status, games } = COLUMNS;
+  const first = h("a", { href: "/playground" }, "Buy the first.");
+  const noAnswers = () => ["Nobody has bought an answer yet. ", first.cloneNode(true)];
+  const noCheats = () => "No answer has been overturned.";
+  main.append(
+    h("div.title", h("h1", "Market"), spans),
+    warnings,
+    totals,
+    judge,
+    h(
+      "div.columns",
+      latest("all", "Latest answers", noAnswers, [answer, server, tokens, status]),
+      latest("overturned", "Latest overturned", noCheats, [answer, server, tokens, games]),
+    ),
+  );
+  follow(`market?span_s=${spanS}`, 500, (market) => show(totals, overview(market, spanS)));
+  onMirror((mirror) => {
+    show(warnings, unstaffed(mirror));
+    show(judge, replicas(mirror));
+  });
 }
 
 function overview(market, spanS) {
   const named = (values) =>
     Object.fromEntries(market.sample_fields.map((name, n) => [name, values[n]]));
   const samples = market.samples.map(named);
-  const now = samples.at(-1);
-  const isStale = !now || now.age_ms > STALE_MS;
-  report(
-    "judge",
-    isStale && "The judge does not answer. Log time, and every deadline, waits for it.",
-  );
-  const choice = (s) => h("a", { href: `?span=${s}`, "aria-current": s === spanS }, span(s * 1000));
-  return [
-    h("div.title", h("h1", "Market"), h("span.choices", SPANS_S.map(choice))),
-    now && [tiles(market, samples), charts(samples, spanS * 1000)],
-    judge(market),
-  ];
+  return [tiles(market, samples), charts(samples, spanS * 1000)];
 }
 
 function tiles(market, samples) {
-  const now = samples.at(-1);
-  const pending = now.claimed - now.final - now.overturned;
+  const pending = market.claimed - market.final - market.overturned;
   const pace = rates(samples, "claimed", 5 * SMOOTHING).at(-1)?.[1] ?? 0;
+  const unaudited = market.unaudited > 0 && `; ${count(market.unaudited)} unaudited`;
   return h(
     "div.tiles",
-    tile("Answers a second", count(pace), `${count(now.claimed)} in all`),
+    tile("Answers a second", count(pace), `${count(market.claimed)} in all`),
     tile("Pending", count(pending), `each for ${span(market.challenge_window_ms)}`, "pending"),
-    tile("Final", count(now.final), "servers paid", "final"),
-    tile("Overturned", count(now.overturned), "users refunded", "overturned"),
-    tile("Open games", count(now.open_games), `${count(now.games)} in all`, "disputed"),
+    tile("Final", count(market.final), "servers paid", "final"),
+    tile("Overturned", count(market.overturned), "users refunded", "overturned"),
+    tile("Open games", count(market.open_games), `${count(market.games)} in all`, "disputed"),
+    tile("Audits passed", count(market.audits_passed), [`of ${count(market.audits)}`, unaudited]),
   );
 }
 
@@ -75,35 +85,10 @@ function rates(samples, field, width) {
   });
 }
 
-function judge({ replicas, log_time_ms }) {
-  const replica = (standing, id) =>
-    h(`li.${standing}`, h("b", `Replica ${id}`), h("span", standing));
-  const time = ["log time ", h("code", clock(log_time_ms))];
-  return card("Judge", time, h("ul.replicas", replicas.map(replica)));
-}
-
-function lists({ claimed, overturned }) {
-  const link = (answer) => h("a", { href: `/answers/${answer.id}` }, `#${count(answer.number)}`);
-  const columns = [
-    ["Answer", link],
-    ["Server", (answer) => party(answer.server)],
-    ["Tokens", (answer) => `${answer.prompt_tokens} + ${answer.output_tokens}`, ".number.minor"],
-  ];
-  const noAnswers = [
-    "Nobody has bought an answer yet. ",
-    h("a", { href: "/playground" }, "Buy the first."),
-  ];
-  const noCheats = "No answer has been overturned since the explorer started.";
-  return [
-    card(
-      "Latest answers",
-      null,
-      table(claimed, noAnswers, [...columns, ["Status", status, ".number"]]),
-    ),
-    card(
-      "Latest overturned",
-      null,
-      table(overturned, noCheats, [...columns, ["Games", gameCount, ".number"]]),
-    ),
-  ];
+function latest(list, title, whenEmpty, columns) {
+  const box = h("div");
+  follow(`answers?list=${list}`, 1000, ({ rows }) =>
+    show(box, table(rows.slice(0, LISTED), whenEmpty(), columns)),
+  );
+  return card(title, h("a.more", { href: `/answers?list=${list}` }, "All"), box);
 }

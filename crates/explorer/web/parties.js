@@ -1,71 +1,72 @@
-// Servers and watchers: what they ask, what they have staked and how they have fared.
+// Servers, watchers and all other accounts: what they ask, what they have staked and how they have fared.
 
-import { card, h, show, table } from "./dom.js";
-import { follow } from "./live.js";
-import { brief, count, harmless, party } from "./words.js";
+import { h } from "./dom.js";
+import { chosen, paged } from "./lists.js";
+import { count, credits, harmless, party } from "./words.js";
 
-const credits = (amount) =>
-  h("span", { title: count(amount) }, amount < 1e6 ? count(amount) : brief(amount));
 const blot = (amount) => h(amount ? "b.blot" : "span", count(amount));
+const who = (row) => party(row.party);
 
-const FUNDS = [
-  ["Free stake", (row) => credits(row.stake), ".number"],
+function prices({ offer }) {
+  if (!offer?.is_listed) return h("span.aside", "not selling");
+  return `${count(offer.prompt_price)} / ${count(offer.output_price)}`;
+}
+
+const STAKES = [
+  ["Free stake", (row) => credits(row.stake), ".number.minor"],
   ["At risk", (row) => credits(row.locked), ".number.minor"],
-  ["Moves owed", (row) => count(row.owed_moves), ".number.minor"],
 ];
 
-const SERVERS = [
-  ["Server", party],
-  ["Model", (row) => harmless(row.model ?? "unknown"), ".minor"],
-  ["Price in / out", (row) => `${count(row.prompt_price)} / ${count(row.output_price)}`, ".number"],
-  ...FUNDS,
-  ["Claimed", (row) => count(row.claimed), ".number.minor"],
-  ["Final", (row) => count(row.final), ".number.minor"],
-  ["Overturned", (row) => blot(row.overturned), ".number"],
-];
-
-const WATCHERS = [
-  ["Watcher", party],
-  ...FUNDS,
-  ["Won", (row) => count(row.challenges_won), ".number"],
-  ["Lost", (row) => blot(row.challenges_lost), ".number"],
+const LISTS = [
+  {
+    name: "servers",
+    title: "Servers",
+    whenEmpty: "No server has made an offer.",
+    note: "Those that have sold the most come first. Prices are credits a token. Anyone can take any name; only keys are unique.",
+    columns: [
+      ["Server", who],
+      ["Model", (row) => harmless(row.offer?.model ?? ""), ".minor"],
+      ["Price in / out", prices, ".number"],
+      ...STAKES,
+      ["Sold", (row) => count(row.claimed), ".number.minor"],
+      ["Final", (row) => count(row.final), ".number.minor"],
+      ["Overturned", (row) => blot(row.overturned), ".number"],
+    ],
+  },
+  {
+    name: "watchers",
+    title: "Watchers",
+    whenEmpty: "Nobody is watching.",
+    note: "Parties that have challenged or audited, or that are bonded and sell nothing. Those that have won the most come first.",
+    columns: [
+      ["Watcher", who],
+      ["Audits for", (row) => harmless(row.seats.join(", ")), ".minor"],
+      ...STAKES,
+      ["Audits passed", (row) => count(row.audits_passed), ".number.minor"],
+      ["Won", (row) => count(row.challenges_won), ".number"],
+      ["Lost", (row) => blot(row.challenges_lost), ".number"],
+    ],
+  },
+  {
+    name: "all",
+    title: "All accounts",
+    whenEmpty: "The operator has issued no credits yet.",
+    note: "The newest come first.",
+    columns: [
+      ["Account", who],
+      ["Balance", (row) => credits(row.balance), ".number"],
+      ["In escrow", (row) => credits(row.escrowed), ".number"],
+      ...STAKES,
+    ],
+  },
 ];
 
 export function partiesPage(main) {
   document.title = "Parties · Tollgate";
+  const [list, links] = chosen(LISTS);
+  const rows = paged({ ...list, path: `parties?list=${list.name}`, cursor: "after" });
   main.append(
-    h("div.title", h("h1", "Parties")),
-    list(
-      "servers",
-      "Servers",
-      SERVERS,
-      "No server has an offer.",
-      "Prices are credits a token. Anyone can take any name; only keys are unique.",
-    ),
-    list(
-      "watchers",
-      "Watchers",
-      WATCHERS,
-      "The explorer has met no watcher yet.",
-      "The judge keeps no list. These were named to the explorer, or met in recent games.",
-    ),
+    h("div.title", h("h1", "Parties"), links),
+    h("section.card", rows, h("p.aside.note", list.note)),
   );
-}
-
-function list(name, title, columns, whenEmpty, note) {
-  const [box, query] = [h("div"), new URLSearchParams(location.search)];
-  const page = Math.max(0, parseInt(query.get(name), 10) || 0);
-  const turn = (to, text) => {
-    query.set(name, to);
-    return h("a", { href: `?${query}` }, text);
-  };
-  follow(`${name}?page=${page}`, 2000, ({ rows, total, pages }) => {
-    const pager = [
-      page > 0 && turn(page - 1, "Previous"),
-      page + 1 < pages && turn(page + 1, "Next"),
-    ];
-    const place = h("span.pager", pages > 1 ? `page ${page + 1} of ${pages}` : count(total), pager);
-    show(box, card(title, place, table(rows, whenEmpty, columns), h("p.aside.note", note)));
-  });
-  return box;
 }

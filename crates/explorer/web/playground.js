@@ -1,6 +1,6 @@
 // Buy an answer through the gateway, as any OpenAI client would, and follow what becomes of it.
 
-import { games, standing } from "./answer.js";
+import { followRightText, games, standing } from "./answer.js";
 import { card, h, notice, show } from "./dom.js";
 import { follow, request } from "./live.js";
 import { count, harmless, status } from "./words.js";
@@ -15,8 +15,13 @@ export function playgroundPage(main) {
   if (linked) sessionStorage.setItem(KEY_SLOT, linked);
   history.replaceState(null, "", location.pathname);
 
-  follow("market", 1000, ({ has_playground }) => {
-    if (has_playground) follow("servers", 1000, ({ rows }) => rows.length > 0 && open(main, rows));
+  const offer = ({ rows }) => {
+    const listed = rows.filter((row) => row.offer?.is_listed);
+    const servers = listed.map((row) => ({ ...row.party, ...row.offer }));
+    return servers.length > 0 && open(main, servers);
+  };
+  follow("mirror", 1000, ({ has_playground }) => {
+    if (has_playground) follow("parties?list=servers", 1000, offer);
     else main.append(notice("No playground", "This explorer was started without --gateway."));
     return true;
   });
@@ -104,19 +109,20 @@ async function* chunks(response) {
 
 function pursue(fate, completion) {
   const file = URL.createObjectURL(new Blob([JSON.stringify(completion, null, 2)]));
-  follow(`answers/${completion.id}`, 400, (answer) => {
+  const [top, right, rest] = [h("div.stack"), h("div"), h("div")];
+  fate.append(top, right, rest);
+  const waiting = () => show(top, h("p.banner.pending", "Waiting for the mirror to verify it."));
+  const draw = (answer) => {
     const name = h("a", { href: `/answers/${answer.id}` }, `Answer #${count(answer.number)}`);
     const save = h(
       "a.aside",
       { href: file, download: `receipt-${answer.number}.json` },
       "Save the receipt",
     );
-    show(
-      fate,
-      h("div.title", h("h2", name), status(answer), save),
-      standing(answer),
-      games(answer),
-    );
+    show(top, h("div.title", h("h2", name), status(answer), save), standing(answer));
+    show(rest, games(answer));
+    if (answer.status === "overturned") followRightText(answer, (card) => show(right, card()));
     return answer.status !== "pending" || !fate.isConnected;
-  });
+  };
+  follow(`answers/${completion.id}`, 400, draw, waiting);
 }

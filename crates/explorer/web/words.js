@@ -31,6 +31,28 @@ export function clock(ms) {
   return `${hours}:${rest.toISOString().slice(14, 21)}`;
 }
 
+const DATE = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+const DATE_AND_ZONE = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "long" });
+
+/** A time by the judge's wall clock, in the reader's zone. If that is not known, its log time. */
+export function when(time, format = DATE) {
+  if (!time) return h("span.aside", "in a gap");
+  const title = `log time ${clock(time.log_ms)}`;
+  const date = new Date(time.unix_ms ?? NaN);
+  return h("time", { title }, isNaN(date) ? title : format.format(date));
+}
+
+export const exactly = (time) => when(time, DATE_AND_ZONE);
+
+/** Credits, briefly if they are many. */
+export function credits(amount) {
+  return h("span", { title: count(amount) }, amount < 1e6 ? count(amount) : brief(amount));
+}
+
+export function answerLink({ id, number }) {
+  return h("a", { href: `/answers/${id}` }, `#${count(number)}`);
+}
+
 /** Text with nothing left in it that is invisible or could reorder what is around it. */
 export function harmless(text) {
   return text.replace(/[^\P{Cc}\n\t]|\p{Bidi_Control}/gu, "\ufffd");
@@ -39,7 +61,8 @@ export function harmless(text) {
 /** Anyone can take any name, so the start of the key goes with it. */
 export function party({ key, name }) {
   const label = name && h("bdi", harmless(name));
-  return h("span.party", { title: key }, label, h("code", key.slice(0, name ? 6 : 10)));
+  const attributes = { href: `/parties/${key}`, title: key };
+  return h("a.party", attributes, label, h("code", key.slice(0, name ? 6 : 10)));
 }
 
 /** A pending answer that is being disputed says so. */
@@ -47,8 +70,21 @@ export function status(answer) {
   return answer.open_games ? pill("disputed", "in dispute") : pill(answer.status);
 }
 
-export function gameCount(answer) {
-  return count(answer.game_count) + (answer.has_uncounted_games ? "+" : "");
+/** For each status of an audit, its tone and its name. */
+const AUDITS = {
+  undrawn: ["pending", "ordered"],
+  waiting: ["disputed", "needs an auditor"],
+  owed: ["pending", "waiting"],
+  challenged: ["disputed", "challenged"],
+  passed: ["final", "passed"],
+  failed: ["overturned", "failed"],
+  unaudited: ["overturned", "unaudited"],
+};
+
+export function auditPill({ audit }, prefix = "") {
+  if (!audit) return null;
+  const [tone, name] = AUDITS[audit.status];
+  return pill(tone, audit.status === "unaudited" ? name : prefix + name);
 }
 
 export function outcome({ winner, by }) {

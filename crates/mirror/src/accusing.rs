@@ -195,7 +195,7 @@ async fn file(
         write_evidence(&mut file, &charge, (&base, &*folder), (&log, after))?;
         file.commit()?;
         tracing::error!(stopped = saved.stopped, "{told}");
-        history.filter(|_| saved.stopped).map_or(Ok(()), |history| history.note_stop(told))?;
+        history.map_or(Ok(()), |history| history.note_deviation(told, saved.stopped))?;
         saved.save(&*folder)
     });
     saving.await?;

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 
 use parking_lot::Mutex;
-use tollgate_archive::Recorder;
+use tollgate_archive::{Deviation, Recorder};
 use tollgate_judge::{AppliedEntry, Durable, LiveRules, Witness};
 use tollgate_protocol::Genesis;
 
@@ -22,8 +22,8 @@ impl History {
     }
 
     /// Blocks.
-    pub(crate) fn note_stop(&self, why: String) -> io::Result<()> {
-        let flush = self.0.lock().deviation(why);
+    pub(crate) fn note_deviation(&self, finding: String, has_stopped: bool) -> io::Result<()> {
+        let flush = self.0.lock().deviation(Deviation { finding, has_stopped });
         flush.and_then(|flush| flush.wait()).map_err(io::Error::other)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{AnswerId, Manifest, Root, Side, Story};
+use tollgate_protocol::{AnswerId, Manifest, Root, Side, Story, StoryRound};
 use tollgate_vm::{BadProof, Image, Register, Stepped, describe_step, step_instruction};
 
 use crate::{Hex, Legend};
@@ -77,16 +77,20 @@ pub struct Operand {
 impl SavedStep {
     /// The last step of `story`, if it has been proven.
     pub fn of(answer: AnswerId, manifest: &Manifest, story: &Story) -> Option<Self> {
-        let last = story.rounds.last()?;
-        Some(Self {
+        Some(Self::new(answer, manifest, *story.rounds.last()?, story.proof.clone()?))
+    }
+
+    /// The step that is all of the `last` round's interval, with its `proof`.
+    pub fn new(answer: AnswerId, manifest: &Manifest, last: StoryRound, proof: Arc<[u8]>) -> Self {
+        Self {
             format: Format::First,
             answer,
             place: Legend::new(manifest).describe(last.interval),
             image: Hex(manifest.image),
             agreed: Hex(last.agreed),
             disputed: Hex(last.disputed),
-            proof: Hex(story.proof.clone()?),
-        })
+            proof: Hex(proof),
+        }
     }
 
     /// The text of its file.

@@ -6,22 +6,22 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use futures::FutureExt;
 use tollgate_catalog::{Catalog, ModelName};
-use tollgate_client::Client;
 use tollgate_explorer::{Config, Explorer};
 use tollgate_protocol::PartyKey;
 use tonic::transport::Uri;
 
-use crate::{account, link};
+/// Strangers set how much an explorer works, so it gives way to its mirror on their machine.
+const NICENESS: i32 = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cluster file
-    #[arg(long, value_name = "FILE")]
-    cluster: PathBuf,
-    /// A model whose tokens to show as text; may be repeated. Its weights are not loaded
+    /// The data directory of a mirror on this machine, whose archive it reads
+    #[arg(long, value_name = "DIR")]
+    mirror: PathBuf,
+    /// A model whose tokens to show as text, and whose overturned answers to run again; may be repeated
     #[arg(long)]
     model: Vec<ModelName>,
-    /// A watcher to list by name, even before it has challenged; may be repeated
+    /// A name to show for a watcher; may be repeated
     #[arg(long, value_name = "NAME=KEY", value_parser = named_key)]
     watcher: Vec<(PartyKey, String)>,
     /// The gateway that the playground buys from, such as http://127.0.0.1:8400/v1 [default: no playground]
@@ -36,23 +36,22 @@ pub struct Args {
 }
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
-    let (directory, catalog) = (link::directory(&args.cluster, None)?, Catalog::from_env());
-    let tokenizer = |model: &ModelName| anyhow::Ok((model.title(), catalog.tokenizer(model)?));
+    // Threads inherit it, so it comes before any is started. It fails only if the priority is lower already.
+    _ = rustix::process::setpriority_process(None, NICENESS);
+    let catalog = Catalog::from_env();
+    let open =
+        |name: &ModelName| anyhow::Ok((catalog.model(name)?.into(), catalog.tokenizer(name)?));
     let config = Config {
-        tokenizers: args.model.iter().map(tokenizer).collect::<Result<_, _>>()?,
+        mirror: args.mirror,
+        models: args.model.iter().map(open).collect::<Result<_, _>>()?,
         watchers: args.watcher.into_iter().collect(),
         gateway: args.gateway,
     };
     tollgate_node::run_probed(args.http, async |probes, stop| {
-        let client = Client::follow(&directory);
-        client.watch_all_replicas();
-        link::publish(probes, &client, &directory);
         let pages = tollgate_node::listen(args.listen)?;
-
-        let explorer = Explorer::start(client.clone(), config);
-        let (counted, help) = (explorer.clone(), "Lookups at the judge on behalf of browsers");
-        probes.counter("explorer_lookups", help, move || counted.lookups());
-        probes.ready_when(move || account::readiness(&client));
+        let explorer = Explorer::new(config);
+        let probed = explorer.clone();
+        probes.ready_when(move || probed.readiness());
         tracing::info!(address = %args.listen, "serving the explorer");
         Ok(tollgate_node::serve(pages, explorer.router(), stop).map(Ok))
     })

@@ -22,7 +22,8 @@ pub struct Changes {
     pub copies: Vec<AnswerView>,
     /// Each with its time, unless it is copied from a snapshot.
     pub facts: Vec<(Option<LogTime>, Fact)>,
-    pub totals_have_changed: bool,
+    /// Whether the totals have changed, or the wall clock has moved against log time.
+    pub notes_totals: bool,
 }
 
 /// Something that the rules' state does not keep for good.

@@ -18,7 +18,7 @@ use self::changes::{Changes, Fact};
 pub use self::state::State;
 pub use self::writer::Flush;
 use self::writer::Writer;
-use crate::{Account, Archive, Gap, Head, Result, Signature, schema};
+use crate::{Account, Archive, Deviation, Gap, Head, Result, Signature, schema};
 
 /// Changes are handed over this often, by log time and by the clock. A storm is over in a second,
 /// and should still have a shape on a chart.
@@ -113,7 +113,6 @@ impl Recorder {
         if index > self.head.last_entry {
             self.head.last_entry = index;
             self.head.now = now;
-            self.head.deviation = None;
             self.gather(now, batches, events);
         }
         let (log_time, instant) = self.flushed_at;
@@ -160,9 +159,9 @@ impl Recorder {
         }
     }
 
-    /// Says how the judge has broken its rules. It stands until another entry is recorded. It is
-    /// written at once, without what has been gathered since the last flush, so flush first.
-    pub fn deviation(&mut self, what: String) -> Result<Flush> {
+    /// Says that replicas have broken the rules. It is written at once, without what has been gathered
+    /// since the last flush, so flush first.
+    pub fn deviation(&mut self, what: Deviation) -> Result<Flush> {
         self.head.deviation = Some(what.clone());
         self.writer.send_deviation(what)
     }
@@ -182,7 +181,8 @@ impl Recorder {
 
     fn read(&mut self, state: &mut dyn State, changes: &mut Changes) {
         let overview = state::overview(state);
-        changes.totals_have_changed = overview.counts != self.head.counts;
+        changes.notes_totals = overview.counts != self.head.counts
+            || self.facts.iter().any(|(_, fact)| matches!(fact, Fact::Clock { .. }));
         self.head.counts = overview.counts;
         self.head.now = overview.now;
         self.head.seats = state::seats(state);

@@ -10,7 +10,7 @@ use tollgate_protocol::{
 
 use super::changes::{Changes, Fact};
 use crate::schema::{self, AUDIT_STATUSES, by_code, decoded, fold, integer, pack, status_codes};
-use crate::{Account, Head, Result};
+use crate::{Account, Deviation, Head, Result};
 
 pub struct Tables<'a> {
     db: &'a Connection,
@@ -58,14 +58,14 @@ impl<'a> Tables<'a> {
                 [integer(view.receipt.answer.0)],
             )?;
         }
-        if let Some(offset_ms) = head.clock_offset_ms.filter(|_| changes.totals_have_changed) {
+        if let Some(offset_ms) = head.clock_offset_ms.filter(|_| changes.notes_totals) {
             let unix_ms = integer(head.now.0).saturating_add(offset_ms);
             self.run("REPLACE INTO totals VALUES (?, ?)", (unix_ms, encode(&head.counts)))?;
         }
         self.write_head(head)
     }
 
-    pub fn write_deviation(&self, what: String) -> Result<()> {
+    pub fn write_deviation(&self, what: Deviation) -> Result<()> {
         self.write_head(&Head { deviation: Some(what), ..schema::single(self.db, "head")? })
     }
 

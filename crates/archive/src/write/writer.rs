@@ -8,7 +8,7 @@ use rusqlite::Connection;
 
 use super::changes::Changes;
 use super::tables::Tables;
-use crate::{Error, Result};
+use crate::{Deviation, Error, Result};
 
 /// How many flushes may wait. That is room for a whole storm, in 128 MiB or so at the worst.
 const QUEUED: usize = 32;
@@ -17,7 +17,7 @@ const CHECKPOINT_PAGES: u32 = 16_384;
 
 enum Job {
     Changes(Box<Changes>),
-    Deviation(String),
+    Deviation(Deviation),
 }
 
 pub struct Writer {
@@ -73,7 +73,7 @@ impl Writer {
         self.send_job(Job::Changes(changes.into()))
     }
 
-    pub fn send_deviation(&mut self, what: String) -> Result<Flush> {
+    pub fn send_deviation(&mut self, what: Deviation) -> Result<Flush> {
         self.send_job(Job::Deviation(what))
     }
 

@@ -1,7 +1,7 @@
 //! What the archive keeps of a log that it has read from the start.
 
-use tollgate_archive::{Archive, Error, Recorder, Tokens};
-use tollgate_protocol::{AnswerRef, By, ClusterId, Genesis, LogTime, Status};
+use tollgate_archive::{Answers, Archive, Deviation, Error, Recorder, Tokens};
+use tollgate_protocol::{AnswerNo, AnswerRef, By, ClusterId, Genesis, LogTime, Status};
 
 use crate::courtroom::WATCHER;
 use crate::script::{CAUGHT, Mirror, QUIET, Script, contents};
@@ -15,6 +15,26 @@ fn after_every_entry_it_says_what_the_rules_say() {
         mirror.run_to(end);
         mirror.assert_agrees();
     }
+}
+
+#[test]
+fn it_follows_each_audit_to_its_end() {
+    let script = Script::with_audits();
+    let mut mirror = Mirror::new(&script);
+    for end in 0..=script.entries.len() {
+        mirror.run_to(end);
+        mirror.assert_agrees();
+    }
+    let archive = mirror.archive();
+    let numbers = |list| {
+        let answers = archive.answers(list, AnswerNo(u64::MAX), 9).unwrap();
+        Vec::from_iter(answers.iter().map(|answer| answer.receipt.answer.0))
+    };
+    let lists = [Answers::Unaudited, Answers::AuditPassed, Answers::Overturned, Answers::AuditOpen];
+    assert_eq!(lists.map(numbers), [[0], [1], [2], [4]]);
+    assert_eq!(numbers(Answers::AuditedBy(WATCHER.key())), [4, 2, 1]);
+    assert_eq!(archive.account(WATCHER.key()).unwrap().unwrap().1.seats, [TOY.manifest.root()]);
+    assert_eq!(archive.head.seats[0].taken, 1);
 }
 
 #[test]
@@ -69,16 +89,14 @@ fn the_wall_clock_goes_on_while_log_time_stands_still() {
 }
 
 #[test]
-fn a_deviation_outlives_a_restart_and_ends_only_with_a_new_entry() {
+fn a_deviation_outlives_a_restart_and_later_entries() {
     let script = Script::new();
     let mut mirror = Mirror::new(&script);
     mirror.run_to(3);
     mirror.archive();
-    mirror.recorder.deviation("a wrong verdict".into()).unwrap().wait().unwrap();
-    let mut mirror = mirror.restart(1);
-    mirror.run_to(3);
-    assert_eq!(mirror.archive().head.deviation.as_deref(), Some("a wrong verdict"));
-    assert_eq!(mirror.finish().head.deviation, None);
+    let deviation = Deviation { finding: "a wrong verdict".into(), has_stopped: false };
+    mirror.recorder.deviation(deviation.clone()).unwrap().wait().unwrap();
+    assert_eq!(mirror.restart(1).finish().head.deviation, Some(deviation));
 }
 
 #[test]

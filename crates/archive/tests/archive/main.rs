@@ -1,10 +1,10 @@
 //! The archive, fed by the real rules.
 
 #[path = "../../../rules/tests/rules/courtroom.rs"]
-#[expect(dead_code, unused_imports, reason = "the rules' tests use the rest")]
+#[allow(dead_code, unused_imports, reason = "the rules' tests use the rest")]
 mod courtroom;
 #[path = "../../../rules/tests/rules/toy.rs"]
-#[expect(dead_code, reason = "the rules' own tests use the rest")]
+#[allow(dead_code, reason = "the rules' own tests use the rest")]
 mod toy;
 
 mod history;

@@ -2,7 +2,10 @@
 
 use tempfile::TempDir;
 use tollgate_archive::{Answers, Archive, Parties, Recorder};
-use tollgate_protocol::{Act, AnswerNo, AnswerRef, Credits, Genesis, Offer, Query, Reply, Tariff};
+use tollgate_protocol::{
+    Act, AnswerNo, AnswerRef, AuditStatus, Credits, Entropy, Genesis, Offer, Order, Query, Reply,
+    Tariff,
+};
 use tollgate_rules::{MemoryStore, Rules};
 
 use crate::courtroom::{Courtroom, OPERATOR, Party, RIVAL, SERVER, SETTINGS, WATCHER, claim};
@@ -23,6 +26,7 @@ pub const OPEN: AnswerNo = AnswerNo(3);
 pub enum Entry {
     Act(Party, Act),
     Tick,
+    Draw,
 }
 
 pub struct Script {
@@ -34,10 +38,12 @@ pub struct Script {
 }
 
 impl Script {
+    fn empty(mut room: Courtroom) -> Self {
+        Self { genesis: room.genesis.clone(), start: room.rows(), entries: Vec::new(), room }
+    }
+
     pub fn new() -> Self {
-        let mut room = Courtroom::with(SETTINGS, 6);
-        let mut script =
-            Self { genesis: room.genesis.clone(), start: room.rows(), entries: Vec::new(), room };
+        let mut script = Self::empty(Courtroom::with(SETTINGS, 6));
         let (honest, lie) = (Run::honest(), Run::lying(9, 20));
         let tariff = Tariff { prompt_token: Credits(50), output_token: Credits(50) };
         let model = TOY.manifest.root();
@@ -64,6 +70,33 @@ impl Script {
         script.act(OPERATOR, Act::Prune { before: OPEN });
         assert!(script.room.answer(CAUGHT).is_pruned);
         script
+    }
+
+    /// Five answers, whose audits lapse, pass, fail, are not drawn, and are still owed.
+    pub fn with_audits() -> Self {
+        let mut room = Courtroom::new();
+        room.amend(|terms| (terms.audit_share_ppm, terms.audit_wait_ms) = (1, 1000));
+        let mut script = Self::empty(room);
+        let (honest, lie) = (Run::honest(), Run::lying(9, 20));
+        let [passed, failed] = [1, 2].map(AnswerNo);
+        script.sell_and_draw(&honest, true);
+        script.wait(SETTINGS.challenge_window_ms);
+        script.act(WATCHER, Act::Seat { version: 1, model: TOY.manifest.root(), is_taken: true });
+        script.sell_and_draw(&honest, true);
+        script.act(WATCHER, Act::Pass { answer: passed, children: honest.cache_children() });
+        script.sell_and_draw(&lie, true);
+        script.act(WATCHER, Act::challenge(failed));
+        while script.round(failed, &lie, (WATCHER, &honest)) {}
+        script.sell_and_draw(&honest, false);
+        script.sell_and_draw(&honest, true);
+        script
+    }
+
+    fn sell_and_draw(&mut self, run: &Run, audit: bool) {
+        let order = Order { audit, ..self.room.order(task()) };
+        self.act(SERVER, claim(order, &OUTPUT, run).pieces(&PROMPT, &OUTPUT).remove(0));
+        apply(&mut self.room.rules, &Entry::Draw);
+        self.entries.push(Entry::Draw);
     }
 
     pub fn act(&mut self, party: Party, act: Act) {
@@ -146,7 +179,7 @@ impl<'a> Mirror<'a> {
                 Entry::Act(party, act) => {
                     Some((party.key(), std::slice::from_ref(act), &*outcomes))
                 }
-                Entry::Tick => None,
+                Entry::Tick | Entry::Draw => None,
             };
             let (index, events) = (self.applied as u64, self.rules.events());
             self.recorder.record(index, batch.as_slice(), &events, &mut self.rules).unwrap();
@@ -185,6 +218,11 @@ impl<'a> Mirror<'a> {
             assert_eq!((&answer.receipt, answer.status), (&view.receipt, view.status));
             assert_eq!((answer.user.key, answer.server.key), (view.user, view.server));
             assert_eq!(answer.refunded_by.as_ref().map(|it| it.key), view.refunded_by);
+            let audit = view.audit.filter(|it| it.is_ordered || it.status != AuditStatus::Undrawn);
+            assert_eq!(
+                answer.audit.as_ref().map(|it| (it.status, it.auditor.as_ref().map(|it| it.key))),
+                audit.map(|it| (it.status, it.auditor)),
+            );
             let open = view.games.items.iter().filter(|game| game.verdict.is_none()).count();
             assert_eq!(
                 (answer.games, answer.open_games),
@@ -219,6 +257,10 @@ fn apply(rules: &mut Rules<MemoryStore>, entry: &Entry) -> Option<Outcome> {
         Entry::Act(party, act) => Some(rules.act(party.key(), act)),
         Entry::Tick => {
             tick(rules);
+            None
+        }
+        Entry::Draw => {
+            rules.draw(rules.awaits_draw()?, Entropy([1; 32]));
             None
         }
     }

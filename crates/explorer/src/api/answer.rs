@@ -1,94 +1,111 @@
-//! One answer.
+//! One answer, with a page of its games.
 
 use axum::Json;
-use axum::extract::Path;
+use axum::extract::{Path, Query};
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tollgate_catalog::{Decoder, Tokenizer};
-use tollgate_protocol::{AnswerView, GameView, Token};
-use tollgate_story::{Legend, precedence, settlement};
+use tollgate_archive::{Answer, Audit, Game};
+use tollgate_protocol::{Course, LogTime, PartyKey, Status};
+use tollgate_story::{Legend, settlement};
 
-use super::{Failure, Reply, State};
-use crate::Explorer;
+use super::{PAGE_ROWS, Reply, Result, State, View, cut_page, read};
 
-/// An answer may have thousands of games, and nearly all take the same course.
-const GAMES_LISTED: usize = 50;
-
-pub async fn standing(explorer: State, Path(name): Path<String>) -> Reply {
-    let view = explorer.answer(&name).await?;
-    explorer.monitor.meet(&view);
-    let manifest = explorer.manifest(view.model).await?;
-    let mut games: Vec<_> = view.games.items.iter().collect();
-    games.sort_by_key(|game| precedence(game));
-    let legend = Legend::new(&manifest);
-    let games = games.into_iter().take(GAMES_LISTED).map(|game| explorer.game(game, legend));
-
-    let mut body = explorer.summary(&view).await;
-    body["games"] = games.collect();
-    body["model"] = json!({"name": manifest.name, "root": view.model.to_string()});
-    Ok(Json(body))
+#[derive(Deserialize)]
+pub struct Place {
+    after: Option<PartyKey>,
 }
 
-/// The tokens, each as the text that it adds. They never change, so a page asks once.
-pub async fn text(explorer: State, Path(name): Path<String>) -> Reply {
-    let view = explorer.answer(&name).await?;
-    let transcript = explorer.records.transcript(view.receipt.answer).await?;
-    let pruned = "It was settled so long ago that the judge has dropped its tokens.";
-    let transcript = Option::as_ref(&transcript).ok_or(Failure::missing(pruned))?;
-    let tokenizer = explorer.config.tokenizers.get(&explorer.manifest(view.model).await?.name);
-    Ok(Json(json!({
-        "prompt": pieces(&transcript.prompt, tokenizer),
-        "output": pieces(&transcript.output, tokenizer),
-    })))
+pub async fn standing(explorer: State, Path(name): Path<String>, place: Query<Place>) -> Reply {
+    read(explorer, move |view| {
+        let answer = view.answer(&name)?;
+        let number = answer.receipt.answer;
+        let mut games = view.archive.games_on(number, place.after, PAGE_ROWS + 1)?;
+        let next = cut_page(&mut games, |game| game.challenger.key);
+        // An answer may have thousands of games. The one that matters heads the first page.
+        if let Some(leading) = view.archive.leading_game(number)? {
+            games.retain(|game| game.challenger != leading.challenger);
+            games.splice(..0, place.after.is_none().then_some(leading));
+        }
+        let mut body = view.details(&answer)?;
+        body["games"] = games.iter().map(|game| view.game(&answer, game)).collect::<Result<_>>()?;
+        body["next"] = json!(next);
+        Ok(Json(body))
+    })
+    .await
 }
 
-fn pieces(tokens: &[Token], tokenizer: Option<&Tokenizer>) -> Vec<String> {
-    let mut decoder = Decoder::default();
-    let piece = |&token: &Token| {
-        let text = tokenizer.and_then(|tokenizer| decoder.push(tokenizer, token).ok());
-        text.unwrap_or_else(|| format!("#{token} "))
-    };
-    let mut pieces: Vec<_> = tokens.iter().map(piece).collect();
-    if let Some(last) = pieces.last_mut() {
-        *last += &decoder.finish();
+impl View {
+    /// What a list shows of an answer.
+    pub(super) fn summary(&self, answer: &Answer) -> Result<Value> {
+        Ok(json!({
+            "id": answer.receipt.id,
+            "number": answer.receipt.answer,
+            "status": answer.status.to_string(),
+            "server": self.party(&answer.server),
+            "prompt_tokens": answer.lengths.prompt,
+            "output_tokens": answer.lengths.output,
+            "price": answer.receipt.price,
+            "claimed_at": self.time(answer.receipt.claimed_at)?,
+            "audit": answer.audit.as_ref().map(|audit| self.audit(audit)),
+            "game_count": answer.games,
+            "open_games": answer.open_games,
+        }))
     }
-    pieces
-}
 
-impl Explorer {
     /// All of an answer but its games and its tokens.
-    pub(super) async fn summary(&self, view: &AnswerView) -> Value {
-        let (receipt, games) = (&view.receipt, &view.games);
-        json!({
-            "id": receipt.id,
-            "number": receipt.answer,
-            "status": view.status.to_string(),
-            "settlement": settlement(view.status, receipt.price, view.collateral),
-            "user": view.user,
-            "server": self.server(view.server).await,
+    pub(super) fn details(&self, answer: &Answer) -> Result<Value> {
+        let (receipt, head) = (&answer.receipt, &self.archive.head);
+        let manifest = self.manifest(answer)?;
+        let is_overturned = matches!(answer.status, Status::Overturned(_));
+        let last_moment = answer.settled_at.unwrap_or(LogTime(u64::MAX));
+        let more = json!({
+            "settlement": settlement(answer.status, receipt.price, answer.collateral),
+            "user": self.party(&answer.user),
+            "model": {
+                "name": manifest.name,
+                "root": manifest.root().to_string(),
+                "seats": head.seats.get(answer.model).map(|seats| seats.taken),
+            },
             "root": receipt.root.to_string(),
             "output_root": receipt.output_root.to_string(),
-            "prompt_tokens": view.lengths.prompt,
-            "output_tokens": view.lengths.output,
-            "price": receipt.price,
-            "collateral": view.collateral,
-            "refunded": view.is_refunded(),
-            "refunded_by": view.refunded_by.map(|challenger| self.challenger(challenger)),
-            "claimed_at_ms": receipt.claimed_at,
-            "window_closes_at_ms": receipt.window_closes_at,
-            "log_time_ms": view.now,
-            "game_count": games.items.len(),
-            "open_games": games.items.iter().filter(|game| game.verdict.is_none()).count(),
-            "has_uncounted_games": games.next.is_some(),
+            "collateral": answer.collateral,
+            "refunded": is_overturned || answer.refunded_by.is_some(),
+            "refunded_by": answer.refunded_by.as_ref().map(|challenger| self.party(challenger)),
+            "window_closes_at": self.time(receipt.window_closes_at)?,
+            "settled_at": self.time(answer.settled_at)?,
+            "log_time_ms": head.now,
+            "has_gap": self.archive.has_gap(receipt.claimed_at, last_moment)?,
+            "is_uncopied": head.uncopied.contains(&receipt.answer.0),
+            "was_pruned": answer.was_pruned,
+        });
+        let mut body = self.summary(answer)?;
+        more.as_object().into_iter().flatten().for_each(|(name, it)| body[name] = it.clone());
+        Ok(body)
+    }
+
+    fn audit(&self, audit: &Audit) -> Value {
+        json!({
+            "status": audit.status.to_string(),
+            "is_ordered": audit.is_ordered,
+            "price": audit.price,
+            "auditor": audit.auditor.as_ref().map(|auditor| self.party(auditor)),
         })
     }
 
-    pub(super) fn game(&self, game: &GameView, legend: Legend) -> Value {
-        json!({
-            "challenger": self.challenger(game.challenger),
-            "rounds": game.rounds,
-            "place": legend.describe(game.interval),
-            "winner": game.verdict.map(|verdict| verdict.winner.to_string()),
-            "by": game.verdict.map(|verdict| verdict.by.to_string()),
-        })
+    pub(super) fn game(&self, answer: &Answer, game: &Game) -> Result<Value> {
+        let manifest = self.manifest(answer)?;
+        let course = Course::new(&manifest.graph, self.archive.genesis.settings.arity);
+        let mut picks = game.picks.iter();
+        let interval = picks
+            .try_fold(course.whole(answer.lengths), |at, pick| course.segment(at, pick.segment));
+        let verdict = game.verdict(answer.status);
+        Ok(json!({
+            "challenger": self.party(&game.challenger),
+            "started_at": self.time(game.started_at)?,
+            "rounds": game.picks.len(),
+            "place": interval.map(|interval| Legend::new(manifest).describe(interval)),
+            "winner": verdict.map(|verdict| verdict.winner.to_string()),
+            "by": verdict.map(|verdict| verdict.by.to_string()),
+        }))
     }
 }

@@ -1,80 +1,99 @@
 //! One game, round by round.
 
-use std::sync::Arc;
-
 use axum::Json;
 use axum::extract::Path;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerView, Course, Interval, Manifest, Story, StoryRound};
+use tollgate_archive::{Answer, Pick, Round, Story};
+use tollgate_protocol::{Course, Interval, Manifest, Root, StoryRound};
 use tollgate_story::{Legend, SavedStep, Scale};
 
-use super::{Failure, Reply, State};
-use crate::Explorer;
+use super::{Failure, Reply, Result, State, View, read};
 
 type Names = Path<(String, String)>;
 
 pub async fn story(explorer: State, names: Names) -> Reply {
-    let (view, manifest, story) = find(&explorer, &names).await?;
-    let legend = Legend::new(&manifest);
-    let course = Course::new(&manifest.graph, explorer.client.genesis().settings.arity);
-    let next = story.rounds.iter().skip(1).map(|next| Some(next.interval)).chain([None]);
-    let rounds = story.rounds.iter().zip(next).map(|(at, next)| round(at, next, course, legend));
-    let step = SavedStep::of(view.receipt.id, &manifest, &story);
+    read(explorer, move |view| {
+        let (answer, story) = view.story(&names)?;
+        let manifest = view.manifest(&answer)?;
+        let course = Course::new(&manifest.graph, view.archive.genesis.settings.arity);
+        let picks = story.game.picks.iter().map(Some).chain([None]);
+        let rounds = story.rounds.iter().zip(picks);
+        let rounds = rounds.map(|(at, pick)| view.round(at, pick, course, Legend::new(manifest)));
 
-    let mut body = explorer.game(&story.game, legend);
-    body["answer"] = explorer.summary(&view).await;
-    body["model"] = manifest.name.as_str().into();
-    body["nodes"] = (view.lengths.positions() * manifest.graph.nodes_per_position()).into();
-    body["round_bound"] = course.round_bound(view.lengths).into();
-    body["story"] = rounds.collect();
-    body["ruling"] = json!(step.and_then(|step| step.check().ok()));
-    Ok(Json(body))
+        let mut body = view.game(&answer, &story.game)?;
+        body["answer"] = view.details(&answer)?;
+        body["nodes"] = (answer.lengths.positions() * manifest.graph.nodes_per_position()).into();
+        body["round_bound"] = course.round_bound(answer.lengths).into();
+        body["story"] = rounds.collect::<Result<_>>()?;
+        body["ruling"] = json!(step(&answer, manifest, &story).and_then(|step| step.check().ok()));
+        Ok(Json(body))
+    })
+    .await
 }
 
 /// The file that `tollgate verify` checks.
-pub async fn proof(explorer: State, names: Names) -> Result<impl IntoResponse, Failure> {
-    let (view, manifest, story) = find(&explorer, &names).await?;
-    let step = SavedStep::of(view.receipt.id, &manifest, &story);
-    let step = step.ok_or(Failure::missing("No step has been proven in this game."))?;
-    let name = format!("attachment; filename=\"proof-{}.json\"", view.receipt.answer);
-    Ok(([(CONTENT_TYPE, "application/json".into()), (CONTENT_DISPOSITION, name)], step.to_json()))
-}
-
-async fn find(
-    explorer: &Explorer,
-    (answer, challenger): &(String, String),
-) -> Result<(AnswerView, Manifest, Story), Failure> {
-    let missing = || Failure::missing("This party has not challenged this answer.");
-    let challenger = challenger.parse().map_err(|_| missing())?;
-    let view = explorer.answer(answer).await?;
-    let story = explorer.records.story(view.receipt.answer, challenger).await?;
-    let story = Arc::unwrap_or_clone(story).ok_or_else(missing)?;
-    let manifest = explorer.manifest(view.model).await?;
-    Ok((view, manifest, story))
-}
-
-/// An interval, its segments, and which of them the challenger picked to get to `next`.
-fn round(at: &StoryRound, next: Option<Interval>, course: Course, legend: Legend) -> Value {
-    let (scale, range) = legend.measure(at.interval);
-    let count = if at.interval.lone_step().is_some() { 0 } else { course.segments(at.interval) };
-    let segments: Vec<_> = (0..count).filter_map(|nth| course.segment(at.interval, nth)).collect();
-    let label = |&segment: &Interval| match segment {
-        Interval::Steps { node, .. } if scale != Scale::Step => legend.name(node),
-        _ => legend.span(segment),
-    };
-    let (Interval::Nodes { start: first, .. } | Interval::Steps { node: first, .. }) = at.interval;
-    json!({
-        "scale": scale,
-        "start": range.start,
-        "end": range.end,
-        "span": legend.span(at.interval),
-        "position": legend.position(first),
-        "node": (scale == Scale::Step).then(|| legend.name(first)),
-        "segments": Vec::from_iter(segments.iter().map(label)),
-        "pick": segments.iter().position(|&segment| Some(segment) == next),
-        "agreed": at.agreed.to_string(),
-        "disputed": at.disputed.to_string(),
+pub async fn proof(explorer: State, names: Names) -> Result<impl IntoResponse> {
+    read(explorer, move |view| {
+        let (answer, story) = view.story(&names)?;
+        let step = step(&answer, view.manifest(&answer)?, &story);
+        let step = step.ok_or(Failure::missing("The mirror has no step proof for this game."))?;
+        let name = format!("attachment; filename=\"proof-{}.json\"", answer.receipt.answer.0);
+        let headers = [(CONTENT_TYPE, "application/json".into()), (CONTENT_DISPOSITION, name)];
+        Ok((headers, step.to_json()))
     })
+    .await
+}
+
+fn step(answer: &Answer, manifest: &Manifest, story: &Story) -> Option<SavedStep> {
+    let &Round { interval, agreed, disputed, .. } = story.rounds.last()?;
+    let last = StoryRound { interval, agreed: agreed?, disputed: disputed? };
+    Some(SavedStep::new(answer.receipt.id, manifest, last, story.proof.as_deref()?.into()))
+}
+
+impl View {
+    fn story(&self, (answer, challenger): &(String, String)) -> Result<(Answer, Story)> {
+        let missing = || Failure::missing("The mirror has no game of this party's on this answer.");
+        let challenger = challenger.parse().map_err(|_| missing())?;
+        let answer = self.answer(answer)?;
+        let story = self.archive.story(&answer, self.manifest(&answer)?, challenger)?;
+        Ok((answer, story.ok_or_else(missing)?))
+    }
+
+    /// An interval, its segments, the server's roots between them, and the challenger's pick.
+    fn round(
+        &self,
+        at: &Round,
+        pick: Option<&Pick>,
+        course: Course,
+        legend: Legend,
+    ) -> Result<Value> {
+        let (scale, range) = legend.measure(at.interval);
+        let count =
+            if at.interval.lone_step().is_some() { 0 } else { course.segments(at.interval) };
+        let segments = (0..count).filter_map(|nth| course.segment(at.interval, nth));
+        let label = |segment: Interval| match segment {
+            Interval::Steps { node, .. } if scale != Scale::Step => legend.name(node),
+            _ => legend.span(segment),
+        };
+        let (Interval::Nodes { start: first, .. } | Interval::Steps { node: first, .. }) =
+            at.interval;
+        let spell = |root: &Root| root.to_string();
+        Ok(json!({
+            "scale": scale,
+            "start": range.start,
+            "end": range.end,
+            "span": legend.span(at.interval),
+            "position": legend.position(first),
+            "node": (scale == Scale::Step).then(|| legend.name(first)),
+            "segments": Vec::from_iter(segments.map(label)),
+            "agreed": at.agreed.as_ref().map(spell),
+            "disputed": at.disputed.as_ref().map(spell),
+            "roots": at.roots.as_ref().map(|roots| Vec::from_iter(roots.iter().map(spell))),
+            "at": self.time(at.at)?,
+            "pick": pick.map(|pick| pick.segment),
+            "picked_at": self.time(pick.and_then(|pick| pick.at))?,
+        }))
+    }
 }

@@ -1,23 +1,33 @@
-//! The JSON that the pages are drawn from. Every reply is of bounded size.
+//! The JSON that the pages are drawn from. Every reply takes bounded work, and is of bounded size.
 
 mod answer;
 mod game;
+mod lists;
 mod market;
 mod parties;
+mod text;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerNo, AnswerRef, AnswerView, Manifest, PartyKey, Root};
+use tokio::time::timeout;
+use tollgate_archive::{Answer, Archive, Party};
+use tollgate_protocol::{AnswerNo, AnswerRef, LogTime, Manifest};
 
 use crate::Explorer;
-use crate::memo::Delay;
 
-type Reply = Result<Json<Value>, Failure>;
+/// The rows in a page of any list.
+const PAGE_ROWS: u32 = 25;
+/// How long a request waits for its turn to read.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+
+type Result<T> = std::result::Result<T, Failure>;
+type Reply = Result<Json<Value>>;
 type State = axum::extract::State<Arc<Explorer>>;
 
 /// An error for a person to read, in the gateway's shape so that pages handle both alike.
@@ -25,57 +35,103 @@ pub struct Failure(pub StatusCode, pub &'static str);
 
 pub fn routes(explorer: Arc<Explorer>) -> Router {
     Router::new()
+        .route("/mirror", get(market::mirror))
         .route("/market", get(market::totals))
-        .route("/latest", get(market::latest))
-        .route("/servers", get(parties::servers))
-        .route("/watchers", get(parties::watchers))
+        .route("/search", get(lists::search))
+        .route("/parties", get(parties::list))
+        .route("/parties/{key}", get(parties::account))
+        .route("/parties/{key}/games", get(lists::games_of))
+        .route("/answers", get(lists::answers))
         .route("/answers/{answer}", get(answer::standing))
-        .route("/answers/{answer}/text", get(answer::text))
+        .route("/answers/{answer}/text", get(text::claimed))
+        .route("/answers/{answer}/right-text", get(text::right))
         .route("/answers/{answer}/games/{challenger}", get(game::story))
         .route("/answers/{answer}/games/{challenger}/proof", get(game::proof))
         .fallback(async || Failure::missing("The explorer has nothing at this address."))
         .with_state(explorer)
 }
 
-impl Explorer {
+/// The archive as it is for one request, all of whose reads agree with each other.
+struct View {
+    explorer: Arc<Explorer>,
+    archive: Archive,
+    models: Vec<Manifest>,
+}
+
+/// Gives `read` its turn at the archive. That is opened afresh, since its mirror may have replaced it.
+async fn read<T: Send + 'static>(
+    explorer: State,
+    read: impl FnOnce(&View) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let busy = Failure(StatusCode::SERVICE_UNAVAILABLE, "The explorer is busy. Try again shortly.");
+    let turn = explorer.readers.clone().acquire_owned();
+    let turn = timeout(QUEUE_TIMEOUT, turn).await.map_err(|_| busy)?;
+    let reading = tokio::task::spawn_blocking(move || {
+        let _turn = turn;
+        let archive = Archive::open(&explorer.config.mirror)?;
+        read(&View { models: archive.models()?, archive, explorer: explorer.0 })
+    });
+    reading.await.map_err(|_| Failure::DAMAGED)?
+}
+
+impl View {
     /// The answer with this id or number.
-    async fn answer(&self, name: &str) -> Result<AnswerView, Failure> {
+    fn answer(&self, name: &str) -> Result<Answer> {
         let by_number = |_| name.parse().map(|number| AnswerRef::No(AnswerNo(number)));
         let name = name.parse().map(AnswerRef::Id).or_else(by_number).map_err(|_| {
             Failure::missing("Name an answer by its number, or by its id of 64 hexadecimal digits.")
         })?;
-        let view = Arc::unwrap_or_clone(self.records.answer(name).await?);
-        view.ok_or(Failure::missing("No such claim was acknowledged, so nobody has paid for it."))
+        let uncopied = &self.archive.head.uncopied;
+        let may_be_uncopied = match name {
+            AnswerRef::No(number) => uncopied.contains(&number.0),
+            AnswerRef::Id(_) => !uncopied.is_empty(),
+        };
+        self.archive.answer(name)?.ok_or(Failure::missing(if may_be_uncopied {
+            "The mirror is still copying old answers from a snapshot. This may be one of them."
+        } else {
+            "The mirror has verified no such claim. A new one takes a second or two to show."
+        }))
     }
 
-    async fn manifest(&self, root: Root) -> Result<Manifest, Failure> {
-        let models = self.records.models().await?;
-        let manifest = models.iter().find(|manifest| manifest.root() == root);
-        manifest.cloned().ok_or(Delay::Busy.into())
+    fn manifest(&self, answer: &Answer) -> Result<&Manifest> {
+        self.models.get(answer.model).ok_or(Failure::DAMAGED)
     }
 
-    async fn server(&self, key: PartyKey) -> Value {
-        json!({"key": key, "name": self.records.name(key).await})
+    fn party(&self, party: &Party) -> Value {
+        let name = party.name.as_ref().or_else(|| self.explorer.config.watchers.get(&party.key));
+        json!({"key": party.key, "name": name})
     }
 
-    fn challenger(&self, key: PartyKey) -> Value {
-        json!({"key": key, "name": self.config.watchers.get(&key)})
+    /// A log time, with what the judge's wall clock read then if that is known.
+    fn time(&self, at: impl Into<Option<LogTime>>) -> Result<Value> {
+        let Some(at) = at.into() else { return Ok(Value::Null) };
+        Ok(json!({"log_ms": at, "unix_ms": self.archive.unix_ms(at)?}))
     }
 }
 
+/// Cuts `items`, of which one more than a page was asked for, and says where the next page begins.
+fn cut_page<T, K>(items: &mut Vec<T>, key: impl Fn(&T) -> K) -> Option<K> {
+    let has_more = items.len() > PAGE_ROWS as usize;
+    items.truncate(PAGE_ROWS as usize);
+    items.last().filter(|_| has_more).map(key)
+}
+
 impl Failure {
+    const DAMAGED: Self =
+        Self(StatusCode::INTERNAL_SERVER_ERROR, "The mirror's archive cannot be read.");
+
     fn missing(why: &'static str) -> Self {
         Self(StatusCode::NOT_FOUND, why)
     }
 }
 
-impl From<Delay> for Failure {
-    fn from(delay: Delay) -> Self {
-        let why = match delay {
-            Delay::Busy => "The explorer has used up its share of the judge's time for the moment.",
-            Delay::JudgeAway => "The judge does not answer. It needs three of its five replicas.",
-        };
-        Self(StatusCode::SERVICE_UNAVAILABLE, why)
+impl From<tollgate_archive::Error> for Failure {
+    fn from(error: tollgate_archive::Error) -> Self {
+        if let tollgate_archive::Error::Absent = error {
+            return Self(StatusCode::SERVICE_UNAVAILABLE, "The mirror has no archive yet.");
+        }
+        tracing::warn!("{error}");
+        Self::DAMAGED
     }
 }
 

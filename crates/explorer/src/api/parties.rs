@@ -1,71 +1,83 @@
-//! Servers and watchers, a page at a time.
+//! Accounts: servers, watchers and buyers.
 
 use axum::Json;
-use axum::extract::Query;
-use futures::future::try_join_all;
+use axum::extract::{Path, Query};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tollgate_protocol::AccountView;
+use tollgate_archive::{Account, Parties, Party};
+use tollgate_protocol::{Offer, PartyKey, Root};
 
-use super::{Reply, State};
-
-const PAGE_ROWS: usize = 20;
+use super::{Failure, PAGE_ROWS, Reply, State, View, cut_page, read};
 
 #[derive(Deserialize)]
 pub struct Place {
-    #[serde(default)]
-    page: usize,
+    list: String,
+    after: Option<PartyKey>,
 }
 
-pub async fn servers(explorer: State, place: Query<Place>) -> Reply {
-    let (offers, models) =
-        futures::try_join!(explorer.records.offers(), explorer.records.models())?;
-    let rows = place.cut(&offers).filter_map(|account| {
-        let (offer, mut row) = (account.offer.as_ref()?, row(account));
-        let model = models.iter().find(|manifest| manifest.root() == offer.model);
-        row["name"] = offer.name.as_str().into();
-        row["model"] = json!(model.map(|manifest| &manifest.name));
-        row["prompt_price"] = json!(offer.tariff.prompt_token);
-        row["output_price"] = json!(offer.tariff.output_token);
-        Some(row)
-    });
-    Ok(page(rows.collect(), offers.len()))
-}
-
-pub async fn watchers(explorer: State, place: Query<Place>) -> Reply {
-    let named = &explorer.config.watchers;
-    let mut keys: Vec<_> = named.keys().copied().collect();
-    keys.sort_by_key(|key| &named[key]);
-    keys.extend(explorer.monitor.challengers.lock().iter().filter(|key| !named.contains_key(key)));
-    let accounts = try_join_all(place.cut(&keys).map(|&key| explorer.records.account(key))).await?;
-    let rows = accounts.iter().flat_map(|account| Option::as_ref(account)).map(|account| {
-        let mut row = row(account);
-        row["name"] = json!(named.get(&account.key));
-        row
-    });
-    Ok(page(rows.collect(), keys.len()))
-}
-
-impl Place {
-    fn cut<'a, T>(&self, all: &'a [T]) -> impl Iterator<Item = &'a T> {
-        all.iter().skip(self.page.saturating_mul(PAGE_ROWS)).take(PAGE_ROWS)
-    }
-}
-
-fn page(rows: Vec<Value>, total: usize) -> Json<Value> {
-    Json(json!({"rows": rows, "total": total, "pages": total.div_ceil(PAGE_ROWS)}))
-}
-
-fn row(AccountView { key, funds, record, owed_moves, .. }: &AccountView) -> Value {
-    json!({
-        "key": key,
-        "stake": funds.stake,
-        "locked": funds.locked,
-        "claimed": record.claimed,
-        "final": record.paid,
-        "overturned": record.overturned,
-        "challenges_won": record.challenges_won,
-        "challenges_lost": record.challenges_lost,
-        "owed_moves": owed_moves,
+pub async fn list(explorer: State, place: Query<Place>) -> Reply {
+    let list = match place.list.as_str() {
+        "servers" => Parties::Servers,
+        "watchers" => Parties::Watchers,
+        "all" => Parties::All,
+        _ => return Err(Failure::missing("There is no such list.")),
+    };
+    read(explorer, move |view| {
+        let mut accounts = view.archive.accounts(list, place.after, PAGE_ROWS + 1)?;
+        let next = cut_page(&mut accounts, |(party, _)| party.key);
+        let rows = Vec::from_iter(accounts.iter().map(|account| view.account(account)));
+        Ok(Json(json!({"rows": rows, "next": next})))
     })
+    .await
+}
+
+pub async fn account(explorer: State, Path(key): Path<String>) -> Reply {
+    let missing = || Failure::missing("The mirror has no account with this key.");
+    let key = key.parse().map_err(|_| missing())?;
+    read(explorer, move |view| {
+        Ok(Json(view.account(&view.archive.account(key)?.ok_or_else(missing)?)))
+    })
+    .await
+}
+
+impl View {
+    fn account(&self, (party, account): &(Party, Account)) -> Value {
+        let Account { funds, record, .. } = account;
+        let is_listed = account.is_bonded && self.archive.head.now < account.offer_expires_at;
+        let offer = |offer: &Offer| {
+            json!({
+                "model": self.model_name(offer.model),
+                "endpoint": offer.endpoint,
+                "prompt_price": offer.tariff.prompt_token,
+                "output_price": offer.tariff.output_token,
+                "is_listed": is_listed,
+            })
+        };
+        json!({
+            "party": self.party(party),
+            "is_server": account.is_server(),
+            "is_watcher": account.is_watcher(),
+            "balance": funds.balance,
+            "escrowed": funds.escrowed,
+            "stake": funds.stake,
+            "locked": funds.locked,
+            "issued": funds.total_issued,
+            "claimed": record.claimed,
+            "final": record.paid,
+            "overturned": record.overturned,
+            "challenges_won": record.challenges_won,
+            "challenges_lost": record.challenges_lost,
+            "audits_passed": record.audits_passed,
+            "seats_lost": record.seats_lost,
+            "seats": Vec::from_iter(account.seats.iter().map(|&model| self.model_name(model))),
+            "owed_moves": account.owed_moves,
+            "speed": account.speed.floors(),
+            "standby": account.standby,
+            "offer": account.offer.as_ref().map(offer),
+        })
+    }
+
+    fn model_name(&self, root: Root) -> Option<&str> {
+        self.models.iter().find(|manifest| manifest.root() == root).map(|it| it.name.as_str())
+    }
 }

@@ -26,7 +26,13 @@ impl Viewer {
 
     pub async fn watch(mut self) {
         loop {
-            for list in ["market", "servers", "watchers"] {
+            for list in [
+                "mirror",
+                "market?span_s=60",
+                "answers",
+                "parties?list=servers",
+                "parties?list=watchers",
+            ] {
                 self.read(list).await;
             }
             self.open_last_game().await;
@@ -35,7 +41,7 @@ impl Viewer {
     }
 
     async fn open_last_game(&mut self) -> Option<Value> {
-        let number = self.read("latest").await?["overturned"][0]["number"].as_u64()?;
+        let number = self.read("answers?list=overturned").await?["rows"][0]["number"].as_u64()?;
         let answer = self.read(&format!("answers/{number}")).await?;
         let challenger = answer["games"][0]["challenger"]["key"].as_str()?;
         self.read(&format!("answers/{number}/games/{challenger}")).await

@@ -141,7 +141,7 @@ impl Site {
     /// do not say when they are ready.
     pub fn start_explorer(&mut self, model: &ModelName) -> Result<SocketAddr> {
         let pages = self.ports.take()?;
-        let node = self.layout.party(Role::Explorer, "explorer", self.ports.take()?);
+        let node = self.layout.explorer(self.ports.take()?);
         self.supervisor.start(node.flag("model", model).flag("listen", pages))?;
         self.supervisor.wait_ready(STARTUP_PATIENCE)?;
         Ok(pages)

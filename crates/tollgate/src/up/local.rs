@@ -167,7 +167,7 @@ fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Ve
 }
 
 fn explorer(layout: &Layout, plan: &Plan, http: SocketAddr) -> anyhow::Result<Node> {
-    let node = layout.party(Role::Explorer, "explorer", http).flag("model", &plan.model);
+    let node = layout.explorer(http).flag("model", &plan.model);
     (0..plan.watchers.into()).try_fold(node, |node, index| {
         let name = Role::Watcher.name(index);
         Ok(node.flag("watcher", format!("{name}={}", layout.identity(&name)?.key())))

@@ -2,11 +2,23 @@
 
 use std::process::Command;
 
+use serde_json::Value;
+use tollgate_cluster::Ports;
+
 use crate::evidence::verify;
-use crate::local::{Local, get};
+use crate::local::{Local, eventually, get};
+use crate::newcomers::Service;
 use crate::source;
 
 const HOSTILE_NAME: &str = "<img/src=x/onerror=alert(1)>";
+
+/// What the explorer has at `/api/PATH`, once that `is_so`.
+pub fn shown(local: &Local, path: &str, is_so: impl Fn(&Value) -> bool) -> Value {
+    eventually(&format!("the explorer shows {path}"), || {
+        let (status, body) = get(&format!("{}/api/{path}", local.roster.explorer))?;
+        serde_json::from_str(&body).ok().filter(|body| status == 200 && is_so(body))
+    })
+}
 
 #[test]
 fn a_browser_follows_a_cheat_from_the_playground_to_its_instruction_and_runs_no_hostile_text() {
@@ -40,7 +52,12 @@ fn a_strange_address_gets_an_error_and_does_the_explorer_no_harm() {
     let local = Local::up(dir.path(), "");
     let status = |path: &str| get(&format!("{}/{path}", local.roster.explorer)).unwrap().0;
     let (id, most) = (local.buy("server-0"), u64::MAX);
+    shown(&local, &format!("answers/{id}"), |_| true);
     for path in [
+        format!("api/answers/{id}/right-text"),
+        format!("api/parties/{id}"),
+        "api/parties/%00".to_owned(),
+        "api/answers?list=sold".to_owned(),
         format!("api/answers/{most}"),
         format!("api/answers/{most}0/text"),
         format!("api/answers/{id}/games/{id}"),
@@ -50,9 +67,62 @@ fn a_strange_address_gets_an_error_and_does_the_explorer_no_harm() {
     ] {
         assert_eq!(status(&path), 404, "{path}");
     }
-    assert_eq!(status("api/servers?page=-1"), 400);
-    assert_eq!(status(&format!("api/servers?page={most}")), 200);
-    assert_eq!(status(&format!("api/answers/{id}")), 200);
+    assert_eq!(status("api/answers?before=-1"), 400);
+    for path in [
+        format!("api/answers?before={most}"),
+        format!("api/answers/{id}?after={id}"),
+        format!("api/parties?list=servers&after={id}"),
+        format!("api/search?q=%00%27%25{most}{most}{id}"),
+        format!("api/market?span_s={}", u32::MAX),
+        "api/market?span_s=0".to_owned(),
+        format!("api/answers/{id}"),
+    ] {
+        assert_eq!(status(&path), 200, "{path}");
+    }
+}
+
+#[test]
+fn games_that_the_judge_has_pruned_outlive_a_kill_of_the_mirror_in_the_explorer() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--cheaters 1 --challenge-window 5s");
+    let id = local.buy("cheater-0");
+    let challenger = local.settled(&id)["games"][0]["challenger"].as_str().unwrap().to_owned();
+    let game = format!("answers/{id}/games/{challenger}");
+    let before = shown(&local, &game, |game| game["ruling"]["winner"] == "challenger");
+    assert_eq!(local.json("operator prune --older-than 1h")["pruned"], 0);
+    let prune = || local.json("operator prune --older-than 0s");
+    eventually("its window has closed", || (prune()["pruned_before"] == 1).then_some(()));
+
+    let (judged, told) = (local.settled(&id), local.json("answer #0"));
+    assert!(judged["pruned"].as_str().unwrap().contains("mirror") && told["pruned"] == true);
+    for answer in [judged, told] {
+        assert_eq!(
+            (&answer["status"], &answer["games"]),
+            (&"overturned".into(), &Value::Array(vec![]))
+        );
+        assert_eq!(answer["root"], before["answer"]["root"]);
+    }
+    local.json("operator hashes");
+
+    local.kill("mirror-0");
+    local.restart("mirror-0", &[]);
+    shown(&local, &format!("answers/{}", local.buy("server-0")), |_| true);
+    let after = shown(&local, &game, |_| true);
+    assert_eq!((&after["story"], &after["ruling"]), (&before["story"], &before["ruling"]));
+    let mirror = shown(&local, "mirror", |_| true);
+    assert_eq!((&mirror["deviation"], &mirror["gaps"]), (&Value::Null, &Value::Array(vec![])));
+}
+
+#[test]
+fn an_explorer_is_ready_once_its_mirror_has_an_archive_and_needs_no_judge() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let settings = format!("mirror = 'linked'\nlisten = '{}'", ports.take().unwrap());
+    let mut explorer = Service::start(dir.path(), &mut ports, "explorer", &settings);
+    explorer.wait_until("there is no archive yet");
+    let data = Local::up(dir.path(), "--servers 0 --watchers 0").node("mirror-0").data.clone();
+    std::os::unix::fs::symlink(data, dir.path().join("linked")).unwrap();
+    explorer.wait_until("ready");
+    explorer.stop();
 }
 
 fn rename(local: &mut Local, server: &str, name: &str) {

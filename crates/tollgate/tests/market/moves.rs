@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Instant;
 
 use serde_json::Value;
-use tollgate_cluster::{Layout, Node, Ports, Role, Roster};
+use tollgate_cluster::{Layout, Node, Ports, Roster};
 use tollgate_wire::{Cluster, Founding};
 
 use crate::by_hand::Hand;
@@ -16,7 +16,7 @@ use crate::games::verdict;
 use crate::local::{Local, chat, eventually, get, tollgate};
 use crate::monitoring::level;
 
-const PARTIES: [&str; 5] = ["server-0", "cheater-0", "watcher-0", "gateway", "explorer"];
+const PARTIES: [&str; 5] = ["server-0", "cheater-0", "watcher-0", "gateway", "gateway-1"];
 const CLOCKS: &str = "--challenge-window 15s --response-window 2s --allowance 10s";
 const RIGHT_ANSWERS_PER_LIE: usize = 4;
 const LIES_BETWEEN_MOVES: usize = 4;
@@ -46,18 +46,13 @@ fn start(local: &mut Local, name: &str) {
 
 /// Gives every role, and the user's commands, a machine of its own.
 fn disperse(local: &mut Local, ports: &mut Ports) {
-    let [http, pages] = [(); 2].map(|()| ports.take().unwrap());
-    let gateway = local.node("gateway");
-    let explorer = Node {
-        name: "explorer".to_owned(),
-        role: Role::Explorer,
-        argv: vec![gateway.argv[0].clone(), "explorer".to_owned()],
-        http: format!("http://{http}"),
-        ..gateway.clone()
-    };
-    let explorer = explorer.flag("cluster", Founding::cluster_path(local.dir).display());
-    local.roster.nodes.push(explorer.flag("http", http).flag("listen", pages));
-    start(local, "explorer");
+    let [http, api] = [(); 2].map(|()| ports.take().unwrap());
+    let name = "gateway-1".to_owned();
+    let mut second = Node { name, http: format!("http://{http}"), ..local.node("gateway").clone() };
+    second.change_flag("http", http);
+    second.change_flag("listen", api);
+    local.roster.nodes.push(second);
+    start(local, "gateway-1");
     PARTIES.iter().for_each(|party| rehouse(local, party));
     copy_cluster_file(local, "user");
 }
@@ -182,7 +177,7 @@ fn parties_with_old_cluster_files_find_the_judge_again_after_restarts_and_absenc
     let mut local = Local::up(dir.path(), "--cheaters 1");
     disperse(&mut local, &mut ports);
     local.kill("watcher-0");
-    local.kill("explorer");
+    local.kill("gateway-1");
     local.restarted.pause("cheater-0").unwrap();
     (0..4).for_each(|replica| move_replica(&mut local, &mut ports, replica));
 
@@ -205,10 +200,10 @@ fn parties_with_old_cluster_files_find_the_judge_again_after_restarts_and_absenc
     }
 
     // One that has missed every move needs the new file, but no restart.
-    local.restarted.restart("explorer").unwrap();
-    let log = || fs::read_to_string(local.restarted.log("explorer")).unwrap();
+    local.restarted.restart("gateway-1").unwrap();
+    let log = || fs::read_to_string(local.restarted.log("gateway-1")).unwrap();
     eventually("it says so", || log().contains("reaches 0 of 5 replicas").then_some(()));
-    assert_eq!(level(&local, "explorer", "replicas_reached"), 0.0);
-    copy_cluster_file(&local, "explorer");
-    reaches_all_five(&local, "explorer");
+    assert_eq!(level(&local, "gateway-1", "replicas_reached"), 0.0);
+    copy_cluster_file(&local, "gateway-1");
+    reaches_all_five(&local, "gateway-1");
 }

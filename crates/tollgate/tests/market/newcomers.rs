@@ -42,7 +42,8 @@ impl Service {
         environment: &[(&str, &Path)],
     ) -> Self {
         let (http, log) = (ports.take().unwrap().to_string(), dir.join(format!("{role}.log")));
-        let shared = "cluster = 'cluster.toml'\nmodel = 'tiny'\nhttp = 'overridden'";
+        let cluster = if role == "explorer" { "" } else { "cluster = 'cluster.toml'" };
+        let shared = format!("{cluster}\nmodel = 'tiny'\nhttp = 'overridden'");
         fs::write(dir.join(format!("{role}.toml")), format!("{shared}\n{settings}")).unwrap();
         let mut command = tollgate(dir, &format!("{role} --config {role}.toml"));
         command.env(format!("TOLLGATE_{}_HTTP", role.to_uppercase()), &http);
@@ -152,10 +153,8 @@ fn a_role_is_ready_only_while_it_can_work_and_stops_cleanly_at_any_point() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
     let (local, dir) = (Local::up(dir.path(), "--watchers 0"), dir.path());
     join(dir, "me.key");
-    let [api, pages] = [(); 2].map(|()| format!("listen = '{}'", ports.take().unwrap()));
-    let api = format!("{api}\napi-keys = 'api-keys.json'");
-    let roles =
-        [("watcher", "key = 'me.key'\nno-seat = true"), ("gateway", &api), ("explorer", &pages)];
+    let api = format!("listen = '{}'\napi-keys = 'api-keys.json'", ports.take().unwrap());
+    let roles = [("watcher", "key = 'me.key'\nno-seat = true"), ("gateway", &api)];
     let mut services = roles.map(|(role, more)| Service::start(dir, &mut ports, role, more));
     services.iter_mut().for_each(|service| service.wait_until("ready"));
     assert_eq!(run(dir, "unstake --all --key me.key").unwrap()["balance"], 9_000_000);

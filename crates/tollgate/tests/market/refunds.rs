@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use crate::by_hand::Hand;
-use crate::local::{Local, agent, eventually, get};
+use crate::local::{Local, agent, eventually};
 
 fn ask_gateway(local: &Local, path: &str, api_key: &str) -> (u16, Value) {
     let request = agent().get(format!("{}/{path}", local.roster.gateway));
@@ -30,8 +30,7 @@ fn the_buyer_of_a_lie_is_refunded_by_a_watcher_while_the_cheater_is_still_silent
 
     let told = local.json(&format!("answer {id}"));
     assert_eq!(told["refunded_by"], told["games"][0]["challenger"]);
-    let (_, shown) = get(&format!("{}/api/{path}", local.roster.explorer)).unwrap();
-    let shown: Value = serde_json::from_str(&shown).unwrap();
+    let shown = crate::explorer::shown(&local, &path, |it| it["refunded"] == true);
     assert_eq!(shown["refunded_by"]["key"], told["refunded_by"]);
 
     for path in [&path[..], "credits"] {

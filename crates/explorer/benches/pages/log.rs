@@ -1,0 +1,121 @@
+//! The entries of that market, given to a recorder.
+
+use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use tollgate_archive::Recorder;
+use tollgate_protocol::*;
+
+use crate::market::{Market, SERVERS, USERS, WATCHERS, key};
+
+/// A week, at 14 million answers.
+const FILL_ANSWER_MS: u64 = 43;
+const FILL_ENTRY_ANSWERS: u64 = 5000;
+const CLAIMS_A_SECOND: u64 = 2300;
+const TICK_MS: u64 = 40;
+pub const STORM_ANSWERS: u64 = 8000;
+
+pub struct Log {
+    pub market: Market,
+    recorder: Recorder,
+    index: u64,
+}
+
+impl Log {
+    pub fn new(directory: &Path, mut market: Market) -> Self {
+        let mut recorder = Recorder::open(directory, &market.genesis).unwrap();
+        assert_eq!(recorder.last_index(), 0, "the directory must be empty");
+        recorder.resume(0, &mut market).unwrap();
+        recorder.clock(market.now, 1_800_000_000_000);
+        Self { market, recorder, index: 0 }
+    }
+
+    fn entry(&mut self, ms: u64, batch: Option<(u64, Vec<Act>)>, events: &[Event]) {
+        self.index += 1;
+        self.market.now = self.market.now.after(ms);
+        let outcomes = vec![Ok(Done::Accepted); batch.as_ref().map_or(0, |(_, acts)| acts.len())];
+        let batch = batch.as_ref().map(|(party, acts)| (key(*party), &acts[..], &outcomes[..]));
+        self.recorder.record(self.index, batch.as_slice(), events, &mut self.market).unwrap();
+    }
+
+    pub fn flush(&mut self) {
+        self.recorder.flush(&mut self.market).unwrap().wait().unwrap();
+    }
+
+    /// So many `answers`, as fast as they can be written. The first half are final.
+    pub fn fill(&mut self, answers: u64) {
+        self.market.first_pending = answers / 2;
+        for _ in 0..answers / FILL_ENTRY_ANSWERS {
+            let claims = Vec::from_iter((0..FILL_ENTRY_ANSWERS).map(|_| self.market.claim()));
+            self.market.counts.paid = self.market.counts.claimed.min(answers / 2);
+            self.entry(FILL_ENTRY_ANSWERS * FILL_ANSWER_MS, None, &claims);
+        }
+        while !self.market.changed.is_empty() {
+            self.flush();
+        }
+    }
+
+    /// The peak of `workloads/market.json` in real time, with as many payments as claims.
+    pub fn trade(&mut self, seconds: u64) {
+        let started = Instant::now();
+        for tick in 1..=seconds * 1000 / TICK_MS {
+            let mut events = Vec::new();
+            for _ in 0..CLAIMS_A_SECOND * TICK_MS / 1000 {
+                events.push(self.market.claim());
+                events.push(self.market.settle(self.market.first_pending, Status::Final));
+            }
+            self.entry(TICK_MS, None, &events);
+            sleep(Duration::from_millis(tick * TICK_MS).saturating_sub(started.elapsed()));
+        }
+    }
+
+    /// Every watcher challenges each of the latest answers, and the first plays every game out.
+    pub fn storm(&mut self) -> usize {
+        let claimed = self.market.counts.claimed;
+        let answers = Vec::from_iter((claimed - STORM_ANSWERS..claimed).map(AnswerNo));
+        for watcher in SERVERS..SERVERS + WATCHERS {
+            self.entry(
+                5,
+                Some((watcher, answers.iter().copied().map(Act::challenge).collect())),
+                &[],
+            );
+        }
+        let manifest = self.market.manifest.clone();
+        let course = Course::new(&manifest.graph, self.market.genesis.settings.arity);
+        let whole =
+            |answer: &AnswerNo| (*answer, course.whole(self.market.answer(answer.0).lengths));
+        let mut games = Vec::from_iter(answers.iter().map(whole));
+        let mut moves = 0;
+        for round in 0.. {
+            let (mut acts, mut events) = (Vec::new(), Vec::new());
+            games.retain_mut(|&mut (answer, ref mut at)| {
+                if let Some((node, step)) = at.lone_step() {
+                    acts.push(Act::Prove { answer, node, step, proof: [7; 2000].into() });
+                    events.push(self.market.settle(answer.0, Status::Overturned(By::Step)));
+                    return false;
+                }
+                let roots = course.cuts(*at).map(|cut| Root::from([cut as u8; 32])).collect();
+                let (server, sequence) = (key(0), SequenceNo(0));
+                events.push(Event::Dissected { answer, server, interval: *at, roots, sequence });
+                let segment = answer.0 as u8 % course.segments(*at);
+                acts.push(Act::Pick { answer, round, segment });
+                *at = course.segment(*at, segment).unwrap();
+                moves += 2;
+                true
+            });
+            if acts.is_empty() {
+                break;
+            }
+            self.entry(100, Some((SERVERS, acts)), &events);
+        }
+        moves + STORM_ANSWERS as usize
+    }
+
+    /// Every user challenges one answer.
+    pub fn mob(&mut self, answer: u64) {
+        for user in SERVERS + WATCHERS..SERVERS + WATCHERS + USERS {
+            self.entry(0, Some((user, vec![Act::challenge(AnswerNo(answer))])), &[]);
+        }
+    }
+}
