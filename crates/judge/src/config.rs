@@ -12,11 +12,12 @@ pub struct Config {
     pub genesis: Genesis,
     /// Its own key, which the genesis lists.
     pub identity: Identity,
-    /// How much log to keep. A peer that falls further behind is sent a snapshot.
+    /// How much log to keep. A peer that falls further behind is sent a snapshot, and a mirror
+    /// must ask for one.
     pub log_retention_bytes: u64,
 }
 
 impl Config {
-    /// Enough for ten seconds of a storm, or five minutes of a busy market.
+    /// Enough for ten seconds of a storm, or nearly three minutes of a busy market.
     pub const LOG_RETENTION_BYTES: u64 = 512 << 20;
 }

@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long, value_name = "IP")]
     bind: Option<IpAddr>,
 
-    /// How much log to keep; a replica that falls further behind is sent a snapshot
+    /// How much log to keep; a replica or a mirror that falls further behind needs a snapshot
     #[arg(long, value_name = "MIB", default_value_t = (Config::LOG_RETENTION_BYTES >> 20) as u32,
           value_parser = clap::value_parser!(u32).range(1..))]
     log_retention_mib: u32,

@@ -34,6 +34,8 @@ const BACKLOG_BYTES: usize = 2 << 20;
 const UNREAD_BYTES: usize = 8 << 20;
 /// A full page, from when the rules have made it until it is encoded.
 const REPLY_BYTES: usize = 256 << 10;
+/// A full part of the log, from when it has been read until it is encoded.
+const LOG_PART_BYTES: usize = 704 << 10;
 
 /// Answers one gRPC call. It is charged at once, since its connection's next turn may be far off.
 pub(super) fn answer(
@@ -133,7 +135,15 @@ impl Judge for Reception {
     }
 
     fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
-        self.replica.log(request)
+        if matches!(request, LogRequest::Heads { .. }) {
+            return self.replica.log(request);
+        }
+        let share = self.caller.share();
+        let Ok(place) = share.log_streams.clone().try_acquire_owned() else {
+            return stream::empty().boxed();
+        };
+        let held = (share, place, self.caller.tab.charge(LOG_PART_BYTES));
+        self.replica.log(request).inspect(move |_| _ = &held).boxed()
     }
 }
 

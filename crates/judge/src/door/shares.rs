@@ -19,6 +19,8 @@ const CONNECTIONS_PER_HANDSHAKE: usize = 12;
 /// The weight of an owner's queries that may be in line for the rules, or have a reply that it has
 /// yet to take.
 const QUERIES: usize = 4 * Query::PAGE_WEIGHT as usize;
+/// How many streams of entries or of a snapshot an owner may have. A mirror needs two.
+pub(super) const LOG_STREAMS: usize = 16;
 
 pub(super) struct Shares {
     by_owner: ByOwner<Places>,
@@ -33,6 +35,7 @@ pub(super) type Share = OfOwner<Places>;
 
 pub(super) struct Places {
     pub queries: Semaphore,
+    pub log_streams: Arc<Semaphore>,
     handshakes: Arc<Semaphore>,
 }
 
@@ -67,6 +70,7 @@ impl Shares {
         let handshakes = if is_party { PARTY_HANDSHAKES } else { ADDRESS_HANDSHAKES };
         self.by_owner.get(owner, || Places {
             queries: Semaphore::new(QUERIES),
+            log_streams: Semaphore::new(LOG_STREAMS).into(),
             handshakes: Semaphore::new(handshakes).into(),
         })
     }

@@ -477,3 +477,30 @@ async fn a_party_whose_handshake_cannot_begin_in_time_is_hung_up_on_while_those_
     drop(turns);
     let _pulses = bench.listen(&parties[1], 0).await;
 }
+
+#[tokio::test]
+async fn an_address_gets_few_streams_of_the_log_and_each_is_charged_for_a_part() {
+    let bench = Bench::new().await;
+    let follower = (bench.judge.ready().await + 1) % REPLICAS as ReplicaId;
+    let socket = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = socket.local_addr().unwrap().to_string();
+    let (replica, secrets) =
+        (bench.judge.replica(follower).unwrap(), bench.judge.secrets(follower));
+    let door =
+        Door::new(replica, bench.cluster.clone().into(), secrets, PARTIES_ROOM_BYTES).unwrap();
+    door.open(socket, &Handle::current()).unwrap();
+
+    let mut streams = vec![];
+    let open = async || {
+        let line = bench.cluster.dial_at(follower, &address, None).await.unwrap();
+        let mut parts = line.log(tollgate_wire::LogRequest::Entries { after: 0 });
+        parts.next().await.map(|_| (line, parts))
+    };
+    for _ in 0..shares::LOG_STREAMS {
+        streams.push(open().await.unwrap());
+    }
+    assert!(door.room.held_bytes() > shares::LOG_STREAMS * (512 << 10));
+    assert!(open().await.is_none());
+    streams.pop();
+    while open().await.is_none() {}
+}

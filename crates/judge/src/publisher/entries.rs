@@ -10,7 +10,9 @@ use tollgate_wire::{LogPart, Record};
 use super::{PART_BYTES, Publisher};
 use crate::host::{LogEntry, Pool};
 
-/// A reader that has caught up waits this long, so that one read serves many entries.
+/// A reader that is behind by fewer than this has caught up,
+const FEW_ENTRIES: u64 = 64;
+/// and waits this long, so that one read serves many entries.
 const PAUSE: Duration = Duration::from_millis(20);
 /// Ticks are tiny, and each may be a read of its own.
 const PART_ENTRIES: u64 = 1024;
@@ -20,7 +22,9 @@ impl Publisher {
         stream::unfold(Some(after), move |after| {
             let publisher = self.clone();
             async move {
-                let (reading, records) = publisher.records(after?).remote_handle();
+                let after = after?;
+                publisher.wait_for_entries(after).await?;
+                let (reading, records) = publisher.records(after).remote_handle();
                 tokio::spawn(reading);
                 let records = records.await?;
                 Some(match records.last().map(|last| last.index) {
@@ -31,16 +35,22 @@ impl Publisher {
         })
     }
 
-    /// The next entries, once there are any. They are none if the first has been purged.
-    async fn records(self: Arc<Self>, after: u64) -> Option<Vec<Record>> {
-        let mut progress = self.machine.progress();
-        if self.machine.applied().index <= after.saturating_add(PART_ENTRIES / 16) {
+    /// None if this replica leads. It looks at intervals, since to be told of each entry would have
+    /// the rules' thread wake every reader.
+    async fn wait_for_entries(&self, after: u64) -> Option<()> {
+        let mut fewest = FEW_ENTRIES;
+        while !self.leads() {
+            if self.machine.applied().index.saturating_sub(after) >= fewest {
+                return Some(());
+            }
             sleep(PAUSE).await;
+            fewest = 1;
         }
-        progress.wait_for(|progress| progress.applied.index > after).await.ok()?;
-        if self.leads() {
-            return None;
-        }
+        None
+    }
+
+    /// The entries that follow `after`. They are none if the first has been purged.
+    async fn records(self: Arc<Self>, after: u64) -> Option<Vec<Record>> {
         let (machine, log) = (self.machine.clone(), self.host.log.clone());
         let read = move || {
             // Whatever has been applied is committed.

@@ -120,3 +120,50 @@ impl KeptHead {
         self.signed.get_or_init(|| replica.sign(cluster, self.head)).clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{Act, AnswerNo, Credits, Done, PartyKey, Refusal};
+    use tollgate_rules::MemoryStore;
+
+    use super::*;
+    use crate::Position;
+
+    const OPERATOR: PartyKey = PartyKey([0; 32]);
+
+    fn issue(rules: &mut Rules<MemoryStore>, account: u16, total: u64) {
+        let mut to = PartyKey([1; 32]);
+        to.0[..2].copy_from_slice(&account.to_le_bytes());
+        rules.act(OPERATOR, &Act::Issue { to, total: Credits(total) }).unwrap();
+    }
+
+    /// The third head of a judge with three pages of accounts, of which `favoured` has a credit more.
+    fn head(favoured: u16, results: (&[Effects], &[Event])) -> Head {
+        let genesis = Genesis::deserialize(&mut &[0; 1024][..]).unwrap();
+        let mut rules = Rules::open(MemoryStore::default(), &genesis).unwrap();
+        (0..3000).for_each(|account| issue(&mut rules, account, 1));
+        issue(&mut rules, favoured, 2);
+        let mut chain = Chain::open(rules.store(), &genesis);
+        let extend = |index| {
+            let entry = LogEntry { position: Position { term: 1, index }, commands: "".into() };
+            chain.extend(&entry, results, &mut rules, true).unwrap()
+        };
+        [1, 2, 3].map(extend)[2]
+    }
+
+    #[test]
+    fn another_outcome_event_or_balance_changes_the_hash_of_the_results_and_not_that_of_the_log() {
+        let accepted = [vec![Ok(Done::Accepted)]];
+        let cleared = Event::Cleared { answer: AnswerNo(0), server: OPERATOR };
+        for account in [0, 1500, 2998] {
+            let honest = head(account, (&accepted, &[]));
+            for other in [
+                head(account, (&[vec![Err(Refusal::Repeated)]], &[])),
+                head(account, (&accepted, std::slice::from_ref(&cleared))),
+                head(account + 1, (&accepted, &[])),
+            ] {
+                assert!(other.log == honest.log && other.results != honest.results);
+            }
+        }
+    }
+}
