@@ -47,7 +47,7 @@ only censors it, which the log could never show anyway.
 
 ## What a public log lets strangers replay
 
-"Every act is safe to repeat" had hidden an assumption: that only its sender repeats it, and soon.
+"Every act is safe to repeat" had hidden an assumption: that only its sender repeats it, and soon. These three were found by reading, and tests now hold that each fails.
 
 - **A refused act is in the log too.** A challenge that was refused for want of stake could be sent again once it would be accepted. The watcher would forfeit a game that it knew nothing of.
 - **A batch made a connection its signer's.** A copy would have used up a bonded party's guarantee.
