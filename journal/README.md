@@ -36,6 +36,7 @@ and [rejoining](rejoining.md).
 | [reference-schedule](reference-schedule.md) | Giving a staller the time for its moves once, and why they are not priced warm |
 | [least-stake](least-stake.md) | Why winning cannot unbond a watcher |
 | [refunds](refunds.md) | A challenger buys the purchase, and one finder takes the reward |
+| [audits](audits.md) | The draw, who pays for a pass, and how long a seat can hold an answer |
 | [prices](prices.md) | Fees and tariffs that follow from a model's cost |
 | [dispute-memory](dispute-memory.md) | Paging games, so that no challenge is refused for want of room |
 | [paging-boundary](paging-boundary.md) | A row that is not in memory is a refusal, so the rules hold no store |

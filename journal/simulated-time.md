@@ -12,7 +12,7 @@ A run now has one of three kinds, which its seed decides unless `--kind` does. O
 | `deadlines` | 2 | Honest parties: mostly one core at exactly floor speed, no cache, no allowance, and stake for one to six decoys | Also a schemer, with decoys, an accomplice, held-back moves in a chosen order, and self-contradiction |
 | `overload` | 1 | Replicas: one or two cores, 50 to 200 times slower than real ones | Also 2 to 16 bonded parties on one connection or one each, rogues who ignore credit or hang up, and hand-overs |
 
-Two kinds came later: [`standby`](standbys.md), and [`siege`](reference-schedule.md), in which every honest party has exactly its declared speed and spends its whole allowance.
+The kind [`audits`](audits.md#in-the-simulator) lays audits over the others. Two more kinds came later: [`standby`](standbys.md), and [`siege`](reference-schedule.md), in which every honest party has exactly its declared speed and spends its whole allowance.
 
 ## How a blocking job takes time
 

@@ -87,6 +87,10 @@ impl Run {
             story.tell(format_args!("{machine:?}; watchers stake {watcher_stake} of {min_stake}"));
         }
         judge_machine.inspect(|machine| story.tell(format_args!("{machine:?}")));
+        self.world
+            .scenario
+            .auditing
+            .inspect(|it| story.tell(format_args!("{it:?}; {:?}", genesis.terms)));
         attack.as_ref().inspect(|attack| story.tell(format_args!("{attack:?}")));
         self.world.scenario.standby.inspect(|it| story.tell(format_args!("standby: {it:?}")));
     }

@@ -80,10 +80,28 @@ fn an_honest_standby_saves_a_lost_server_and_a_lying_one_harms_none_that_is_up()
 }
 
 #[test]
+fn audits_are_made_or_drawn_again_whatever_faults_and_dishonest_auditors_do() {
+    let events = [
+        "answers unaudited",
+        "audited purchases",
+        "audits drawn again",
+        "audits failed",
+        "audits passed",
+        "crashes",
+        "seats lost",
+    ];
+    assert_holds_through(&conduct(Kind::Audits, 48, cores()), &events);
+}
+
+#[test]
 fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
-    for (kind, runs) in
-        [(Kind::Faults, 10), (Kind::Deadlines, 4), (Kind::Overload, 2), (Kind::Standby, 3)]
-    {
+    for (kind, runs) in [
+        (Kind::Faults, 10),
+        (Kind::Deadlines, 4),
+        (Kind::Overload, 2),
+        (Kind::Standby, 3),
+        (Kind::Audits, 4),
+    ] {
         let [alone, together] = [1, 5].map(|it| conduct(kind, runs, it.try_into().unwrap()));
         assert_eq!(alone, together);
     }
@@ -98,6 +116,7 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Overload, 500),
         (Kind::Standby, 2000),
         (Kind::Siege, 2000),
+        (Kind::Audits, 2000),
     ] {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);
     }

@@ -33,6 +33,8 @@ impl Actor {
                 sleep_ms(100).await;
             }
         }
+        self.hold_seats(&parties);
+        let is_volunteer = self.world.scenario.has_volunteers();
         let (accuser, world) = (advocate.clone(), self.world.clone());
         let accuse = move |wrong: Arc<Transcript>| {
             for &key in &keys {
@@ -43,7 +45,7 @@ impl Actor {
         let config = Config {
             from: AnswerNo(0),
             mirror: None,
-            select: Arc::new(|_| true),
+            select: Arc::new(move |_| is_volunteer),
             accuse: Arc::new(accuse),
         };
         let _watcher = Watcher::start(&client, advocate, config);
@@ -52,7 +54,8 @@ impl Actor {
 
     /// Challenges right answers and wrong ones alike, at once or at any time in their windows.
     pub(super) async fn harass(self) {
-        let ((client, parties), world) = (self.connect(), &self.world);
+        let ((client, mut parties), world) = (self.connect(), &self.world);
+        self.seat_rogues(&mut parties);
         let (scenario, luck, mob) =
             (&world.scenario, &world.luck, Mob::new(world.scenario.cheat()));
         let setup = mob.setup(self.setup(&client).await);

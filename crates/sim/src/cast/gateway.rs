@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc;
 use tollgate_gateway::buyer::{Buyer, Purchase};
+use tollgate_protocol::AuditStatus;
 use tollgate_vm::tokens_root;
 
 use super::{Actor, sleep_ms};
@@ -42,8 +43,15 @@ impl Actor {
                 history.learn_receipt(&bought.receipt);
                 let tokens =
                     Vec::from_iter(std::iter::from_fn(|| streamed.try_recv().ok()).flatten());
-                let is_whole = bought.receipt.id == buyer.id(&errand.purchase)
-                    && bought.receipt.output_root == tokens_root(&bought.output)
+                // An audited purchase that is bought again has another id.
+                let is_audited = errand.purchase.audit.is_some();
+                let is_passed = bought.audit.is_some_and(|it| it.status == AuditStatus::Passed);
+                history.story.count_many("audited purchases", is_audited.into());
+                let is_whole = if is_audited {
+                    is_passed
+                } else {
+                    bought.receipt.id == buyer.id(&errand.purchase)
+                } && bought.receipt.output_root == tokens_root(&bought.output)
                     && (!is_streamed || tokens == bought.output);
                 require!(history.story, Delivery, is_whole, "{tokens:?} streamed for {bought:?}");
             }

@@ -7,6 +7,7 @@ mod gateway;
 mod mirror;
 mod paced;
 mod schemer;
+mod seats;
 mod server;
 mod standby;
 

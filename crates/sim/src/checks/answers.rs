@@ -16,6 +16,7 @@ impl History {
         self.check_nothing_is_forgotten(asked, view);
         view.games.items.iter().for_each(|game| self.check_game(scenario, view, game));
         self.check_refund(view);
+        self.check_audit(scenario, asked, view);
         match view.status {
             Status::Pending => {}
             Status::Final => self.check_final(scenario, view),
@@ -55,7 +56,7 @@ impl History {
         let dissection = known.dissections.get(&duty.interval);
         let was_made = match duty.turn {
             Turn::Dissect | Turn::Wait => dissection.map(|(_, learned)| learned),
-            Turn::Audit => None,
+            Turn::Audit => known.audit_end.as_ref().map(|(_, learned)| learned),
             Turn::Pick(_) | Turn::Prove => known.moves.get(&(party, duty.round + 1)),
         };
         let is_stale = was_made.is_some_and(|learned| *learned <= asked);
@@ -77,7 +78,7 @@ impl History {
     }
 
     fn check_final(&mut self, scenario: &Scenario, view: &AnswerView) {
-        let Receipt { answer: no, id, root, claimed_at, .. } = view.receipt;
+        let Receipt { answer: no, root, claimed_at, .. } = view.receipt;
         let (age_ms, window_ms) =
             (view.now.since(claimed_at), scenario.genesis.settings.challenge_window_ms);
         require!(self.story, Finality, age_ms >= window_ms, "{no} is final after {age_ms} ms");
@@ -88,8 +89,8 @@ impl History {
         };
         let is_watching =
             |&node: &Node| self.is_within_allowance(scenario, node) && has_means(node);
-        let is_watched = scenario.watchers.iter().any(is_watching);
-        let is_right = self.truths.get(&id) == Some(&root);
+        let is_watched = scenario.has_volunteers() && scenario.watchers.iter().any(is_watching);
+        let is_right = self.is_right(root);
         require!(self.story, Soundness, is_right || !is_watched, "{no} is wrong, and final");
     }
 

@@ -4,14 +4,14 @@
 //! read must show whatever had been learned when it began, and nothing may contradict what was
 //! learned at any time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tollgate_model::Engine;
 use tollgate_player::Trace;
 use tollgate_protocol::{
-    Act, AnswerId, AnswerNo, AnswerRef, Done, Event, Interval, LogTime, Outcome, PartyKey, Query,
-    Receipt, Refusal, Reply, Root, Status,
+    Act, AnswerId, AnswerNo, AnswerRef, AuditView, Done, Event, Interval, LogTime, Outcome,
+    PartyKey, Query, Receipt, Refusal, Reply, Root, SequenceNo, Status,
 };
 use tollgate_wire::{Bulletin, Cursor};
 
@@ -32,7 +32,7 @@ pub struct History {
     pub(super) answers: BTreeMap<AnswerNo, Answer>,
     pub(super) hosts: BTreeMap<PartyKey, Node>,
     /// The root of each ordered run, done right.
-    pub(super) truths: BTreeMap<AnswerId, Root>,
+    truths: BTreeSet<Root>,
     numbers: BTreeMap<AnswerId, AnswerNo>,
     times: BTreeMap<Cursor, LogTime>,
     present: Horizon,
@@ -58,15 +58,19 @@ pub(super) struct Answer {
     /// By challenger and by the picks that the move leaves behind it. A challenge leaves none.
     pub moves: BTreeMap<(PartyKey, u8), Moment>,
     pub dissections: BTreeMap<Interval, (Arc<[Root]>, Moment)>,
+    /// Each audit that has been owed on it.
+    pub draws: BTreeMap<SequenceNo, AuditView>,
+    pub audit_end: Option<(AuditView, Moment)>,
+    is_passed: bool,
 }
 
 impl History {
     pub fn new(scenario: &Scenario) -> Self {
         let truths = scenario.errands.iter().map(|errand| {
-            let ((id, task), prompt) = (scenario.order(&errand.purchase), &errand.purchase.prompt);
+            let ((_, task), prompt) = (scenario.order(&errand.purchase), &errand.purchase.prompt);
             let engine = &Engine::single_threaded(MODEL.clone());
             let assignment = tollgate_adversary::Assignment { engine, task: &task, prompt };
-            (id, assignment.truth().trace.root())
+            assignment.truth().trace.root()
         });
         Self {
             story: Story::default(),
@@ -90,6 +94,15 @@ impl History {
         horizon
     }
 
+    pub(super) fn moment(&self) -> Moment {
+        self.present.moment
+    }
+
+    /// A root binds its order's task, so no wrong answer has the root of another order's right one.
+    pub(super) fn is_right(&self, root: Root) -> bool {
+        self.truths.contains(&root)
+    }
+
     /// How many claims anyone knows of.
     pub fn claimed(&self) -> u64 {
         self.present.claimed
@@ -104,9 +117,9 @@ impl History {
         let Receipt { answer: no, id, claimed_at, window_closes_at, .. } = *receipt;
         self.learn_time(claimed_at);
         self.learn_number(id, no);
+        let is_right = self.is_right(receipt.root);
         let answer = self.answers.entry(no).or_default();
         if answer.receipt.is_none() {
-            let is_right = self.truths.get(&id) == Some(&receipt.root);
             let kind = if is_right { "right answers" } else { "wrong answers" };
             self.story.count(kind);
             self.story.tell(format_args!("{no} is among the {kind}, open to {window_closes_at}"));
@@ -156,6 +169,7 @@ impl History {
             Act::Dissect { interval, ref roots, .. } => {
                 answer.dissections.insert(interval, (roots.clone(), moment)).is_none()
             }
+            Act::Pass { .. } => !std::mem::replace(&mut answer.is_passed, true),
             Act::Claim(_)
             | Act::ChallengeMany { .. }
             | Act::Prove { .. }
@@ -167,7 +181,6 @@ impl History {
             | Act::NameStandby { .. }
             | Act::Issue { .. }
             | Act::Register(_)
-            | Act::Pass { .. }
             | Act::Seat { .. }
             | Act::Permit { .. }
             | Act::Prune { .. }
@@ -262,6 +275,7 @@ impl History {
                     self.learn_number(claim.id, no);
                 }
                 Event::Settled { answer, status, .. } => self.learn_status(answer, status),
+                Event::Audit { answer, ref audit, .. } => self.learn_audit(answer, audit),
                 Event::Called { .. } => self.story.count("calls of followers heard"),
                 _ => {}
             }

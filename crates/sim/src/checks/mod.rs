@@ -4,6 +4,7 @@
 //! was sent and what came back. Nothing here looks inside a replica or calls the rules.
 
 mod answers;
+mod audits;
 mod freezes;
 mod history;
 mod settlement;
@@ -32,7 +33,7 @@ pub enum Promise {
     Linearizability,
     /// The feed misses nothing without saying so, and is the same on every replica.
     Feed,
-    /// An answer is final only after its window, and with no game open.
+    /// An answer is final only after its window, and with no game and no audit open.
     Finality,
     /// An honest party whose cut-offs stay within the allowance never loses.
     Fairness,
@@ -44,6 +45,9 @@ pub enum Promise {
     Response,
     /// A wrong answer that a watcher could challenge is never final.
     Soundness,
+    /// An honest auditor passes no wrong answer, and a lazy one none at all. An audit that is due is made, and is given up only after
+    /// its whole wait, with no seat to take it.
+    Audits,
     /// An honest watcher that has lost no game stays bonded. It ends no poorer than it began, unless
     /// a crowd has paid more in fees on one answer than the reward can repay.
     Vigilance,

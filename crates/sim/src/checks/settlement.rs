@@ -1,7 +1,8 @@
 //! The books, once every answer is settled.
 
 use tollgate_protocol::{
-    AccountView, AnswerView, By, Credits, Funds, GameView, Overview, PartyKey, Side, Status,
+    AccountView, AnswerView, AuditStatus, By, Credits, Funds, GameView, Overview, PartyKey, Side,
+    Status,
 };
 use tollgate_rules::Quote;
 
@@ -24,7 +25,9 @@ pub fn check_books(
     require!(history.story, Conservation, is_conserved, "{held} + {burned} burned, of {issued}");
     for account in accounts {
         let (node, funds) = (history.hosts[&account.key], account.funds);
-        let is_free = (funds.escrowed + funds.locked, account.owed_moves) == (Credits::ZERO, 0);
+        let seated = account.seats.iter().filter(|seat| seat.is_taken).map(|seat| seat.bond).sum();
+        let is_free =
+            (funds.escrowed, funds.locked, account.owed_moves) == (Credits::ZERO, seated, 0);
         require!(history.story, Conservation, is_free, "{node} is still bound: {account:?}");
         if node == Node::GATEWAY {
             check_user(&mut history.story, account, answers);
@@ -32,7 +35,8 @@ pub fn check_books(
         if Node::WATCHERS.contains(&node) {
             check_refunder(&mut history.story, account, answers);
         }
-        let is_unbeaten = Node::WATCHERS.contains(&node) && account.record.challenges_lost == 0;
+        let is_unbeaten = Node::WATCHERS.contains(&node)
+            && account.record.challenges_lost + account.record.seats_lost == 0;
         let loss = funds.total_issued.0.saturating_sub(wealth(funds).0);
         require!(
             history.story,
@@ -41,6 +45,7 @@ pub fn check_books(
             "{node} has only won, and is {loss} poorer"
         );
     }
+    history.check_seats(&world.scenario, answers, accounts);
     for answer in answers {
         let is_honest = history.hosts[&answer.server] == Node::SERVER;
         history.story.count(match answer.status {
@@ -78,7 +83,7 @@ fn unrepaid_fees(
         let quote = Quote::new(&genesis.settings, genesis.terms, manifest, answer.lengths, speed);
         let reward = answer.collateral.0 - answer.collateral.percent(genesis.terms.burn_percent).0;
         let for_fees = reward - reward.saturating_sub(4 * quote.reserve.0) / 2;
-        Some(own - own * for_fees.min(all) / all)
+        Some(own - (own * for_fees.min(all)).checked_div(all)?)
     };
     answers.iter().filter_map(unrepaid).sum()
 }
@@ -99,13 +104,16 @@ fn check_refunder(story: &mut Story, challenger: &AccountView, answers: &[Answer
     );
 }
 
-/// A user pays for the final answers that no challenger bought, and for no others. Only a
-/// contradiction earns it anything.
+/// A user pays for the final answers that no challenger bought, and for the audits that it ordered
+/// and that were passed. Only a contradiction earns it anything.
 fn check_user(story: &mut Story, user: &AccountView, answers: &[AnswerView]) {
     let bought =
         |status| answers.iter().filter(move |it| (it.user, it.status) == (user.key, status));
     let kept = bought(Status::Final).filter(|answer| answer.refunded_by.is_none());
-    let due: Credits = kept.map(|answer| answer.receipt.price).sum();
+    let audits = answers.iter().filter(|it| it.user == user.key).filter_map(|it| it.audit);
+    let audits = audits.filter(|audit| audit.is_ordered && audit.status == AuditStatus::Passed);
+    let due: Credits =
+        kept.map(|answer| answer.receipt.price).chain(audits.map(|it| it.price)).sum();
     let contradicted = bought(Status::Overturned(By::Contradiction));
     let most_reward: Credits = contradicted.map(|answer| answer.collateral).sum();
     let Funds { balance, total_issued, .. } = user.funds;

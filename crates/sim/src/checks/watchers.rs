@@ -55,7 +55,8 @@ impl History {
         require!(
             self.story,
             Vigilance,
-            unbonded_ms <= patience_ms || account.record.challenges_lost > 0,
+            unbonded_ms <= patience_ms
+                || account.record.challenges_lost + account.record.seats_lost > 0,
             "{node} has lost no game, and has not been bonded for {unbonded_ms} ms: {:?}",
             account.funds
         );

@@ -60,7 +60,7 @@ impl Nemesis {
         let luck = Luck::new(scenario.seed, "faults");
         let (episodes, gaps_ms) = match scenario.kind {
             Kind::Siege => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
-            Kind::Faults => (&EPISODES[..], [1500, 3000, 6000]),
+            Kind::Faults | Kind::Audits => (&EPISODES[..], [1500, 3000, 6000]),
             Kind::Standby if scenario.party_machine.is_none() => {
                 (&EPISODES[..], [3000, 6000, 12_000])
             }

@@ -37,6 +37,8 @@ pub enum Kind {
     /// Honest parties have exactly their declared speed and no cache, a mob challenges every answer,
     /// and each of them is down or cut off for the whole of its allowance.
     Siege,
+    /// Answers are audited in a run of another kind. Some auditors are absent, lazy or accomplices.
+    Audits,
 }
 
 /// What the servers' standby is like.
@@ -67,8 +69,8 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 5] =
-        [Self::Faults, Self::Deadlines, Self::Overload, Self::Standby, Self::Siege];
+    const ALL: [Self; 6] =
+        [Self::Faults, Self::Deadlines, Self::Overload, Self::Standby, Self::Siege, Self::Audits];
 
     /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
     pub fn of(seed: u64) -> Self {
@@ -77,6 +79,7 @@ impl Kind {
             3 | 5 | 11 => Self::Deadlines,
             7 | 15 => Self::Overload,
             13 => Self::Siege,
+            6 | 14 => Self::Audits,
             _ => Self::Faults,
         }
     }
@@ -93,7 +96,7 @@ impl FromStr for Kind {
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
-        kind.ok_or("the kinds are faults, deadlines, overload, standby and siege")
+        kind.ok_or("the kinds are faults, deadlines, overload, standby, siege and audits")
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a seed decides before its run begins.
 
+mod auditing;
 mod flood;
 mod kinds;
 mod scheme;
@@ -17,6 +18,8 @@ use tollgate_protocol::{
 use tollgate_rules::{Quote, least_tariff};
 use tollgate_vm::tokens_root;
 
+pub use self::auditing::Auditing;
+use self::auditing::BUYERS_PATIENCE;
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
 pub use self::kinds::{Kind, PartyMachine, Standby};
 pub use self::scheme::{Ending, MoveOrder, Scheme};
@@ -44,6 +47,7 @@ pub static MODEL: LazyLock<Arc<Model>> = LazyLock::new(|| {
 
 pub struct Scenario {
     pub seed: u64,
+    /// Never [`Kind::Audits`], which is laid over another.
     pub kind: Kind,
     pub genesis: Genesis,
     pub manifest: Manifest,
@@ -67,6 +71,7 @@ pub struct Scenario {
     pub watcher_stake: Credits,
     pub attack: Option<Attack>,
     pub standby: Option<Standby>,
+    pub auditing: Option<Auditing>,
     lies: Vec<Lie>,
     identities: Vec<(Node, Identity)>,
 }
@@ -86,6 +91,11 @@ pub struct Errand {
 
 impl Scenario {
     pub fn draw(seed: u64, kind: Kind) -> Self {
+        if kind == Kind::Audits {
+            let mut scenario = Self::draw(seed, Auditing::base(seed));
+            scenario.add_audits();
+            return scenario;
+        }
         let luck = Luck::new(seed, "scenario");
         let identity = || Identity::from_secret(luck.bytes());
         let hosts = [(Node::AUDITOR, 1), (Node::GATEWAY, 3), (Node::SERVER, 2), (Node::CHEATER, 1)]
@@ -127,11 +137,12 @@ impl Scenario {
             watcher_stake: STAKE,
             attack: None,
             standby: None,
+            auditing: None,
             identities,
         };
         scenario.errands = (0..luck.within(6..=20)).map(|_| scenario.errand(&luck)).collect();
         match kind {
-            Kind::Faults => {}
+            Kind::Faults | Kind::Audits => {}
             Kind::Deadlines => scenario.tighten_deadlines(&luck),
             Kind::Overload => scenario.overload_the_judge(&luck),
             Kind::Siege => scenario.lay_siege(&luck),
@@ -208,8 +219,22 @@ impl Scenario {
         quote.bond + quote.reserve
     }
 
-    /// Time for the last order to expire, for its window, and for both sides of its game to stall.
+    /// How long everything may take to settle, once the faults are over.
     pub fn settling_ms(&self) -> u64 {
+        let Some(auditing) = self.auditing else { return self.unaudited_settling_ms() };
+        // An answer may be with each rogue seat before it comes to an honest one, or waits in vain.
+        let auditors = 1 + u64::from(auditing.has_mob_seat) + u64::from(auditing.shirk.is_some());
+        let waits_ms = self.genesis.terms.audit_wait_ms + BUYERS_PATIENCE.as_millis() as u64;
+        auditors * self.unaudited_settling_ms() + waits_ms
+    }
+
+    /// Whether honest watchers check answers that they have not been drawn for.
+    pub fn has_volunteers(&self) -> bool {
+        self.auditing.is_none_or(|auditing| !auditing.is_audits_only)
+    }
+
+    /// Time for the last order to expire, for its window, and for both sides of its game to stall.
+    fn unaudited_settling_ms(&self) -> u64 {
         let moves = 2 * (u64::from(self.course().round_bound(LONGEST)) + 1);
         let games_ms = moves * (RESPONSE_WINDOW_MS + 1000) + 2 * ALLOWANCE_MS;
         let settling_ms = 70_000 + self.genesis.settings.challenge_window_ms + games_ms;
