@@ -238,7 +238,7 @@ impl Court {
                 }
             }
             Chore::Audit(chore) => {
-                self.do_audit_chore(&mut dispute.answer, chore);
+                self.do_audit_chore(dispute, chore)?;
                 return Ok(4);
             }
             Chore::Pay => {

@@ -113,7 +113,7 @@ impl Court {
             None => Stage::Waiting,
             // It gets no second game, so it could do nothing about a lie.
             Some(_) if game.is_some_and(|game| game.lost().is_some()) => {
-                Stage::Deferred(now.after(settings.response_window_ms))
+                Stage::deferred(now, &settings)
             }
             Some(auditor) => {
                 answer.audit.as_mut().expect("it is open").auditor = Some(auditor);

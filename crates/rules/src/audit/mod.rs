@@ -24,7 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::parent;
 use tollgate_protocol::{
     AnswerNo, AuditStatus, AuditView, Credits, Event, LONGEST_AUDIT_WAIT_MS, LogTime, Refusal,
-    Root, SequenceNo, Side,
+    Root, SequenceNo, Settings, Side,
 };
 
 pub(crate) use self::draw::Undrawn;
@@ -32,6 +32,7 @@ pub(crate) use self::seat::{Auditor, Rosters, TenureNo};
 use crate::answer::Answer;
 use crate::clock::Debt;
 use crate::court::{Court, ModelNo};
+use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
 
 /// What a claim fixes about its audit.
@@ -59,8 +60,12 @@ pub(crate) struct Audit {
 enum Stage {
     /// The next draw gives it to a seat, if its model has one.
     Waiting,
-    /// The seat that was drawn could not take it. It waits again from this time.
-    Deferred(LogTime),
+    /// The seat that was drawn could not take it. After this pause it is drawn again, if any seat can.
+    /// Those before `next_seat` are known not to.
+    Deferred {
+        until: LogTime,
+        next_seat: AccountNo,
+    },
     Owed {
         tenure: TenureNo,
         debt: Debt,
@@ -79,6 +84,8 @@ enum Stage {
 pub(crate) enum AuditChore {
     /// Have it drawn again.
     Requeue,
+    /// See whether the first seat from this account on could take it.
+    Search(AccountNo),
     /// Take the seat of an auditor that has missed its deadline.
     Miss,
     /// Stop waiting for a seat.
@@ -120,6 +127,12 @@ impl OpenAudits {
     }
 }
 
+impl Stage {
+    fn deferred(now: LogTime, settings: &Settings) -> Self {
+        Self::Deferred { until: now.after(settings.response_window_ms), next_seat: AccountNo(0) }
+    }
+}
+
 impl Audit {
     /// Whether it keeps its answer pending.
     pub fn is_open(&self) -> bool {
@@ -128,7 +141,7 @@ impl Audit {
 
     fn status(&self) -> AuditStatus {
         match self.stage {
-            Stage::Waiting | Stage::Deferred(_) => AuditStatus::Waiting,
+            Stage::Waiting | Stage::Deferred { .. } => AuditStatus::Waiting,
             Stage::Owed { .. } => AuditStatus::Owed,
             Stage::Challenged { .. } => AuditStatus::Challenged,
             Stage::Passed => AuditStatus::Passed,
@@ -141,7 +154,7 @@ impl Audit {
         match self.stage {
             Stage::Owed { tenure, .. } | Stage::Challenged { tenure } => Some(tenure),
             Stage::Waiting
-            | Stage::Deferred(_)
+            | Stage::Deferred { .. }
             | Stage::Passed
             | Stage::Failed
             | Stage::Unaudited => None,
@@ -240,8 +253,9 @@ impl Court {
         match audit.stage {
             Stage::Waiting => (now >= audit.lapses_at && self.rosters.of(answer.model).is_empty())
                 .then_some(AuditChore::Lapse),
-            Stage::Deferred(_) if now >= audit.lapses_at => Some(AuditChore::Lapse),
-            Stage::Deferred(until) => (now >= until).then_some(AuditChore::Requeue),
+            Stage::Deferred { until, next_seat } => {
+                (now >= until).then_some(AuditChore::Search(next_seat))
+            }
             Stage::Owed { .. } | Stage::Challenged { .. } if self.auditor_of(answer).is_none() => {
                 Some(AuditChore::Requeue)
             }
@@ -258,14 +272,20 @@ impl Court {
             _ if self.audit_chore(answer).is_some() => Some(now),
             // One that is past its time has a seat to go to, and a draw is about to take it there.
             Stage::Waiting => Some(audit.lapses_at.max(now.after(1))),
-            Stage::Deferred(until) => Some(until.min(audit.lapses_at)),
+            Stage::Deferred { until, .. } => Some(until),
             Stage::Owed { debt, .. } => Some(debt.deadline.after(1)),
             Stage::Challenged { .. } | Stage::Passed | Stage::Failed | Stage::Unaudited => None,
         }
     }
 
-    pub fn do_audit_chore(&mut self, answer: &mut Answer, chore: AuditChore) {
+    pub fn do_audit_chore(
+        &mut self,
+        dispute: &mut Dispute,
+        chore: AuditChore,
+    ) -> Result<(), Refusal> {
+        let answer = &mut dispute.answer;
         match chore {
+            AuditChore::Search(from) => self.search_seats(dispute, from)?,
             AuditChore::Requeue => self.advance_audit(answer, Stage::Waiting),
             AuditChore::Miss => {
                 let auditor = self.auditor_of(answer).expect("only an auditor misses an audit");
@@ -273,11 +293,34 @@ impl Court {
                 self.spend_allowance(auditor, debt);
                 self.forfeit_seat(auditor, answer, Credits::ZERO);
             }
-            AuditChore::Lapse => {
-                self.head.counts.unaudited += 1;
-                self.advance_audit(answer, Stage::Unaudited);
-            }
+            AuditChore::Lapse => self.give_audit_up(answer),
         }
+        Ok(())
+    }
+
+    /// A deferred audit is given up only if every seat has lost its game on the answer. Otherwise one
+    /// beaten accomplice could have a lie become final beside an honest seat.
+    fn search_seats(&mut self, dispute: &mut Dispute, from: AccountNo) -> Result<(), Refusal> {
+        let roster = self.rosters.of(dispute.answer.model);
+        let seat = roster.get(roster.partition_point(|&seat| seat < from)).copied();
+        let game = seat.map(|seat| dispute.find_game(seat)).transpose()?.flatten();
+
+        let (answer, now) = (&mut dispute.answer, self.head.now);
+        let audit = answer.audit.as_mut().expect("only an audit is deferred");
+        match seat {
+            Some(seat) if game.is_some_and(|game| game.lost().is_some()) => {
+                audit.stage = Stage::Deferred { until: now, next_seat: AccountNo(seat.0 + 1) };
+            }
+            Some(_) => self.advance_audit(answer, Stage::Waiting),
+            None if now >= audit.lapses_at => self.give_audit_up(answer),
+            None => audit.stage = Stage::deferred(now, &self.genesis.settings),
+        }
+        Ok(())
+    }
+
+    fn give_audit_up(&mut self, answer: &mut Answer) {
+        self.head.counts.unaudited += 1;
+        self.advance_audit(answer, Stage::Unaudited);
     }
 
     pub fn audit_view(&self, answer: &Answer) -> Option<AuditView> {
@@ -304,7 +347,7 @@ impl Court {
         self.head.counts.audits += 1;
     }
 
-    /// Every change of stage comes through here. It undoes what the old stage had bound the auditor to.
+    /// Every change of status comes through here. It undoes what the old stage had bound the auditor to.
     fn advance_audit(&mut self, answer: &mut Answer, stage: Stage) {
         self.open_audits.remove(answer);
         let holder = self.auditor_of(answer);

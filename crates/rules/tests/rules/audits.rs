@@ -291,21 +291,49 @@ fn a_seat_that_has_lost_its_game_on_an_answer_is_not_given_its_audit() {
 }
 
 #[test]
-fn an_audit_that_only_a_beaten_seat_could_take_waits_no_longer_than_one_with_no_seat() {
+fn an_audit_that_only_beaten_seats_could_take_is_given_up_within_a_response_window_of_its_time() {
     let mut room = audited(&[]);
     room.amend(|terms| terms.audit_wait_ms = 0);
     let answer = room.sell_and_draw(&Run::honest());
-    room.challenge(WATCHER, answer);
-    room.play_out(answer, &[(SERVER, &Run::honest()), (WATCHER, &Run::lying(7, 2))]);
-    room.sit(WATCHER);
-    let closes_at = room.answer(answer).receipt.window_closes_at;
-    room.wait(closes_at.since(room.rules.now()) - 1);
+    for party in [WATCHER, RIVAL] {
+        room.challenge(party, answer);
+        room.play_out(answer, &[(SERVER, &Run::honest()), (party, &Run::lying(7, 2))]);
+        room.sit(party);
+    }
     room.draw();
-    room.wait(1);
-    assert_eq!(
-        (room.status(answer), room.audit_status(answer)),
-        (Status::Final, AuditStatus::Unaudited)
-    );
+    room.wait(SETTINGS.challenge_window_ms - 1);
+    assert_eq!(room.audit_status(answer), AuditStatus::Waiting);
+    room.wait(SETTINGS.response_window_ms);
+    assert_eq!(room.audit_status(answer), AuditStatus::Unaudited);
+    assert_eq!(room.status(answer), Status::Final);
+}
+
+#[test]
+fn beaten_accomplices_with_seats_cannot_have_a_lie_given_up_beside_an_honest_seat() {
+    let mut room = audited(&[]);
+    room.amend(|terms| terms.audit_wait_ms = 0);
+    let lie = Run::lying(7, 2);
+    let lies = Vec::from_iter((0..10).map(|_| room.sell_and_draw(&lie)));
+    for party in [WATCHER, RIVAL] {
+        for &answer in &lies {
+            room.challenge(party, answer);
+            room.play_out(answer, &[(SERVER, &lie), (party, &Run::lying(2, 1))]);
+        }
+        room.sit(party);
+    }
+    room.sit(THIRD);
+    room.close_windows();
+    while lies.iter().any(|&answer| room.status(answer) == Status::Pending) {
+        room.draw();
+        for &answer in &lies {
+            if room.audit_status(answer) == AuditStatus::Owed {
+                room.challenge(THIRD, answer);
+                room.play_out(answer, &[(SERVER, &lie), (THIRD, &Run::honest())]);
+            }
+        }
+        room.wait(SETTINGS.response_window_ms);
+    }
+    assert_eq!(room.overview().counts.overturned, 10);
 }
 
 #[test]
