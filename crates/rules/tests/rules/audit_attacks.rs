@@ -245,4 +245,10 @@ fn a_slow_seat_holds_an_honest_servers_collateral_for_a_week_a_move_at_most() {
     room.challenge(RIVAL, last);
     room.make_move(SERVER, last, &run);
     assert_eq!(room.deadline(RIVAL, last), latest);
+
+    // A game that has its own bond has paid for its time, and gets all of it.
+    let plain = room.sell(&run);
+    room.challenge(RIVAL, plain);
+    room.make_move(SERVER, plain, &run);
+    assert!(room.deadline(RIVAL, plain) > latest);
 }

@@ -384,3 +384,70 @@ fn a_seat_that_is_taken_at_the_last_moment_gets_the_audit_though_the_draw_is_lat
     room.draw();
     assert!(room.is_auditor(WATCHER, answer));
 }
+
+#[test]
+fn a_challenge_at_the_audits_deadline_is_taken_and_spends_the_allowance() {
+    let mut room = audited(&[WATCHER]);
+    let answer = room.sell_and_draw(&Run::lying(7, 2));
+    room.wait_until(room.deadline(WATCHER, answer));
+    room.challenge(WATCHER, answer);
+    assert_eq!(room.account(WATCHER).allowance_ms, 0);
+}
+
+#[test]
+fn an_audits_deadline_counts_the_picks_that_a_crowd_keeps_off_the_auditors_clock() {
+    let deadline = |is_crowd_told: bool| {
+        let mut room = Courtroom::with(SETTINGS, 2000);
+        room.sit(WATCHER);
+        let run = Run::honest();
+        let crowded = room.sell(&run);
+        (RIVAL.0..2000).for_each(|party| room.challenge(Party(party), crowded));
+        room.make_move(SERVER, crowded, &run);
+        if is_crowd_told {
+            room.wait(0);
+        }
+        let answer = room.sell_with_audit_ordered(&run);
+        room.draw();
+        room.deadline(WATCHER, answer)
+    };
+    assert!(deadline(false) > deadline(true));
+}
+
+#[test]
+fn one_draw_serves_only_some_hundreds_of_audits_and_the_oldest_first() {
+    for is_seated_first in [true, false] {
+        let mut room = audited(if is_seated_first { &[WATCHER] } else { &[] });
+        let run = Run::honest();
+        let answers = Vec::from_iter((0..1000).map(|_| room.sell(&run)));
+        if !is_seated_first {
+            room.draw();
+            room.sit(WATCHER);
+        }
+        room.rules.draw(AnswerNo(u64::MAX), entropy(0));
+        let served = room.seat(WATCHER).unwrap().audits as usize;
+        assert!((100..300).contains(&served), "{served}");
+        assert!(answers[..served].iter().all(|&answer| room.is_auditor(WATCHER, answer)));
+    }
+}
+
+#[test]
+fn an_audit_whose_game_is_the_last_of_a_crowds_to_be_lost_is_drawn_again_after_a_restart() {
+    let mut room = Courtroom::with(SETTINGS, 1000);
+    let (truth, lie) = (Run::honest(), Run::lying(7, 2));
+    let answer = room.sell_with_audit_ordered(&truth);
+    (RIVAL.0..1000).for_each(|party| room.challenge(Party(party), answer));
+    room.make_move(SERVER, answer, &truth);
+    while room.overview().counts.open_games > 0 {
+        room.draw();
+        room.wait(1000);
+    }
+    room.sit(WATCHER);
+    room.draw();
+    room.challenge(WATCHER, answer);
+    let proof = room.play_to_proof(answer, &truth, (WATCHER, &lie));
+    room.must(WATCHER, proof);
+    assert_eq!((room.staffing().seats, room.staffing().waiting), (0, 0), "a chore is left");
+    room.restart();
+    room.wait(0);
+    assert_eq!(room.staffing().waiting, 1);
+}

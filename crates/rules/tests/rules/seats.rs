@@ -207,3 +207,35 @@ fn to_lose_a_game_that_is_not_its_audit_costs_an_auditor_only_that_games_bond() 
     room.play_out(answer, &[(SERVER, &Run::honest()), (WATCHER, &Run::lying(7, 2))]);
     assert!(room.seat(WATCHER).unwrap().is_taken && room.is_auditor(RIVAL, answer));
 }
+
+#[test]
+fn a_seat_that_is_being_left_is_not_taken_again_past_the_ration() {
+    let mut room = audited(&[WATCHER]);
+    room.amend(|terms| terms.seat_ration = 1);
+    room.sell_and_draw(&Run::honest());
+    room.leave(WATCHER);
+    room.sit(RIVAL);
+    assert_eq!(room.refusal(WATCHER, &room.seat_act(WATCHER, true)), Refusal::NoSeat);
+}
+
+#[test]
+fn no_permit_takes_a_model_past_the_most_seats() {
+    let last = Party(WATCHER.0 + MOST_SEATS);
+    let mut room = Courtroom::with(SETTINGS, last.0 + 1);
+    room.amend(|terms| terms.seat_ration = MOST_SEATS);
+    (WATCHER.0..last.0).for_each(|party| room.sit(Party(party)));
+    room.must(OPERATOR, permit(last, 1, true));
+    assert_eq!(room.refusal(last, &room.seat_act(last, true)), Refusal::NoSeat);
+}
+
+#[test]
+fn a_game_from_before_the_draw_costs_its_own_bond_and_the_seat_but_pays_the_server_once() {
+    let mut room = audited(&[WATCHER]);
+    let answer = room.sell(&Run::honest());
+    room.challenge(WATCHER, answer);
+    room.draw();
+    room.play_out(answer, &[(SERVER, &Run::honest()), (WATCHER, &Run::lying(7, 2))]);
+    let bond = room.quote().bond;
+    assert_eq!(room.gain(SERVER), (bond - bond.percent(50)).0 as i64);
+    assert!(room.gain(WATCHER) < -((bond + room.seat_bond()).0 as i64));
+}

@@ -15,8 +15,9 @@ impl Actor {
         if scenario.auditing.is_none_or(|auditing| auditing.has_no_honest_seat) {
             return;
         }
-        for party in parties.iter().cloned() {
-            let model = scenario.manifest.root();
+        let model = scenario.manifest.root();
+        for party in parties {
+            let party = party.clone();
             tokio::spawn(async move {
                 loop {
                     // One that has lost a bond may be unable to afford another.
