@@ -37,7 +37,7 @@ def cluster(tollgate, *flags):
             while not (roster := Path(directory, "cluster.json")).exists():
                 assert up.poll() is None, "the cluster did not come up"
                 time.sleep(0.1)
-            yield json.loads(roster.read_text())
+            yield json.loads(roster.read_text()) | {"dir": directory}
         finally:
             up.terminate()
             up.wait()
@@ -83,10 +83,16 @@ def latency(args):
 
 def cheaters(args):
     """A gateway shuns a server once it is caught. So each request names them all, which keeps half the market
-    cheaters to the end. An answer is right if a plain purchase from an honest server has the same root."""
+    cheaters to the end. They ask twice the price, so they get twice the stake, and about half of the orders.
+    An answer is right if a plain purchase from an honest server has the same root."""
     with cluster(args.tollgate, "--servers", "2", "--cheaters", "2", "--watchers", "2") as roster:
-        names = lambda role: [node["name"] for node in roster["nodes"] if node["role"] == role]
-        honest, liars = names("server"), names("cheater")
+        of = lambda role: [node["name"] for node in roster["nodes"] if node["role"] == role]
+        honest, liars = of("server"), of("cheater")
+        for names, move in [(honest, ["unstake", str(5 * 10**11)]), (liars, ["stake", "--all"])]:
+            for name in names:
+                key = ["--dir", roster["dir"], "--key", f"{roster['dir']}/{name}.key"]
+                subprocess.run([args.tollgate, *move, *key], check=True, stdout=subprocess.DEVNULL)
+        time.sleep(3)  # The gateway reads the offers every two seconds.
         start = call(roster, "credits")["balance"]
 
         def purchase(number):

@@ -42,7 +42,8 @@ pub fn share(evidence: &Evidence, finding: &mut Finding) {
 }
 
 /// A wrong answer that is drawn is never passed and never final. Unless every watcher is away for too
-/// long, it is overturned.
+/// long, it is overturned. A server that claims the right tokens and delivers others does pass, since an
+/// auditor sees only the claim. Its user must then have contradicted it.
 pub fn drawn_falls(evidence: &Evidence, finding: &mut Finding) {
     let mut watchers = evidence.log.parties.iter().filter(|(_, (role, _))| *role == Role::Watcher);
     let is_staffed = watchers.any(|(watcher, _)| evidence.is_protected(watcher));
@@ -52,7 +53,11 @@ pub fn drawn_falls(evidence: &Evidence, finding: &mut Finding) {
             continue;
         }
         let is_passed = told.contains(&AuditStatus::Passed);
-        require!(finding, !is_passed, "answer {answer} is wrong, and passed its audit");
+        let is_contradicted =
+            dossier.settlement().is_some_and(|it| it.by == Some(By::Contradiction));
+        let is_misdelivered = dossier.contest.is_some_and(|it| it.lie.as_deref() == Some("output"));
+        let holds = !is_passed || (is_misdelivered && is_contradicted);
+        require!(finding, holds, "answer {answer} is wrong, and passed its audit");
         let status = dossier.settlement().map_or(Status::Pending, |it| it.status);
         let is_excused =
             !is_staffed && (status == Status::Pending || told.contains(&AuditStatus::Unaudited));

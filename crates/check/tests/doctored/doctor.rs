@@ -32,13 +32,21 @@ fn overwrite(value: &mut Value, changes: &Value) {
 
 impl History {
     pub fn real() -> Self {
-        Self(REAL.lines().map(|line| serde_json::from_str(line).unwrap()).collect())
+        Self::parse(REAL)
+    }
+
+    pub fn parse(text: &str) -> Self {
+        Self(text.lines().map(|line| serde_json::from_str(line).unwrap()).collect())
     }
 
     /// The last line that matches.
     fn line(&mut self, pattern: &Value) -> &mut Value {
         let found = self.0.iter_mut().rfind(|line| matches(line, pattern));
         found.unwrap_or_else(|| panic!("no line is like {pattern}"))
+    }
+
+    pub fn field(mut self, pattern: Value, pointer: &str) -> Value {
+        self.line(&pattern).pointer(pointer).unwrap().clone()
     }
 
     pub fn change(mut self, pattern: Value, changes: Value) -> Self {
@@ -88,7 +96,7 @@ pub fn repeat(pattern: Value, changes: Value) -> History {
 }
 
 pub fn field(pattern: Value, pointer: &str) -> Value {
-    History::real().line(&pattern).pointer(pointer).unwrap().clone()
+    History::real().field(pattern, pointer)
 }
 
 pub fn read(status: &str) -> Value {

@@ -4,6 +4,7 @@
 //! all five replicas. Most of the driver's routine reads have been thinned out of it. It is from before
 //! reads showed collateral.
 
+mod audits;
 mod doctor;
 mod games;
 mod limits;

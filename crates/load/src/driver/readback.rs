@@ -217,6 +217,8 @@ impl<'a> Examiner<'a> {
         let audit = view.audit.map(|audit| audit.status);
         let is_watched = is_watched || (is_wrong && audit.is_some());
         Some(match view.status {
+            // The claim can be right, and so pass, while its user was sent other tokens.
+            Status::Overturned(By::Contradiction) if is_wrong => return None,
             _ if is_wrong && audit == Some(AuditStatus::Passed) => {
                 (Broken::WrongVerdict, "is wrong, and passed its audit")
             }
