@@ -18,7 +18,7 @@ use futures::{Stream, stream};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use tollgate_protocol::{Audiences, Event, Insider, LogTime, Settings, Topics};
+use tollgate_protocol::{Audiences, AuditStatus, Event, Insider, LogTime, Settings, Topics};
 use tollgate_wire::{Bulletin, Cursor, Pace};
 
 use self::ring::{Ring, size};
@@ -46,7 +46,7 @@ pub(crate) struct Feed {
     settings: Settings,
     /// Changes with each frame. Entries with no events wake nobody.
     news: watch::Sender<()>,
-    /// Changes with those that are about games. A busy market has few.
+    /// Changes with those that are about games, or that give an auditor its move. A busy market has few.
     game_news: watch::Sender<()>,
 }
 
@@ -75,7 +75,7 @@ impl Feed {
         (ring.applied, ring.now) = (index, now);
         if !events.is_empty() {
             let games = games();
-            let has_games = events.iter().any(|it| games.include(&it.event));
+            let has_games = events.iter().any(|it| games.include(&it.event) || is_draw(&it.event));
             ring.push(events);
             drop(ring);
             self.news.send_replace(());
@@ -148,6 +148,10 @@ impl Feed {
 
 fn games() -> Topics {
     Topics { games: true, ..Topics::default() }
+}
+
+fn is_draw(event: &Event) -> bool {
+    matches!(event, Event::Audit { audit, .. } if audit.status == AuditStatus::Owed)
 }
 
 fn is_games_alone(topics: &Topics) -> bool {

@@ -1,5 +1,8 @@
 use futures::{FutureExt, StreamExt};
-use tollgate_protocol::{AnswerNo, Interval, NodeIndex, PartyKey, Root, SequenceNo, StepIndex};
+use tollgate_protocol::{
+    AnswerId, AnswerNo, AuditView, Credits, Interval, NodeIndex, PartyKey, Root, SequenceNo,
+    StepIndex,
+};
 
 use super::*;
 
@@ -144,4 +147,24 @@ fn disputes_that_stall_together_are_told_a_few_at_a_time() {
         feed.publish(2 + answer, LogTime(1 << 20), vec![], &[]);
         assert!(feed.read(Some(1 + answer), &of_challenger(2)).0.events == [dissected(answer)]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_auditor_that_follows_only_games_is_woken_by_its_draw() {
+    let (feed, key) = (Feed::new(0, LogTime(0), Settings::default()), PartyKey([1; 32]));
+    let topics = Topics { games: true, auditors: [key].into(), ..Topics::default() };
+    let mut own = Box::pin(feed.follow(None, topics));
+    assert!(own.next().await.unwrap().gap);
+    assert!(own.next().now_or_never().is_none());
+    let audit = Box::new(AuditView {
+        status: AuditStatus::Owed,
+        is_ordered: true,
+        price: Credits(1),
+        auditor: Some(key),
+        deadline: Some(LogTime(9)),
+        sequence: Some(SequenceNo(1)),
+    });
+    let drawn = vec![Event::Audit { answer: AnswerNo(0), id: AnswerId([0; 32]), audit }];
+    feed.publish(1, LogTime(1), drawn.clone(), &[]);
+    assert_eq!(own.next().now_or_never().flatten().unwrap().events, drawn);
 }
