@@ -55,3 +55,16 @@ The changes of the third row were made together, so their shares of the gain are
   at a quarter of what it measures. A server with a standby now does the same in `load`. That did little: in one run on a busy machine the siege was settled at 410 s, against 471 before. The run was stopped at 495 s, with its last windows still open. So the speed is not the main cause. The time that deadlines allow for delivering 60,000 games' dissections may be, but that was not measured. It [has since passed](standbys.md#what-was-measured).
 - `check` holds collateral against the terms and against each server's account. It does not work out the fees, so it knows only the least that collateral can be.
 - A share's last notes are waived only if it has a standby and had been silent for 5 s when the run ended.
+
+## Run again, with audiences
+
+At `857e098`, three runs of `fleet.json` all ended within their limit and kept every promise. The storm's p99 fell from 85 to 112 s to 23 to 35, and the storm with nothing shared from about 6.6 s to 3.6.
+The machines were newer too, so not all of that is ours. In turns on the same machines, the latter storm takes 0.61 of `81b9cd0`'s time. [The benchmarks](../docs/benchmarks.md#4000-servers-on-separate-machines) have the figures.
+
+- **The claims' tokens are now the feed's bytes.** Before the storm began, a follower was already sending about 42 MB/s, in one sample of 5 s. That is what it could send at most in the earlier runs. By arithmetic it is every claim going to each of its 50 watchers.
+  So the storm finds no room. Its games then stand still and become public (reasoned), and the earlier costs return.
+- **Overload still feeds itself.** In the first run about 900 purchases a second were served for half a minute after the last verdict, though 2,300 had been before.
+- **Idle** is 0.16 to 0.22 of a core, with no change to the ticks. A leader with only a handful of parties took about as much. The log has some 45 ticks a second, each flushed by all five.
+  Ticking less often would change how fast an outage stops the clock, so it was left.
+- **A gateway still reads all offers again**, every 16 s in this market. That is 250 offers a second in any large market, and was left too.
+- **A crowd** now stops log time for as long as it stays and 12 s more. Sales go on meanwhile. It still unseats honest servers, at about 35 a second.

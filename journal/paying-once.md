@@ -83,6 +83,20 @@ A cache of finished sales at the server would also have stopped the reruns (reas
 In those runs the driver's count of settled answers still stands for up to a minute, while the judge overturns hundreds a second. It counts an answer only once its purchase has ended too, and I take
 it that tens of thousands of buyers in one process are queueing for their reads. A gateway has 1,024. No workload had shown the bug, since none kept one server's claims waiting for over ten seconds and then let them through.
 
+## An overcharge that was not one
+
+Three overloaded runs of `fleet.json` were cut off at their limit, and `refunds` found users charged more than they owed. Four servers and one gateway show the same, if the leader is killed a tenth of a second before the limit: it did in 4 runs of 8 (*measured*).
+In the one that was traced, the judge had 1,598 claims and the history 1,597. A claim had committed, its server was told to try elsewhere, and the run ended. The driver read back only answers for which somebody had a receipt.
+The purchase was still under way, so it had no line that would have excused its user either.
+
+The driver now reads every other answer by its number. In 8 runs it found such claims in 5, and `refunds`, which is unchanged, held in all. The fleet's own histories were not kept, so that they had this cause is inferred.
+
+Tracing it showed that **no check could have seen a real double payment**. Two nonces give two answers, and each is rightly charged. The history now has a line for each purchase that begins, and `pays-once` holds a user's answers against those.
+It held in three overloaded runs of the fleet, of about 200,000 purchases each.
+
+Reading the gateway for it found one way to pay twice. It forgot the oldest of 16,384 unfinished purchases first, and a request that fails at once counts as one. So any user could make it forget everybody's.
+The user who has the most now loses its own.
+
 ## Choosing a server
 
 Servers are ranked by price, times a factor for the purchases already sent there, plus a penalty for the

@@ -78,6 +78,25 @@ Release builds, each run on a quiet virtual machine of 8 cores that the five rep
 `siege.json` cleared in 55.6 and 48.4 s, and `siege-capped.json` in 58.9 and 41.6. No run of these, or of `two-faced.json`, had a forfeit or a wrong verdict.
 Two of the stalling runs and one of `siege-capped.json` failed on [the clock's readings of checks](../docs/load.md#the-1-ms).
 
+### Ten thousand sieges
+
+`tollgate sim --kind siege` had a forfeit in **2 of 10,200 runs** at `857e098`. With those fixed, it had 2 in 20,000 more. In all four a party had crashed two or three times, and was down for 94% of its allowance or more.
+Each was a defect of the player, and cost time at every restart.
+
+| Seeds | What happened | The change |
+|---|---|---|
+| 710003680, 710009758 | A watcher had worked out its pick, and waited two fifths of a window for other challengers to go first | A game that is found with its clock running moves at once |
+| 730000811 | Two keys of one process owed the same pick. The later key's duty was heard first, and its number hid the earlier one | A dissection is taken to be no later than any duty that shows it |
+| 730008962 | A server had one worker on an answer, and waited an eighth of a window to call in the rest | Moves that are found at a restart get every worker at once |
+
+With all three changes, **30,000 sieges on fresh seeds (750,000,000 on) had no forfeit**, and nor had 2,000 `deadlines` runs. A seed replays its run only on the build that it failed on.
+
+That is evidence and no proof. A deadline allows for the work that one crash loses. What later crashes lose, and each restart's few round trips, come out of the response window once the allowance is spent. Enough crashes would still exhaust it (reasoned).
+
+Three lots of 3,000 runs of the default mix had one failure, at seed 760001285, which `857e098` has too. A watcher that was never cut off forfeited. It was one process with two keys, on one core little faster than the floor.
+One key led on six answers that the other only followed, and those moves went before the other's own. [A process needs the speed for each of its keys](declared-speed.md#what-is-left), and this one lacked it.
+`tollgate watcher` has one key. The simulator still makes such runs, so it can still fail in this way.
+
 ## Warm pricing
 
 The first pick that came within a tenth of a window of a dissection got a *warm* move: one position and the VM's steps, with no replay. Warm moves went before all others,

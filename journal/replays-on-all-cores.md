@@ -56,6 +56,17 @@ The watchers' figure is close to the goal of 1.5 because that workload has them 
 I had expected most of the gain from keeping more between rounds. But `81b9cd0` began only 61 of the watchers' moves without a whole trace, and 83 of the server's, since its scheduler already plays begun games first. So
 most of the gain here is from the kernels and from not decoding. What is kept matters when rounds are slow, or many games are open.
 
-On `7b-shape` itself, three answers of 1,020 + 9 tokens with room for one trace were overturned in at most 17 s, on the same busy machine. [The full storm](../docs/benchmarks.md#a-storm-at-7b) has not been run.
+On `7b-shape` itself, three answers of 1,020 + 9 tokens with room for one trace were overturned in at most 17 s, on the same busy machine.
 
 A `tiny` game takes both sides 417 to 437 us in the best four of 24 runs, against 395 to 398 before: the price of the notes and of the wrapper. Its replays take 1.7 ms against 2.1, with AMX.
+
+## The full storm
+
+[At 7B](../docs/benchmarks.md#a-storm-at-7b), with 8 cores a side and no AMX, verdict p99 was 143, 178 and 254 s, where `81b9cd0` took 240, 252 and 362. That is 0.60 to 0.71 of it, and the goal was a half.
+
+On those processors the two builds read a 150-token prompt at 49 and 48 tokens a second, on two threads. So all of the gain is from doing less. The watchers used 4,000 to 4,740 processor seconds in all, against 5,410 to 6,420.
+Both sides' cores were busy when looked at in mid-storm, so lending has nothing to lend. What is left is the refill of about 0.4 replays an answer on each side. More cache or faster kernels would shorten that (reasoned).
+
+The median verdict is hardly sooner than the last: 120, 166 and 230 s. The baseline's were 148, 152 and 300. It seems that all games go through their early rounds before any ends; that was not traced.
+
+A first attempt challenged at 1,260 s, and was stopped after eight minutes. Forging an answer takes over 200 processor seconds, so the verdicts would have waited for the sales.
