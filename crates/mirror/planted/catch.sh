@@ -1,0 +1,62 @@
+#!/usr/bin/env bash
+# Shows that a mirror catches real replicas whose code has been altered. Builds the altered release in a
+# scratch copy of the source, and runs a local cluster of it beside an honest mirror.
+#
+#     crates/mirror/planted/catch.sh HONEST_BINARY
+#     crates/mirror/planted/catch.sh --check       only that the patch still applies; builds nothing
+#
+# A rollback and a fork need no altered code, and are in crates/tollgate/tests/market/mirrors.rs.
+set -euo pipefail
+planted=$(cd "$(dirname "$0")" && pwd)
+root=$(cd "$planted/../../.." && pwd)
+export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$root/target/planted}
+git -C "$root" apply --check "$planted/deviant-replica.patch"
+[[ $1 != --check ]] || exit 0
+
+honest=$(realpath "$1")
+scratch=$(mktemp -d)
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$scratch"' EXIT
+git -C "$root" ls-files -z | tar -C "$root" --null -T - -c | tar -C "$scratch" -xm
+cd "$scratch"
+# Or git might take a directory above for the root, and pass over every file in the patch.
+git init --quiet
+git apply "$planted/deviant-replica.patch"
+cargo build --quiet -p tollgate
+altered=$scratch/altered
+cp "$CARGO_TARGET_DIR/debug/tollgate" "$altered"
+
+# Prints a Python expression of `it`, which is the JSON on stdin.
+pick() { python3 -c "import json, sys; it = json.load(sys.stdin); print($1)"; }
+node() { pick "(lambda it: $2)(next(n for n in it['nodes'] if n['name'] == '$1'))" <"$dir/cluster.json"; }
+until_true() { for _ in $(seq 600); do "$@" 2>/dev/null && return; sleep 0.2; done; echo "gave up on: $*" >&2; exit 1; }
+says() { [[ $(curl -fs "$http/v1/status" | pick "bool($1)") == True ]]; }
+is_gone() { ! curl -s "$1/livez" >/dev/null; }
+
+# The variable, who has it, the kind of deviation, and what the mirror's status must come to.
+run() {
+    dir=$scratch/$1-$2
+    env $([[ $2 == alone ]] || echo "$1=1") "$altered" up --dir "$dir" --port 0 --cheaters 1 >/dev/null 2>&1 &
+    until_true test -e "$dir/cluster.json"
+    http=$(node mirror-0 "it['http']")
+    # The cluster's own mirror has been altered too, so an honest one takes its port.
+    kill -9 "$(node mirror-0 "it['pid']")"
+    until_true is_gone "$http"
+    "$honest" mirror --cluster "$dir/cluster.toml" --data "$dir/honest" --http "${http#http://}" 2>"$dir/honest.log" &
+    if [[ $2 == alone ]]; then
+        kill -9 "$(node judge-4 "it['pid']")"
+        until_true is_gone "$(node judge-4 "it['http']")"
+        env "$1=1" $(node judge-4 "' '.join(it['argv'])") 2>/dev/null &
+    fi
+    "$honest" ask --dir "$dir" --server cheater-0 hello >/dev/null
+    until_true says "it['deviation'] and $4"
+    evidence=$dir/honest/$(curl -fs "$http/v1/status" | pick "it['deviation']['evidence']")
+    kill $(jobs -p)
+    wait
+    [[ $("$honest" verify --json --dir "$dir" "$evidence" | pick "it['kind']") == "$3" ]]
+    printf '%-15s %-6s %7s bytes  %s\n' "$1" "$2" "$(wc -c <"$evidence")" "$("$honest" verify --dir "$dir" "$evidence")"
+}
+
+run WRONG_VERDICT all wrong_result "it['stopped']"
+run FORGE_AN_ACT all forged_entry "it['stopped']"
+run CREATE_CREDITS all wrong_result "it['stopped']"
+run WRONG_VERDICT alone wrong_result "it['deviants'] == [4] and it['verified'] > it['deviation']['entry']"
