@@ -179,3 +179,29 @@ tests:
         eval_time: 2m
         exp_samples:
           - {labels: '{alertname="DeviceFailed"}', value: 1}
+
+  - name: a mirror that is well, and one of each kind that is not
+    interval: 1m
+    input_series:
+      - {series: 'tollgate_mirror_verified_entries{instance="well"}', values: 0+3000x10}
+      - {series: 'tollgate_mirror_lag_seconds{instance="well"}', values: 1+0x10}
+      - {series: 'tollgate_mirror_skipped_entries{instance="well"}', values: 500+0x10}
+      - {series: 'tollgate_mirror_deviants{instance="well"}', values: 0+0x10}
+      - {series: 'tollgate_mirror_stopped{instance="well"}', values: 0+0x10}
+      - {series: 'tollgate_mirror_verified_entries{instance="stopped"}', values: 7+0x10}
+      - {series: 'tollgate_mirror_deviants{instance="stopped"}', values: 3+0x10}
+      - {series: 'tollgate_mirror_stopped{instance="stopped"}', values: 1+0x10}
+      - {series: 'tollgate_mirror_verified_entries{instance="stalled"}', values: 7+0x10}
+      - {series: 'tollgate_mirror_skipped_entries{instance="stalled"}', values: 0 0 5+0x8}
+      - {series: 'tollgate_mirror_deviants{instance="stalled"}', values: 1+0x10}
+      - {series: 'tollgate_mirror_stopped{instance="stalled"}', values: 0+0x10}
+      - {series: 'tollgate_mirror_departures_total{instance="watcher"}', values: 0+1x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="JudgeDeviated"}', value: 1}
+          - {labels: '{alertname="ReplicaDeviated"}', value: 1}
+          - {labels: '{alertname="MirrorBehind"}', value: 1}
+          - {labels: '{alertname="MirrorSkipped"}', value: 1}
+          - {labels: '{alertname="MirrorLeft"}', value: 1}

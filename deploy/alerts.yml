@@ -191,6 +191,46 @@ groups:
           summary: "Checks on {{ $labels.instance }} pass 1 ms more often than its machine explains"
           action: See whether the machine is short of memory. If not, report a bug.
 
+  - name: tollgate-mirror
+    rules:
+      - alert: JudgeDeviated
+        expr: tollgate_mirror_stopped == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Three replicas have signed what {{ $labels.instance }} can prove wrong, and it has stopped"
+          action: Stop buying and selling. Copy the evidence from its data directory, and run tollgate verify on it.
+
+      - alert: ReplicaDeviated
+        expr: tollgate_mirror_deviants > 0 and tollgate_mirror_stopped == 0
+        labels: {severity: page}
+        annotations:
+          summary: "A replica has signed what {{ $labels.instance }} can prove wrong"
+          action: Send the evidence to the operator. Until that replica is stopped, it can tell parties anything.
+
+      - alert: MirrorBehind
+        expr: >
+          (tollgate_mirror_lag_seconds > 60 or changes(tollgate_mirror_verified_entries[2m]) == 0)
+          and tollgate_mirror_stopped == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not keeping up, so the judge goes unchecked"
+          action: See that it has two cores, reaches three replicas, and is of the judge's release.
+
+      - alert: MirrorSkipped
+        expr: delta(tollgate_mirror_skipped_entries[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has taken a snapshot in place of entries that were gone"
+          action: Those entries rest on three replicas' word. Give it an upstream mirror, which keeps more of the log.
+
+      - alert: MirrorLeft
+        expr: increase(tollgate_mirror_departures_total[1h]) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps leaving its mirror for the judge"
+          action: Its log says whether the mirror lies, lags or is out of reach. Nothing is lost, but choose another.
+
   - name: tollgate
     rules:
       - alert: Down

@@ -47,7 +47,7 @@ run() {
         until_true is_gone "$(node judge-4 "it['http']")"
         env "$1=1" $(node judge-4 "' '.join(it['argv'])") 2>/dev/null &
     fi
-    "$honest" ask --dir "$dir" --server cheater-0 hello >/dev/null
+    "$honest" ask --dir "$dir" --server cheater-0 hello >/dev/null 2>&1
     until_true says "it['deviation'] and $4"
     evidence=$dir/honest/$(curl -fs "$http/v1/status" | pick "it['deviation']['evidence']")
     kill $(jobs -p)

@@ -47,15 +47,16 @@ pub fn publish(probes: &Probes, client: &Client, directory: &Directory) {
     });
 }
 
-/// The mirror at `url`. Publishes whether it is of use.
-pub fn relay(probes: &Probes, url: MirrorUrl) -> Arc<Relay> {
-    let relay = Relay::new(url);
+/// The mirror at `url`, if there is one. Publishes whether it is of use.
+pub fn relay(probes: &Probes, url: Option<MirrorUrl>) -> Option<Arc<Relay>> {
+    let relay = url.map(Relay::new);
     let [used, left] = [(); 2].map(|()| relay.clone());
     probes.gauge("mirror_in_use", "1 while claims come from its mirror", move || {
-        u8::from(used.is_in_use()).into()
+        u8::from(used.as_ref().is_some_and(|it| it.is_in_use())).into()
     });
     let help = "Times that it left its mirror for lying, lagging or being out of reach";
-    probes.counter("mirror_departures", help, move || left.departures());
+    probes
+        .counter("mirror_departures", help, move || left.as_ref().map_or(0, |it| it.departures()));
     relay
 }
 

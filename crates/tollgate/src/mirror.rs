@@ -92,6 +92,7 @@ fn relay(
     directory: Directory,
 ) -> anyhow::Result<impl Future<Output = ()>> {
     drop(tollgate_node::listen(address)?);
+    let threads = std::thread::available_parallelism()?.get().div_ceil(2);
     Ok(async move {
         loop {
             let service =
@@ -101,7 +102,7 @@ fn relay(
                 tollgate_listener::http2::serve(port, service, MAX_REQUEST_BYTES, never).await;
                 Ok(())
             };
-            if let Err(error) = in_bulkhead("relay", 1, serving).await {
+            if let Err(error) = in_bulkhead("relay", threads, serving).await {
                 tracing::error!("cannot relay for a moment: {error:#}");
             }
             tokio::time::sleep(crate::party::RETRY).await;

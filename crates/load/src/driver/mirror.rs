@@ -49,13 +49,27 @@ pub struct MirrorReport {
 }
 
 impl Run {
+    /// The backlog is filed far faster than any market sells, and is no part of what is measured. This
+    /// returns early if the mirror stands still, which the end of the run then shows.
+    pub(super) async fn until_mirror_has_backlog(&self, at: SocketAddr) {
+        eprintln!("waiting for the mirror to verify the backlog");
+        let applied = self.monitor.lock().most_applied();
+        let (mut verified, mut moved_at) = (0, Instant::now());
+        while verified < applied && moved_at.elapsed() < CATCH_UP {
+            sleep(INTERVAL).await;
+            if let Some(status) = ask(at).await.filter(|status| status.verified > verified) {
+                (verified, moved_at) = (status.verified, Instant::now());
+            }
+        }
+    }
+
     pub(super) async fn watch_mirror(
         self: Arc<Self>,
         at: SocketAddr,
         seen: watch::Sender<Sighting>,
     ) {
         loop {
-            if let Ok(Ok(status)) = timeout(CATCH_UP, http::get::<Status>(at, "/v1/status")).await {
+            if let Some(status) = ask(at).await {
                 let lag_ms = self.client.now().0.saturating_sub(status.log_time_ms);
                 seen.send_modify(|seen| {
                     seen.first.get_or_insert_with(|| status.clone());
@@ -92,6 +106,10 @@ impl Run {
             catch_up_s: Figure(began.elapsed().as_secs_f64()),
         }
     }
+}
+
+async fn ask(at: SocketAddr) -> Option<Status> {
+    timeout(CATCH_UP, http::get(at, "/v1/status")).await.ok()?.ok()
 }
 
 impl fmt::Display for MirrorReport {

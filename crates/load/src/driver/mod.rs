@@ -99,6 +99,10 @@ pub async fn drive(workload: Workload, options: Options) -> Result<Report> {
     let shares = hub::listen(listen).with_context(|| format!("cannot listen at {listen}"))?;
     tasks.spawn(run.clone().monitor());
     let backlog = run.while_alive(run.prepare(operator)).await??;
+    let mirror = run.on_site(|site| site.mirror);
+    if let Some(at) = mirror.filter(|_| run.plan.workload.backlog > 0) {
+        run.while_alive(run.until_mirror_has_backlog(at)).await?;
+    }
     let start_explorer = |site: &mut Site| site.start_explorer(&run.plan.workload.model);
     if has_explorer && let Some(explorer) = run.on_site(start_explorer).transpose()? {
         eprintln!("the explorer is at http://{explorer}");
@@ -116,7 +120,6 @@ pub async fn drive(workload: Workload, options: Options) -> Result<Report> {
     tasks.spawn(run.clone().sample_reads());
     tasks.spawn(run.clone().follow_audits());
     let (sightings, seen) = watch::channel(Default::default());
-    let mirror = run.on_site(|site| site.mirror);
     mirror.inspect(|&at| _ = tasks.spawn(run.clone().watch_mirror(at, sightings)));
     let ended = run.see_through(zero).await;
     let judge = run.monitor.lock().report();

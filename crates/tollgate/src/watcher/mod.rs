@@ -138,7 +138,7 @@ async fn start(
     let is_in_share = secret_share(party.identity(), args.share);
     let select = Arc::new(move |transcript: &Transcript| is_in_share(transcript.id));
     let from = bookmark.start();
-    let mirror = args.mirror.map(|url| link::relay(probes, url));
+    let mirror = link::relay(probes, args.mirror);
     let config = Config { from, mirror, select, accuse: Arc::new(accuse) };
     let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
     publish(probes, account, &watcher, &advocate);
