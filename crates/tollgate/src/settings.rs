@@ -12,7 +12,7 @@ use clap::{Arg, ArgMatches, Command};
 use toml::Value;
 
 /// The commands that run as services.
-const ROLES: [&str; 6] = ["judge", "server", "standby", "watcher", "gateway", "explorer"];
+const ROLES: [&str; 7] = ["judge", "mirror", "server", "standby", "watcher", "gateway", "explorer"];
 const CONFIG: &str = "config";
 
 /// Gives every role `--config`, and each of its flags a variable.
