@@ -47,6 +47,7 @@ and [rejoining](rejoining.md).
 | [checkpoints-and-snapshots](checkpoints-and-snapshots.md) | One mechanism for restarts, snapshots and hashes |
 | [open-disputes](open-disputes.md) | Games stay in the log until they are old, and what a move costs now |
 | [signed-log](signed-log.md) | A key for each replica, what a head must cover, and what a public log would let strangers replay |
+| [mirrors](mirrors.md) | Checking the judge, what evidence needs, and one hash that lets a watcher use a mirror that it does not trust |
 | [rejoining](rejoining.md) | Coming back with an old or empty disk |
 | [stuck-replicas](stuck-replicas.md) | Replicas that are alive and of no use |
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |

@@ -55,7 +55,7 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
             miss = follow(parts, &sources.all[0], None).await?;
         }
         if parts.tip() != before {
-            tracing::debug!(?miss, turn, "leaving a source of entries");
+            tracing::debug!(?miss, "leaving a source of entries");
             (misses, is_compacted) = (0, false);
         }
         misses += 1;

@@ -35,6 +35,8 @@ const PAUSE_FACTOR: u32 = 10;
 /// One is made unasked after this much log, or as much as the state if that is more. So a mirror can
 /// let go of older entries, and hashing costs no more than a pass over the log.
 const LEAST_LOG_BYTES: u64 = 128 << 20;
+/// Or after so many entries, which are six hours of an idle log. A mirror indexes each in memory.
+const MOST_ENTRIES: u64 = 1 << 20;
 
 impl Publisher {
     /// A follower has a reader waiting.
@@ -44,10 +46,12 @@ impl Publisher {
 
     /// Has snapshots made while this replica leads.
     pub async fn order_snapshots(self: Arc<Self>, raft: Raft) {
-        let mut heads = self.machine.heads();
+        let (mut heads, started_at) = (self.machine.heads(), self.machine.applied().index);
         while heads.changed().await.is_ok() {
             let is_wanted = self.is_snapshot_wanted.swap(false, Ordering::Relaxed);
-            if self.leads() && self.is_snapshot_due(is_wanted) {
+            let last = self.machine.hashes().borrow().snapshots.keys().next_back().copied();
+            let is_old = self.machine.applied().index >= last.unwrap_or(started_at) + MOST_ENTRIES;
+            if self.leads() && self.is_snapshot_due(is_wanted || is_old) {
                 let _ = raft.client_write(Commands(encode(&Command::HashState).into())).await;
             }
         }
