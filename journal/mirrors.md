@@ -53,12 +53,12 @@ One run each, with two million answers filed beforehand.
 | `storm.json`, 100 s | 17 s | 43 s | 1.0 s | 624 MiB |
 | `market.json`, 240 s | 90 s | 132 s | 1.5 s | 872 MiB |
 
-Lag is in log time, sampled five times a second. That `market.json` run missed its limit, with 5,168 of 428,000 purchases unfinished, so the mirror was fed 1,760 claims a second and not 2,300.
+Lag is in log time, sampled five times a second. That `market.json` run missed its limit, with 5,168 purchases unfinished, so the mirror was fed 1,760 claims a second and not 2,300.
 
-**It cannot keep up with the judge's top speed.** The backlog is filed at about 16,000 claims a second, and four followers share those signatures. In a first run of `storm.json` the mirror was
-61 s behind when the backlog ended, and had caught up before the run did. `load` now waits for it before time 0. Fourteen million answers have not been run with a mirror.
+**It cannot keep up with the judge's top speed.** The backlog is filed at about 16,000 claims a second, and the replicas share those signatures. In a first run of `storm.json` that left the mirror
+61 s behind, and it had caught up before the run did. `load` now waits for it before time 0. Fourteen million answers have not been run with a mirror.
 
-200 feeds of claims at 1,000 purchases a second, for 20 s, over loopback:
+200 feeds of claims at 1,000 purchases a second, for 20 s, over loopback, at a load of about 20. This mirror was not held to two cores.
 
 | Their source | The five replicas, cores | The mirror, cores | The oldest claim on arrival |
 |---|--:|--:|--:|
