@@ -20,6 +20,7 @@ mod people;
 mod protocol;
 mod refunds;
 mod sdks;
+mod seats;
 mod standbys;
 mod up;
 
