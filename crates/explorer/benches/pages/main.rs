@@ -73,6 +73,7 @@ fn measure<T>(name: &str, log: &mut Log, work: impl FnOnce(&mut Log) -> T) -> T 
         clocks.map(|time| Duration::try_from(time).unwrap())
     };
     let (started, before) = (Instant::now(), spent());
+    let written_before = written_mb();
     let result = work(log);
     log.flush();
     let [all, own] = [0, 1].map(|clock| spent()[clock] - before[clock]);
@@ -80,7 +81,15 @@ fn measure<T>(name: &str, log: &mut Log, work: impl FnOnce(&mut Log) -> T) -> T 
     println!(
         "{name}: {wall:.2?}; processor {all:.2?}, of which {own:.2?} before the writing thread"
     );
+    println!("  {} MB written", written_mb() - written_before);
     result
+}
+
+/// What this process has sent to the disk. Only Linux tells.
+fn written_mb() -> u64 {
+    let counts = fs::read_to_string("/proc/self/io").unwrap_or_default();
+    let bytes = counts.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
+    bytes.unwrap_or(0_u64) / 1_000_000
 }
 
 /// Has the kernel drop the archive from its cache.
