@@ -112,7 +112,7 @@ export function gapNote({ has_gap, is_uncopied, was_pruned }) {
   const lack = is_uncopied
     ? "The mirror is still copying it from a snapshot."
     : was_pruned
-      ? "The judge had pruned any games from then before the mirror took its snapshot."
+      ? "Any games from then were pruned before the mirror could copy them."
       : "Any dissections from then are missing, and so are the times of moves.";
   const gap = h("a", { href: "/mirror" }, "a gap in the mirror's log");
   return (

@@ -39,7 +39,7 @@ struct Summary<'a> {
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     let (place, wishes) = (&args.place, wishes(&args)?);
     tokio::runtime::Runtime::new()?.block_on(async {
-        say(output, "Starting five judge replicas, an honest server, a cheater, a watcher, a gateway and an explorer.");
+        say(output, "Starting five judge replicas, a mirror, an honest server, a cheater, a watcher, a gateway and an explorer.");
         let local = Local::start(&place.dir, Ports::preferably_at(DEFAULT_PORT)?, &wishes).await?;
         let tour = Tour { local: &local, place, output };
         let (honest, cheater) = (tour.buy(Role::Server)?, tour.buy(Role::Cheater)?);

@@ -28,7 +28,7 @@ const FLUSH_BYTES: usize = 4 << 20;
 /// The most accounts in one flush. After a start every account counts as changed.
 const FLUSH_ACCOUNTS: usize = 8192;
 /// The most answers and facts that one flush copies from a snapshot, unless one answer has more.
-const FLUSH_COPIES: usize = 8192;
+const FLUSH_COPIES: usize = 32_768;
 /// The wall clock is noted when it has moved this far against log time.
 const CLOCK_TOLERANCE_MS: u64 = 200;
 

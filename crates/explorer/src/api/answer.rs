@@ -58,6 +58,7 @@ impl View {
         let manifest = self.manifest(answer)?;
         let is_overturned = matches!(answer.status, Status::Overturned(_));
         let last_moment = answer.settled_at.unwrap_or(LogTime(u64::MAX));
+        let has_gap = self.archive.has_gap(receipt.claimed_at, last_moment)?;
         let more = json!({
             "settlement": settlement(answer.status, receipt.price, answer.collateral),
             "user": self.party(&answer.user),
@@ -74,9 +75,9 @@ impl View {
             "window_closes_at": self.time(receipt.window_closes_at)?,
             "settled_at": self.time(answer.settled_at)?,
             "log_time_ms": head.now,
-            "has_gap": self.archive.has_gap(receipt.claimed_at, last_moment)?,
+            "has_gap": has_gap,
             "is_uncopied": head.uncopied.contains(&receipt.answer.0),
-            "was_pruned": answer.was_pruned,
+            "was_pruned": answer.was_pruned && has_gap,
         });
         let mut body = self.summary(answer)?;
         more.as_object().into_iter().flatten().for_each(|(name, it)| body[name] = it.clone());

@@ -149,18 +149,18 @@ impl Generation {
     }
 
     /// Deletes the files that hold only pruned games. Answers are not settled in order, so the newest
-    /// file may be any of them. A newer one is made first, which holds only the [`FILLER`].
+    /// file may be among them. A file with the [`FILLER`] then takes its place. After a kill in
+    /// between, the next checkpoint does all this again.
     pub fn forget_games(&self) -> fjall::Result<()> {
         let first = self.first_kept(FIRST_GAMES)?;
         if self.forgotten_games.swap(first, Ordering::Relaxed) < first {
             let flush = |table: &Keyspace| table.rotate_memtable().and_then(|_| self.make_room());
             for table in Table::GAMES.map(|table| &self.tables[table as usize]) {
                 flush(table)?;
+                table.tree.drop_range(..first.to_be_bytes())?;
                 table.insert(FILLER, [])?;
                 flush(table)?;
-                table.tree.drop_range(..first.to_be_bytes())?;
             }
-            self.make_room()?;
         }
         Ok(())
     }
