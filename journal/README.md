@@ -60,6 +60,7 @@ and [rejoining](rejoining.md).
 | [feed](feed.md) | Telling parties what happened |
 | [audiences](audiences.md) | Sending a game's rounds only to those who play it, unless it is slow |
 | [backlog](backlog.md) | Fourteen million answers in level memory |
+| [pruning](pruning.md) | Forgetting settled games by moving a mark |
 | [fifty-million](fifty-million.md) | The same store at three and a half times that |
 | [slow-checks](slow-checks.md) | What lands inside the 1 ms, and two earlier ways to measure it |
 | [work-meter](work-meter.md) | The 1 ms by a meter, without the disk, and by the clock beside a control |
@@ -83,7 +84,8 @@ and [rejoining](rejoining.md).
 | [obligations](obligations.md) | Refusing a start that would abandon answers or games |
 | [paying-once](paying-once.md) | Failing over between servers |
 | [watching](watching.md) | What to check when there is too much |
-| [explorer](explorer.md) | Showing a storm without slowing it |
+| [explorer](explorer.md) | Drawing a game, hostile text, and the budget of queries that the archive replaced |
+| [archive](archive.md) | A mirror's history in SQLite, and pages that take milliseconds with 14 million answers |
 | [operations](operations.md) | Hand-over, backups, settings and alerts |
 
 | Speed | |

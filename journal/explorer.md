@@ -1,5 +1,7 @@
 # The explorer
 
+The explorer now reads a mirror's [archive](archive.md). The first four sections are of the design that this replaced.
+
 ## The problem
 
 People must be able to watch a storm of 400,000 games, and the storm must not notice. Queries run on the rules' thread,
