@@ -107,9 +107,9 @@ fn surprise(engine: &Engine, tokens: &[Token], saturation: &mut Saturation) -> a
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "perplexity {:.3} over {} predictions", self.perplexity, self.predictions)?;
-        for FormatReport { name, limit, saturated, .. } in &self.formats {
+        for FormatReport { name, saturated, .. } in &self.formats {
             if *saturated > 0 {
-                write!(f, "\n{saturated} {name} were clamped to their limit of {limit}")?;
+                write!(f, "\n{saturated} {name} were clamped to their limit")?;
             }
         }
         Ok(())

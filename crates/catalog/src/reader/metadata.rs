@@ -73,11 +73,13 @@ fn known_of_tokenizer(name: &str) -> Option<Known> {
         "add_bos_token" | "add_space_prefix" | "bos_token_id" | "eom_token_id" | "eos_token_id"
         | "eot_token_id" | "merges" | "model" | "pre" | "scores" | "token_type" | "tokens"
         | "unknown_token_id" => Known::Read,
-        // Tokens for padding and for filling in the middle, which only a prompt's author uses.
+        // Tokens for padding, masking and filling in the middle, which only a prompt's author uses.
         // The format spells "seperator" so.
         "fim_mid_token_id" | "fim_pad_token_id" | "fim_pre_token_id" | "fim_rep_token_id"
-        | "fim_sep_token_id" | "fim_suf_token_id" | "middle_token_id" | "padding_token_id"
-        | "prefix_token_id" | "seperator_token_id" | "suffix_token_id" => Known::Harmless,
+        | "fim_sep_token_id" | "fim_suf_token_id" | "mask_token_id" | "middle_token_id"
+        | "padding_token_id" | "prefix_token_id" | "seperator_token_id" | "suffix_token_id" => {
+            Known::Harmless
+        }
         "add_eos_token" | "add_sep_token" | "remove_extra_whitespaces" => Known::OnlyFlag(false),
         _ => return None,
     })

@@ -24,7 +24,7 @@ const HEAD_NORMS: [(&str, u64); 2] = [("attn_q_norm.weight", 16), ("attn_k_norm.
 const POST_NORMS: [(&str, u64); 2] =
     [("post_attention_norm.weight", 32), ("post_ffw_norm.weight", 32)];
 
-fn gemma3() -> Specimen {
+pub fn gemma3() -> Specimen {
     of_family("gemma3", &[HEAD_NORMS, POST_NORMS].concat())
         .with("gemma3.attention.sliding_window", count(8))
 }

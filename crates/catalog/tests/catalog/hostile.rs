@@ -120,8 +120,9 @@ proptest! {
     #[test]
     fn a_mutated_file_opens_or_is_refused_and_never_panics(
         edits in prop::collection::vec((any::<Index>(), any::<bool>(), mutation()), 1..3),
+        is_gemma: bool,
     ) {
-        let specimen = Specimen::new(Q8_0);
+        let specimen = if is_gemma { crate::families::gemma3() } else { Specimen::new(Q8_0) };
         let mut bytes = specimen.bytes();
         let fields = fields(&specimen, &bytes);
         for (place, in_field, edit) in edits {

@@ -65,6 +65,8 @@ impl Model {
             let weights = Weights::import_rescaled(path, blueprint, scales, source, progress)?;
             Ok(Self::new(weights).map_err(ImportError::from)?)
         };
+        // A tokenizer is outside input, and may make nothing of a text.
+        let sample = if sample.is_empty() { &[0] } else { sample };
         let sample = &sample[..sample.len().min(blueprint.shape.context)];
         let mut scales = Scales::neutral(&blueprint.shape);
         for _ in 0..MOST_TRIALS {

@@ -17,6 +17,9 @@ pub struct Entry {
 impl Entry {
     /// `value` times the entry's factor, saturating.
     pub fn scale(self, value: i64) -> i64 {
+        if self.factor_q32 == ONE {
+            return value;
+        }
         let product = (i128::from(value) * i128::from(self.factor_q32)) >> SOURCE_BITS;
         product.clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }

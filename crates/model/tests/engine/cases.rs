@@ -77,7 +77,7 @@ pub fn boundary(model: &Model, memory: &Memory, node: NodeIndex) -> Boundary {
 
 /// Each row has its own size, from nothing to far beyond what the formats hold, and some rows are
 /// one number repeated, which makes the largest sums.
-struct Hostile(u64);
+pub struct Hostile(pub u64);
 
 impl Source for Hostile {
     type Error = ImportError;

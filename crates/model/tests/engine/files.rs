@@ -3,10 +3,13 @@
 use std::fs;
 use std::path::Path;
 
+use proptest::prelude::*;
 use tollgate_merkle::{climb, depth_for, leaf_at, root_of};
 use tollgate_model::{
-    Architecture, Blueprint, ImportError, Rope, Shape, Source, Tensor, Weights, Windows,
+    Architecture, Blueprint, ImportError, Model, Rope, Shape, Source, Tensor, Weights, Windows,
 };
+
+use crate::cases::{Hostile, prompt, recipes};
 
 fn write(path: &Path, shape: Shape) -> Result<Weights, ImportError> {
     Weights::seeded_file(path, shape, 0, &|_, _| {})
@@ -98,4 +101,17 @@ fn a_failed_import_leaves_no_file() {
         assert!(matches!(write(&path, shape), Err(ImportError::Shape(_))), "{shape:?}");
     }
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn any_weights_can_be_fitted_to_any_sample(recipe in recipes(), length in 0_usize..8) {
+        let directory = tempfile::tempdir().unwrap();
+        let rope = Rope { theta_q32: 0, dimensions: 0, factors_q32: Vec::new() };
+        let (blueprint, source) = (Blueprint::new(recipe.shape, rope), Hostile(recipe.seed));
+        let sample = prompt(recipe.seed, length, recipe.shape.vocabulary + 2);
+        Model::import(&directory.path().join("model"), &blueprint, &source, &sample, &|_, _| {}).unwrap();
+    }
 }
