@@ -20,7 +20,7 @@ All reasoned.
 | **A batch at a time, with the graph as data** | Chosen. Fusing is a pattern over the list. A node that fits no pattern is done alone |
 
 An operation names its weights by their place in the weights segment, so a device needs one copy of that segment and no table. A new architecture is a new list, and a new
-kind of operation is an arm in each interpreter, which the compiler asks for. Two things still assume Llama's evenly spaced, equal layers: `Node::at`, and the routines that all layers share.
+kind of operation is an arm in each interpreter, which the compiler asks for. Two things assume evenly spaced layers with [the same nodes](architectures.md): `Node::at`, and the routines that all layers share.
 
 A backend also does single nodes, since a game asks for the memory between them. The processor could have done those, but would first have to fetch the whole cache: 600 MB at 7B.
 

@@ -34,9 +34,9 @@ engine would. It gave 0.0050 and 0.0054 for the first row.
 
 Where keys were made larger, queries were made smaller, so the model is mathematically the same. Q8_0 keeps its cache in 16-bit floats.
 
-**The figures in brackets are today's format**, whose scales are the same for every model, and clamp these. Those before them are for 16 bits with scales
-that fit: one for each layer, or for Gemma one or two more bits of headroom. **The importer does not fit them yet.** It [refuses](refusing-models.md#saturation) a model that clamps on its sample.
-So 8 bits match or beat today's format in four rows, but by their steps and not by their width. Fitting a scale costs nothing at run time, whereas nothing gives 8 bits back what they round off.
+**The figures in brackets are for fixed scales**, the same for every model, which clamp these. Those before them are for 16 bits with scales
+that fit: one for each layer, or for Gemma one or two more bits of headroom. The importer has since learnt to [fit them](fitting.md).
+So 8 bits match or beat fixed scales in four rows, but by their steps and not by their width. Fitting a scale costs nothing at run time, whereas nothing gives 8 bits back what they round off.
 
 Cheaper kinds of 8 bits were worse. With steps that are powers of two, Gemma's figure is 0.0022, and without the transform 0.0060. Rotating the values too gave 0.0010.
 

@@ -6,6 +6,8 @@ versions: for Hopper, for any GPU since Ampere, and for an emulator. The emulato
 On an H200 it met [every goal](../docs/benchmarks.md#on-a-gpu). That GPU was to be had only once, when the work was done. So the choices below were made on paper, nothing has been tuned, and only
 [a few variants](#on-an-h200) were timed.
 
+The kernels for [other architectures](architectures.md#not-done) came later, and have run only on the emulator.
+
 ## The problem
 
 A typical 7B answer takes tens of core-seconds to replay, so a storm waits for replays. Sellers rent GPUs. But a GPU's answer must have the very bits of a processor's,

@@ -1,5 +1,7 @@
 # Number formats
 
+The figures here are from before the import [fitted each model](fitting.md) to these formats.
+
 ## The problem
 
 A run must give the same bits on every processor, at every batch size and in the VM, for any prompt,

@@ -13,7 +13,7 @@ All three come from accepting whatever was not known to be bad. Now only what is
 
 ## Keys
 
-`catalog::metadata` lists every key as read, as harmless, or as allowed with one value. Anything else is refused by name, at every
+`catalog::reader::metadata` lists every key as read, as harmless, or as allowed with one value. Anything else is refused by name, at every
 opening. The list was made by reading what llama.cpp loads for a Llama. `general.*` is allowed as a family: llama.cpp reads its
 architecture, alignment, type and name, and so do we. A key of a publisher's own is refused too, and the error says how to remove it.
 
@@ -45,6 +45,8 @@ One difference is known to remain. A text is cut every 16 KiB for the library's 
 space. Where 16 KiB has no such place, one word may be split otherwise than llama.cpp splits it.
 
 ## Saturation
+
+The import now [rescales a model](fitting.md) first, so every rescaling below is kept, and does no harm. The check remains, for what no scale can mend.
 
 | Way to count | |
 |---|---|
