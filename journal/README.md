@@ -55,6 +55,7 @@ and [rejoining](rejoining.md).
 | [failover](failover.md) | Replacing a leader that is gone, sooner than Raft would |
 | [overload](overload.md) | The queue at the sender, and a clock that keeps going under a flood |
 | [guarantees-that-fill-a-core](guarantees-that-fill-a-core.md) | Why one overload run in a thousand failed, and why the guarantee counts packed challenges in full |
+| [paid-time-is-kept](paid-time-is-kept.md) | Why the clock waited for twice the guarantee, why receipts in a flood take seconds, and an honest watcher's forfeit |
 | [admission](admission.md) | The design for overload that it replaced |
 | [connections](connections.md) | Whom to hang up on |
 | [bonded-parties-first](bonded-parties-first.md) | Floods at the parties' port: tickets, turns, and a clock that waits |

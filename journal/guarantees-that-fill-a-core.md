@@ -80,6 +80,8 @@ On a quiet machine, four at a time on eight cores each. Every run kept every pro
 
 ### What is left
 
+Both have [since been traced](paid-time-is-kept.md). The first had another cause than is guessed here, and is fixed.
+
 - **Two runs of three still miss the goal of 5 s.** Two things let more than the guarantee through (both *reasoned*). The turn for overdue batches takes at least one whole batch after each tick, and in the
   leader's queue it is measured in weight and not in cost, so it can be worth ten parties and more. It should pay for log time as they do. And no batch pays for more than a quarter of a response window,
   which here is 500 ms for 600 challenges. That cap stays, because a watcher that comes back may have only one response window to challenge in.

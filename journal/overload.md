@@ -92,7 +92,7 @@ At `dfb3493`, one run on each of as many machines, and no run repeated:
 | `flood.json --mob-connections 30` | 5 of 5 | 2.7 to 4.5 | 168 to 184 s |
 
 After the last fixes, and with declared speed and refunds (`b3ad081`), all 25 passed again. Their freezes were 2.2 to 2.9, 2.3 to 3.3, and 2.7 to 4.1.
-With followers and challenges of many answers, the last is [4.6 to 6.4](guarantees-that-fill-a-core.md#the-flood-with-thirty-connections).
+With followers and challenges of many answers, the last is [4.6 to 6.4](guarantees-that-fill-a-core.md#the-flood-with-thirty-connections), and after [a later fix](paid-time-is-kept.md) 2.6 to 4.2.
 
 ## What it costs
 
