@@ -89,7 +89,7 @@ Each was a defect of the player, and cost time at every restart.
 | 730000811 | Two keys of one process owed the same pick. The later key's duty was heard first, and its number hid the earlier one | A dissection is taken to be no later than any duty that shows it |
 | 730008962 | A server had one worker on an answer, and waited an eighth of a window to call in the rest | Moves that are found at a restart get every worker at once |
 
-With all three changes, **30,000 sieges on fresh seeds (750,000,000 on) had no forfeit**, and nor had 2,000 `deadlines` runs. A seed replays its run only on the build that it failed on.
+With all three changes, **30,000 sieges on fresh seeds (750,000,000 on) had no forfeit**, and nor had 2,000 `deadlines` runs. At `ee429d1`, which has audits, 4,000 more sieges and 1,500 runs of the default mix broke no promise. A seed replays its run only on the build that it failed on.
 
 That is evidence and no proof. A deadline allows for the work that one crash loses. What later crashes lose, and each restart's few round trips, come out of the response window once the allowance is spent. Enough crashes would still exhaust it (reasoned).
 
