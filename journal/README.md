@@ -87,6 +87,7 @@ and [rejoining](rejoining.md).
 | [obligations](obligations.md) | Refusing a start that would abandon answers or games |
 | [paying-once](paying-once.md) | Failing over between servers |
 | [watching](watching.md) | What to check when there is too much |
+| [auditors](auditors.md) | What a pass opens, how a watcher does its audits, and an audited purchase |
 | [explorer](explorer.md) | Drawing a game, hostile text, and the budget of queries that the archive replaced |
 | [archive](archive.md) | A mirror's history in SQLite, and pages that take milliseconds with 14 million answers |
 | [operations](operations.md) | Hand-over, backups, settings and alerts |

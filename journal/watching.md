@@ -92,3 +92,7 @@ The watchers' CPU time was 21 to 27 s, against 18 to 26.
 - A watcher knows that it is behind only when a quarter of a window has gone. Until then it is as predictable as before, though nothing has closed yet.
 - Suspects are forgotten on a restart, and those caught during a gap in the feed are never learned of. An answer that was overturned then is checked for nothing.
 - A search reads 512 short answers a query. If it takes longer than a window, a new suspect's earlier answers are not all found.
+
+## Since audits
+
+The judge's draw now sees to it that no place in a flood is safe, so [the lot is gone](auditors.md#what-became-of-the-triage). The oldest answers and the suspects have a half each.

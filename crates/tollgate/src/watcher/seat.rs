@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tollgate_client::Party;
-use tollgate_protocol::{AccountView, Refusal, Root, Speed};
+use tollgate_protocol::{AccountView, LONGEST_AUDIT_WAIT_MS, Refusal, Root, Speed};
 
 /// How long a process that is stopping tries to leave its seat.
 const LEAVING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -73,6 +73,8 @@ impl Seat {
             Some("it has lost a game on a step; check this machine, and start it again")
         } else if account.speed > measured {
             Some("it is slower than the speed that it is held to")
+        } else if account.speed.time_for(account.load).ms() > LONGEST_AUDIT_WAIT_MS / 2 {
+            Some("it has days of work in hand, and no audit is given more than a week")
         } else {
             None
         }
