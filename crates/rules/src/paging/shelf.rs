@@ -271,5 +271,10 @@ fn take_down(
     let answer = store.read(Table::Answers, &answer_key(no)).ok_or(Refusal::UnknownAnswer)?;
     let answer = court.up_to_date(answer);
     pending(answer.settled)?;
-    Ok(load(store, no, false).unwrap_or_else(|| Held::new(Dispute::new(answer), None)))
+    match load(store, no, false) {
+        Some(held) => Ok(held),
+        // The row that could not be read may say that the purchase has been bought already.
+        None if store.has_failed() => Err(MISS),
+        None => Ok(Held::new(Dispute::new(answer), None)),
+    }
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use tollgate_protocol::{AnswerRef, Credits, Query, Scope, encode};
+use tollgate_protocol::{Act, AnswerRef, Credits, Query, Scope, encode};
 use tollgate_rules::{MemoryStore, Rules, Store, Table};
 
 use crate::courtroom::*;
@@ -70,6 +70,16 @@ fn a_row_that_a_failed_disk_hides_causes_no_panic() {
     for table in Table::ALL {
         play_without(table, true);
     }
+}
+
+#[test]
+fn a_dispute_that_a_failed_disk_may_hide_is_not_begun_again() {
+    let mut room = Courtroom::new();
+    let answer = room.sell(&Run::honest());
+    let damage = Cell::new(Some(Table::Stories));
+    let store = Damaged { rows: room.rows(), table: &damage, admits_it: true };
+    let mut rules = Rules::open(store, &room.genesis).unwrap();
+    assert!(rules.act(WATCHER.key(), &Act::challenge(answer)).is_err());
 }
 
 #[test]
