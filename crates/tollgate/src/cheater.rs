@@ -18,7 +18,7 @@ pub struct Args {
     #[arg(long, default_value = "anywhere", value_parser = |name: &str| named(&Lie::ALL, name))]
     lie: Lie,
     /// How it defends them: prompt, last_moment, silent, garbage or scatter
-    #[arg(long, default_value = "prompt", value_parser = |name: &str| named(&Play::ALL, name))]
+    #[arg(long, default_value = "prompt", value_parser = play)]
     play: Play,
 }
 
@@ -26,6 +26,11 @@ pub fn execute(Args { mut server, lie, play }: Args) -> anyhow::Result<()> {
     // A request that names no server should hardly ever come here.
     server.prices.markup = 2;
     server::run(server, Arc::new(Cheater(Plot { lie, play })))
+}
+
+/// The play that `name` stands for on the command line.
+pub fn play(name: &str) -> Result<Play, &'static str> {
+    named(&Play::ALL, name)
 }
 
 struct Cheater(Plot);

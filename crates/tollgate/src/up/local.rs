@@ -159,7 +159,13 @@ fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Ve
                 let data = node.data.clone();
                 node.flag("data", data.display())
             }
-            Role::Cheater => selling(node, ports.take()?).flag("stake", CHEATER_STAKE),
+            Role::Cheater => {
+                let node = selling(node, ports.take()?).flag("stake", CHEATER_STAKE);
+                match plan.cheater_play {
+                    Some(play) => node.flag("play", format!("{play:?}")),
+                    None => node,
+                }
+            }
             _ => selling(node, ports.take()?).flag("stake", STAKE),
         })
     };

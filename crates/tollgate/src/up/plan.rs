@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tollgate_adversary::Play;
 use tollgate_catalog::ModelName;
 use tollgate_protocol::Settings;
 
@@ -22,6 +23,10 @@ pub struct Wishes {
     /// Further servers, which lie in every answer [default: 0]
     #[arg(long, value_name = "N")]
     pub cheaters: Option<u8>,
+    /// How the cheaters defend their lies: prompt, last_moment, silent, garbage or scatter
+    /// [default: prompt]
+    #[arg(long, value_name = "PLAY", value_parser = crate::cheater::play)]
+    pub cheater_play: Option<Play>,
     /// Watchers, each of which checks every answer and has a seat for audits [default: 1]
     #[arg(long, value_name = "N")]
     pub watchers: Option<u8>,
@@ -48,6 +53,7 @@ pub struct Plan {
     pub model: ModelName,
     pub servers: u8,
     pub cheaters: u8,
+    pub cheater_play: Option<Play>,
     pub watchers: u8,
 }
 
@@ -99,6 +105,7 @@ impl Wishes {
             model: model.clone().unwrap_or(ModelName::Tiny),
             servers: 1,
             cheaters: 0,
+            cheater_play: None,
             watchers: 1,
         };
         let old = Plan::read(dir)?.unwrap_or(new);
@@ -111,6 +118,7 @@ impl Wishes {
         Ok(Plan {
             servers: self.servers.unwrap_or(old.servers),
             cheaters: self.cheaters.unwrap_or(old.cheaters),
+            cheater_play: self.cheater_play.or(old.cheater_play),
             watchers: self.watchers.unwrap_or(old.watchers),
             model: old.model,
         })

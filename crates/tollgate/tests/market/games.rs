@@ -87,3 +87,13 @@ fn a_watcher_killed_in_mid_game_and_restarted_on_an_empty_disk_still_wins() {
     game.play_out();
     assert_eq!(verdict(&local.settled(&id)), ["overturned", "challenger", "step"]);
 }
+
+#[test]
+fn cheaters_that_up_tells_to_send_garbage_lose_by_timeout() {
+    let dir = tempfile::tempdir().unwrap();
+    let flags =
+        "--servers 0 --cheaters 1 --cheater-play garbage --response-window 2s --allowance 1s";
+    let local = Local::up(dir.path(), flags);
+    let answer = local.settled(&local.buy("cheater-0"));
+    assert_eq!(verdict(&answer), ["overturned", "challenger", "timeout"]);
+}
