@@ -3,6 +3,7 @@
 //! An answer that its auditor challenges is bought again from another server, under the next nonce of a
 //! chain. A retry of the whole purchase follows the same chain, and so pays for nothing twice.
 
+use std::iter::successors;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tokio::sync::broadcast;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tollgate_client::{Client, News};
-use tollgate_protocol::{AnswerNo, AnswerRef, AuditStatus, Status, Topics, encode};
+use tollgate_protocol::{AnswerNo, AnswerRef, AuditStatus, Identity, Status, Topics, encode};
 
 use super::buying::Buying;
 use super::{Bought, Buyer, Failure, Purchase, Route};
@@ -75,7 +76,8 @@ impl Buyer {
     ) -> Result<Bought, Failure> {
         let following = self.audits.follow(&self.client);
         let mut last_lie = None;
-        for _ in 0..MOST_ANSWERS {
+        for nonce in Vec::from_iter(purchase.nonces()) {
+            purchase.nonce = nonce;
             let lie = match Buying::new(self, &purchase)?.run(is_retry).await {
                 Ok(bought) => {
                     let (id, server) = (bought.receipt.id, bought.server);
@@ -95,7 +97,6 @@ impl Buyer {
                 return Err(lie);
             }
             last_lie = Some(lie);
-            purchase.nonce = next_nonce(&purchase);
         }
         Err(last_lie.unwrap_or(Failure::Unserved))
     }
@@ -126,9 +127,16 @@ impl Buyer {
     }
 }
 
-/// Only the user can foresee it.
-fn next_nonce<R>(purchase: &Purchase<R>) -> [u8; 16] {
-    let material = encode(&(purchase.user.secret(), purchase.nonce));
+impl<R> Purchase<R> {
+    /// Every nonce that it may use, in order. Only the user can foresee those after the first.
+    pub fn nonces(&self) -> impl Iterator<Item = [u8; 16]> {
+        let count = if self.audit.is_some() { MOST_ANSWERS } else { 1 };
+        successors(Some(self.nonce), |&nonce| Some(next_nonce(&self.user, nonce))).take(count)
+    }
+}
+
+fn next_nonce(user: &Identity, nonce: [u8; 16]) -> [u8; 16] {
+    let material = encode(&(user.secret(), nonce));
     let hash = blake3::derive_key("tollgate 1 nonce after a failed audit", &material);
     std::array::from_fn(|at| hash[at])
 }

@@ -43,15 +43,14 @@ impl Actor {
                 history.learn_receipt(&bought.receipt);
                 let tokens =
                     Vec::from_iter(std::iter::from_fn(|| streamed.try_recv().ok()).flatten());
-                // An audited purchase that is bought again has another id.
+                let (ids, _) = world.scenario.orders(&errand.purchase);
                 let is_audited = errand.purchase.audit.is_some();
                 let is_passed = bought.audit.is_some_and(|it| it.status == AuditStatus::Passed);
                 history.story.count_many("audited purchases", is_audited.into());
-                let is_whole = if is_audited {
-                    is_passed
-                } else {
-                    bought.receipt.id == buyer.id(&errand.purchase)
-                } && bought.receipt.output_root == tokens_root(&bought.output)
+                let is_whole = ids[..if is_streamed { 1 } else { ids.len() }]
+                    .contains(&bought.receipt.id)
+                    && (is_passed || !is_audited)
+                    && bought.receipt.output_root == tokens_root(&bought.output)
                     && (!is_streamed || tokens == bought.output);
                 require!(history.story, Delivery, is_whole, "{tokens:?} streamed for {bought:?}");
             }

@@ -78,7 +78,7 @@ impl History {
     }
 
     fn check_final(&mut self, scenario: &Scenario, view: &AnswerView) {
-        let Receipt { answer: no, root, claimed_at, .. } = view.receipt;
+        let Receipt { answer: no, claimed_at, .. } = view.receipt;
         let (age_ms, window_ms) =
             (view.now.since(claimed_at), scenario.genesis.settings.challenge_window_ms);
         require!(self.story, Finality, age_ms >= window_ms, "{no} is final after {age_ms} ms");
@@ -90,7 +90,7 @@ impl History {
         let is_watching =
             |&node: &Node| self.is_within_allowance(scenario, node) && has_means(node);
         let is_watched = scenario.has_volunteers() && scenario.watchers.iter().any(is_watching);
-        let is_right = self.is_right(root);
+        let is_right = self.is_right(&view.receipt);
         require!(self.story, Soundness, is_right || !is_watched, "{no} is wrong, and final");
     }
 

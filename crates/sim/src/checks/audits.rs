@@ -50,14 +50,19 @@ impl History {
         };
         let had_ended = known.audit_end.is_some_and(|(_, learned)| learned <= asked);
         self.learn_audit(no, &audit);
-        let is_right = self.is_right(view.receipt.root);
+        let is_right = self.is_right(&view.receipt);
         let story = &mut self.story;
         let is_open = audit.status.is_open();
         require!(story, Linearizability, !(is_open && had_ended), "{no}'s audit is open again");
         require!(story, Finality, !is_open || view.status == Status::Pending, "{view:?}");
-        let is_honest = audit.auditor.is_some_and(|it| Node::WATCHERS.contains(&self.hosts[&it]));
+        // With no volunteers, only these two keep a drawn lie from becoming final.
+        let may_pass =
+            is_right || scenario.accomplice().is_some_and(|it| audit.auditor == Some(it));
         let is_passed = audit.status == AuditStatus::Passed;
-        require!(story, Audits, is_right || !(is_passed && is_honest), "{no} is wrong, and passed");
+        require!(story, Audits, may_pass || !is_passed, "{no} is wrong, and passed");
+        let is_overturned = matches!(view.status, Status::Overturned(_));
+        let has_failed = audit.status == AuditStatus::Failed;
+        require!(story, Audits, is_overturned || !has_failed, "{no} failed its audit, and stands");
         let lapses_at = view.receipt.claimed_at.after(terms.audit_wait_ms);
         let has_waited = view.now >= lapses_at.max(view.receipt.window_closes_at);
         let is_given_up = audit.status == AuditStatus::Unaudited;

@@ -4,7 +4,7 @@
 //! read must show whatever had been learned when it began, and nothing may contradict what was
 //! learned at any time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tollgate_model::Engine;
@@ -32,7 +32,7 @@ pub struct History {
     pub(super) answers: BTreeMap<AnswerNo, Answer>,
     pub(super) hosts: BTreeMap<PartyKey, Node>,
     /// The root of each ordered run, done right.
-    truths: BTreeSet<Root>,
+    truths: BTreeMap<AnswerId, Root>,
     numbers: BTreeMap<AnswerId, AnswerNo>,
     times: BTreeMap<Cursor, LogTime>,
     present: Horizon,
@@ -66,11 +66,13 @@ pub(super) struct Answer {
 
 impl History {
     pub fn new(scenario: &Scenario) -> Self {
-        let truths = scenario.errands.iter().map(|errand| {
-            let ((_, task), prompt) = (scenario.order(&errand.purchase), &errand.purchase.prompt);
+        let truths = scenario.errands.iter().flat_map(|errand| {
+            let ((ids, task), prompt) =
+                (scenario.orders(&errand.purchase), &errand.purchase.prompt);
             let engine = &Engine::single_threaded(MODEL.clone());
             let assignment = tollgate_adversary::Assignment { engine, task: &task, prompt };
-            assignment.truth().trace.root()
+            let root = assignment.truth().trace.root();
+            ids.into_iter().map(move |id| (id, root))
         });
         Self {
             story: Story::default(),
@@ -98,9 +100,8 @@ impl History {
         self.present.moment
     }
 
-    /// A root binds its order's task, so no wrong answer has the root of another order's right one.
-    pub(super) fn is_right(&self, root: Root) -> bool {
-        self.truths.contains(&root)
+    pub(super) fn is_right(&self, receipt: &Receipt) -> bool {
+        self.truths.get(&receipt.id) == Some(&receipt.root)
     }
 
     /// How many claims anyone knows of.
@@ -117,7 +118,7 @@ impl History {
         let Receipt { answer: no, id, claimed_at, window_closes_at, .. } = *receipt;
         self.learn_time(claimed_at);
         self.learn_number(id, no);
-        let is_right = self.is_right(receipt.root);
+        let is_right = self.is_right(receipt);
         let answer = self.answers.entry(no).or_default();
         if answer.receipt.is_none() {
             let kind = if is_right { "right answers" } else { "wrong answers" };

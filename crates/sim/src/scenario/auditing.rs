@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollgate_adversary::Shirk;
-use tollgate_protocol::{Identity, MILLION};
+use tollgate_protocol::{Identity, MILLION, PartyKey};
 use tollgate_rules::seat_bond;
 
 use super::{Kind, Scenario};
@@ -36,6 +36,12 @@ impl Auditing {
 }
 
 impl Scenario {
+    /// The one seat that may pass a wrong answer, since its server tells it how.
+    pub fn accomplice(&self) -> Option<PartyKey> {
+        let Some(Shirk::Accomplice) = self.auditing?.shirk else { return None };
+        self.identities(Node::MOB).last().map(Identity::key)
+    }
+
     pub(super) fn add_audits(&mut self) {
         let luck = Luck::new(self.seed, "audits");
         let terms = &mut self.genesis.terms;

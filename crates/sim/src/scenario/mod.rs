@@ -171,8 +171,8 @@ impl Scenario {
         })
     }
 
-    /// The id and the task of the answer that `purchase` asks for.
-    pub fn order(&self, purchase: &Purchase) -> (AnswerId, Task) {
+    /// The ids that the answers to `purchase` may have, and their task.
+    pub fn orders(&self, purchase: &Purchase) -> (Vec<AnswerId>, Task) {
         let task = Task {
             prompt_len: purchase.prompt.len() as u32,
             prompt_root: tokens_root(&purchase.prompt),
@@ -181,7 +181,8 @@ impl Scenario {
             max_tokens: purchase.max_tokens,
         };
         let (cluster, user) = (self.genesis.cluster, purchase.user.key());
-        (AnswerId::of(cluster, user, purchase.nonce, self.manifest.root(), &task), task)
+        let id = |nonce| AnswerId::of(cluster, user, nonce, self.manifest.root(), &task);
+        (purchase.nonces().map(id).collect(), task)
     }
 
     /// Whether honest parties declare all their speed, and the whole mob challenges every answer.
