@@ -41,7 +41,8 @@ pub fn finality(evidence: &Evidence, finding: &mut Finding) {
                 Status::Final => now >= closes && !has_open && !has_won,
                 Status::Overturned => !has_open,
                 Status::Pending => {
-                    let is_in_audit = view.audit.is_some_and(|audit| audit.status.is_open());
+                    let is_in_audit =
+                        view.audit.is_some_and(|it| it.is_drawn() && it.status.is_open());
                     !has_won
                         && (now < closes || has_open || is_in_audit || !view.lists_every_game())
                 }

@@ -302,7 +302,7 @@ pub fn account(AccountView { key, funds, allowance_ms, seats, record, .. }: &Acc
         "locked": funds.locked,
         "total_issued": funds.total_issued,
         "allowance_ms": allowance_ms,
-        "seat_bonds": seats.iter().map(|seat| seat.bond.0).sum::<u64>(),
+        "seat_bonds": seats.iter().filter(|seat| seat.is_taken).map(|seat| seat.bond.0).sum::<u64>(),
         "seats_lost": record.seats_lost,
     })
 }
