@@ -6,7 +6,7 @@ use tollgate_model::LayerTensor::{self, *};
 use tollgate_model::fixed::ACTIVATION_BITS;
 use tollgate_model::spec::sampling::random;
 use tollgate_model::{
-    Activation, Architecture, Blueprint, ImportError, Model, Pairing, Rope, Saturation,
+    Activation, Architecture, Blueprint, Format, ImportError, Model, Pairing, Rope, Saturation,
 };
 use tollgate_model::{Shape, Source, Tensor, Weights, Windows};
 
@@ -358,6 +358,41 @@ fn fitting_undoes_rescalings_that_would_ruin_a_model() {
             "{number}: {before}, {after}"
         );
     }
+}
+
+/// An import is refused by these counts, so none may miss its format.
+#[test]
+fn each_format_that_an_unfitted_model_saturates_is_the_first_to_be_counted() {
+    type Rescaling = fn(Tensor, usize, usize) -> f64;
+    macro_rules! scaling {
+        ($($tensor:pat => $factor:expr),*) => {
+            |tensor, _, _| match tensor { $($tensor => $factor,)* _ => 1.0 }
+        };
+    }
+    let cases: [(Format, Rescaling); 8] = [
+        (Format::RowScale, scaling!(Tensor::Layer(0, Down) => 1e4)),
+        (Format::Gain, scaling!(Tensor::OutputNorm => 5000.0)),
+        (
+            Format::Residual,
+            scaling!(Tensor::Layer(0, FeedNorm) => 200.0, Tensor::Layer(0, Down) => 100.0),
+        ),
+        (
+            Format::ResidualLength,
+            scaling!(Tensor::Layer(0, FeedNorm) => 20.0, Tensor::Layer(0, Down) => 50.0),
+        ),
+        (Format::Activation, scaling!(Tensor::OutputNorm => 1000.0, Tensor::Output => 100.0)),
+        (Format::Query, scaling!(Tensor::Layer(0, Query) => 200.0)),
+        (Format::Key, scaling!(Tensor::Layer(0, Key) => 200.0)),
+        (Format::Value, scaling!(Tensor::Layer(0, Value) => 200.0)),
+    ];
+    let first_saturated = |(_, rescaling)| {
+        let engine =
+            engine(&Arc::new(Transformer { rescaling, ..Transformer::new(ODD) }.as_it_is()));
+        let mut saturation = engine.weights_saturation();
+        engine.score(&prompt(0, 60, ODD.vocabulary), &mut saturation, |_, _| {}).unwrap();
+        saturation.first_saturated()
+    };
+    assert_eq!(cases.map(first_saturated), cases.map(|(format, _)| Some(format)));
 }
 
 /// Huge biases make them.

@@ -125,7 +125,6 @@ impl Ordeal<'_> {
         self.act("unstake", SERVER, Act::Unstake { total: Credits(1) });
         let terms = Terms::default().into();
         self.screen_and_act("amend", OPERATOR, Act::Amend { version: 1, terms });
-        self.act("seat", WATCHER, seat(1, true));
     }
 
     /// The rules never look at the order's signature, so one serves for all.
@@ -182,6 +181,9 @@ impl Ordeal<'_> {
 
     /// Every seat is taken, and one of them is lost with a great many audits in hand.
     fn audits(&mut self, count: u32) {
+        // glibc sorts all that was freed at the next large allocation. The replicas' jemalloc does not.
+        drop(std::hint::black_box(Vec::<u8>::with_capacity(16 << 10)));
+        self.act("seat", WATCHER, seat(1, true));
         let terms = Terms { audit_share_ppm: 900_000, seat_ration: MOST_SEATS, ..Terms::default() };
         self.act("amend", OPERATOR, Act::Amend { version: 2, terms: terms.into() });
         let (honest, lie) = (Run::honest(), Run::lying(9, 20));

@@ -11,6 +11,7 @@ use tollgate_cluster::{Layout, Node, Ports, Roster};
 use tollgate_wire::{Cluster, Founding};
 
 use crate::by_hand::Hand;
+use crate::explorer::shown;
 use crate::failover::Raise;
 use crate::games::verdict;
 use crate::local::{Local, chat, eventually, get, tollgate};
@@ -54,6 +55,7 @@ fn disperse(local: &mut Local, ports: &mut Ports) {
     local.roster.nodes.push(second);
     start(local, "gateway-1");
     PARTIES.iter().for_each(|party| rehouse(local, party));
+    rehouse(local, "mirror-0");
     copy_cluster_file(local, "user");
 }
 
@@ -90,6 +92,11 @@ fn balance_is_readable(local: &Local) -> bool {
 fn reaches_all_five(local: &Local, party: &str) {
     let reaches = || (level(local, party, "replicas_reached") == 5.0).then_some(());
     eventually(&format!("{party} reaches all five replicas"), reaches);
+}
+
+/// The explorer shows only what the mirror has heard from three replicas.
+fn mirror_keeps_up(local: &Local) {
+    shown(local, &format!("answers/{}", local.buy("server-0")), |_| true);
 }
 
 /// Buys right answers and wrong ones, one after another.
@@ -169,6 +176,7 @@ fn all_five_replicas_move_under_load_and_no_party_is_touched_or_forfeits() {
         reaches_all_five(&local, party);
         assert_eq!(level(&local, party, "outdated_addresses"), 5.0);
     }
+    mirror_keeps_up(&local);
 }
 
 #[test]
@@ -198,6 +206,10 @@ fn parties_with_old_cluster_files_find_the_judge_again_after_restarts_and_absenc
         start(&mut local, party);
         reaches_all_five(&local, party);
     }
+
+    local.kill("mirror-0");
+    start(&mut local, "mirror-0");
+    mirror_keeps_up(&local);
 
     // One that has missed every move needs the new file, but no restart.
     local.restarted.restart("gateway-1").unwrap();

@@ -160,7 +160,19 @@ fn a_role_is_ready_only_while_it_can_work_and_stops_cleanly_at_any_point() {
     assert_eq!(run(dir, "unstake --all --key me.key").unwrap()["balance"], 9_000_000);
     services[0].wait_until("too little stake");
 
+    // One with a seat tries to leave it when it stops, and cannot without a judge.
+    let home = &dir.join("seated");
+    fs::create_dir(home).unwrap();
+    fs::copy(dir.join("cluster.toml"), home.join("cluster.toml")).unwrap();
+    join(dir, "seated/me.key");
+    let mut seated = Service::start(home, &mut ports, "watcher", "key = 'me.key'");
+    let seats = || run(dir, "operator audits").unwrap()["models"][0]["seats"].clone();
+    eventually("it has a seat", || (seats() == 1).then_some(()));
+    seated.wait_until("ready");
+
     drop(local);
+    seated.wait_until("no judge");
+    assert!(seated.stop().contains("could not leave its seat"));
     for mut service in services {
         service.wait_until("no judge");
         service.stop();

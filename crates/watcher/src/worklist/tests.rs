@@ -192,6 +192,18 @@ fn a_server_that_gets_caught_on_purpose_shields_no_other_suspect() {
 }
 
 #[test]
+fn a_server_that_gets_caught_on_purpose_takes_at_most_half_of_the_work_from_strangers() {
+    let mut market = Market::new(100);
+    market.lie(1, 1);
+    let (strangers, decoys) = (market.sell(3, 5000), market.sell(1, 5000));
+    // A quarter of the window passes before it is behind.
+    market.pass(WINDOW_S / 2);
+    market.checked.clear();
+    market.pass(WINDOW_S / 4);
+    assert!(market.checked_of(&strangers) >= 250 && market.checked_of(&decoys) > 0);
+}
+
+#[test]
 fn the_frontier_passes_only_answers_that_were_checked_or_counted_as_missed() {
     let mut market = Market::new(100);
     for second in 0..60 {
