@@ -151,6 +151,7 @@ impl<'a> Tables<'a> {
              VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
              ON CONFLICT DO UPDATE SET status = excluded.status, decided_by = excluded.decided_by,
                  settled_at = coalesce(excluded.settled_at, settled_at),
+                 collateral = excluded.collateral,
                  refunded_by = excluded.refunded_by, audit = excluded.audit,
                  audit_is_ordered = excluded.audit_is_ordered, audit_price = excluded.audit_price,
                  auditor = excluded.auditor",

@@ -38,6 +38,17 @@ fn it_follows_each_audit_to_its_end() {
 }
 
 #[test]
+fn it_follows_the_collateral_when_a_drawn_audit_is_paid_out_of_it() {
+    let script = Script::with_a_drawn_audit();
+    let mut mirror = Mirror::new(&script);
+    for end in 0..=script.entries.len() {
+        mirror.run_to(end);
+        mirror.assert_agrees();
+    }
+    assert_eq!(mirror.archive().head.counts.audits_passed, 1);
+}
+
+#[test]
 fn it_keeps_the_tokens_and_dissections_that_the_rules_have_dropped() {
     let script = Script::new();
     let archive = Mirror::new(&script).finish();

@@ -3,8 +3,8 @@
 use tempfile::TempDir;
 use tollgate_archive::{Answers, Archive, Parties, Recorder};
 use tollgate_protocol::{
-    Act, AnswerNo, AnswerRef, AuditStatus, Credits, Entropy, Genesis, Offer, Order, Query, Reply,
-    Tariff,
+    Act, AnswerNo, AnswerRef, AuditStatus, Credits, Entropy, Genesis, MILLION, Offer, Order, Query,
+    Reply, Tariff,
 };
 use tollgate_rules::{MemoryStore, Rules};
 
@@ -89,6 +89,17 @@ impl Script {
         while script.round(failed, &lie, (WATCHER, &honest)) {}
         script.sell_and_draw(&honest, false);
         script.sell_and_draw(&honest, true);
+        script
+    }
+
+    /// One answer, whose audit is drawn and passed.
+    pub fn with_a_drawn_audit() -> Self {
+        let mut room = Courtroom::new();
+        room.amend(|terms| terms.audit_share_ppm = MILLION);
+        let (mut script, honest) = (Self::empty(room), Run::honest());
+        script.act(WATCHER, Act::Seat { version: 1, model: TOY.manifest.root(), is_taken: true });
+        script.sell_and_draw(&honest, false);
+        script.act(WATCHER, Act::Pass { answer: AnswerNo(0), children: honest.cache_children() });
         script
     }
 
@@ -217,6 +228,7 @@ impl<'a> Mirror<'a> {
             let answer = archive.answer(AnswerRef::Id(view.receipt.id)).unwrap().unwrap();
             assert_eq!((&answer.receipt, answer.status), (&view.receipt, view.status));
             assert_eq!((answer.user.key, answer.server.key), (view.user, view.server));
+            assert_eq!(answer.collateral, view.collateral);
             assert_eq!(answer.refunded_by.as_ref().map(|it| it.key), view.refunded_by);
             let audit = view.audit.filter(|it| it.is_ordered || it.status != AuditStatus::Undrawn);
             assert_eq!(
