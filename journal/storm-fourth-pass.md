@@ -19,9 +19,9 @@ An entry took 3 to 5 ms to commit, and 6 to 8 ms more to be applied.
 
 The first machine's host was contended in two of three turns, which spoiled six runs. They are in brackets.
 
-| `857e098` with | Three runs | Receipt p99 in the quiet runs, ms |
+| `857e098` with this change | Three runs | Receipt p99 in the quiet runs, ms |
 |---|---|---|
-| Nothing: this row is `81b9cd0` | 1.01, 1.10, 0.93 | 31 to 47 |
+| (`81b9cd0`, for comparison) | 1.01, 1.10, 0.93 | 31 to 47 |
 | Twice as much in flight | 1.51, 1.38, (2.68) | 42 to 60 |
 | Three times as much, in entries twice as large | 1.40, 1.32, (2.76) | 45 to 66 |
 | That, with more entries in each of the rules' jobs and four times the parties' window | 1.41, (2.11), 1.24 | 55 to 74 |
@@ -51,7 +51,7 @@ The leader spends about 2 processor-seconds on a storm, and a follower 1.5. The 
 |--:|--:|--:|--:|--:|--:|--:|
 | 580 | 480 | 300 | 250 | 160 | 140 | 110 |
 
-The rules' profile is flat: no function of theirs has a twentieth of it. All the columns grow with the 104,000 moves and their 34 MB, so only a game with half as many moves could reach the goal.
+The rules' profile is flat: no function of theirs has a tenth of it. All the columns grow with the 104,000 moves and their 34 MB, so only a game with half as many moves could reach the goal.
 These would give one, and none was built:
 
 | Game | Why not |
