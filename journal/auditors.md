@@ -63,7 +63,7 @@ next heartbeat. It now takes 15 to 36 ms. What is left with smollm2 is the repla
 - **Cheaters.** The first run was worthless: its cheaters had a thousandth of the stake, and sold one lie. With twice the honest stake they sold 858, and all 1,000 purchases were right.
 - **The flood.** The first run was only 14.5 times the watcher's pace: 5.25% were drawn, all 23 drawn lies of 400 fell, and the cheater lost 567,719. The second was 32 times: 4.82%, 28 of 28, and 745,459 lost.
   Its drawn lies fell after a median of 37 s, since 5% of that flood is more than the watcher can replay, and they waited their turn. The other 572 lies became final. The cheater's loss is after what it earned from them, and from its part of the flood.
-- **Pay.** 6,989 credits for 4.06 s of CPU. A pass pays a tenth of a credit for each millisecond at the floor speed, and the operator's rate is one credit. So a thread must be ten floors fast to gain. This one, with AMX, was about 17.
+- **Pay.** 6,989 credits for 4.06 s of CPU. A pass pays a tenth of a credit for each millisecond at the floor speed, and the operator's rate is one credit. So a thread must be ten floors fast to gain. This one, with AVX-512, was about 17.
   A slower processor loses at these terms, if each of its threads is charged as a whole machine.
 
 ## A check that was wrong
