@@ -12,6 +12,7 @@ and [rejoining](rejoining.md).
 | [number-formats](number-formats.md) | Which integers stand for what, and what each choice costs in perplexity |
 | [fitting](fitting.md) | Rescaling each model to suit those formats, and weights that survive outlying columns |
 | [architectures](architectures.md) | Qwen, Gemma and Mistral as entries in a table, held against llama.cpp |
+| [steering](steering.md) | Penalties, biases and structured output as words after the prompt; an automaton over bytes, against one over tokens |
 | [import](import.md) | From a GGUF file to the same root everywhere |
 | [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
 | [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |

@@ -43,7 +43,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     for _ in 0..games {
         let prompt: Vec<_> = (0..prompt_len).map(|_| dice.below(256)).collect();
         let (prompt_root, sampling) = (tokens_root(&prompt), Sampling::GREEDY);
-        let task = Task { prompt_len, prompt_root, sampling, stop: vec![], max_tokens };
+        let task =
+            Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens };
         let order = arena.order(server.key(), &task);
         let answer =
             cheat.forge(order.id(arena.genesis.cluster), &task, &prompt).ok_or("no lie")?;

@@ -97,7 +97,9 @@ impl Word {
             | Op::Project { into: Target::Residual, .. } => wide(&scratch.residual, shape.width),
             Op::Normalise { .. } => input(shape.width),
             Op::Project { matrix, into: Target::Product } => wide(&scratch.product, matrix.rows),
-            Op::Project { into: Target::Logits, .. } => wide(&scratch.logits, shape.vocabulary),
+            Op::Project { into: Target::Logits, .. } | Op::Steer | Op::Truncate => {
+                wide(&scratch.logits, shape.vocabulary)
+            }
             Op::AdjustHeads { .. } => wide(&scratch.product, shape.qkv_width()),
             Op::Rotate { layer } => cached(layer * cache.layer_bytes, cache.layer_bytes),
             Op::Attend { .. } => input(shape.query_width()),

@@ -24,7 +24,7 @@ pub enum Lie {
     Anywhere,
     /// The whole run uses more coarsely rounded weights.
     Weights,
-    /// The run uses another prompt.
+    /// The run ignores the order's steering. If there is none, it uses another prompt.
     Input,
     /// The run is right, but the user gets other tokens. The claim holds the one or the other.
     Output,
@@ -40,7 +40,7 @@ pub struct Assignment<'a> {
     pub engine: &'a Engine,
     /// The order's task.
     pub task: &'a Task,
-    /// Its prompt.
+    /// Its prompt, and then its steering.
     pub prompt: &'a [Token],
 }
 
@@ -100,7 +100,7 @@ impl Assignment<'_> {
 
     /// How many nodes the run of `answer` has.
     pub fn nodes(self, answer: &Forgery) -> u32 {
-        self.engine.model().shape().first_node(self.prompt.len() + answer.output.len() - 1).0
+        self.engine.model().shape().first_node(self.prompt_len() + answer.output.len() - 1).0
     }
 
     /// An answer that goes wrong in `node`, at `step` if that can be made to count, else as it halts.
@@ -115,7 +115,7 @@ impl Assignment<'_> {
         dice: &mut Dice,
     ) -> Forgery {
         let (own, cached) =
-            (Word::results(self.engine.model(), node, self.prompt.len()), self.cached_before(node));
+            (Word::results(self.engine.model(), node, self.prompt_len()), self.cached_before(node));
         let first_tries = [(&own, step), (&cached, step)];
         let tries = first_tries.into_iter().chain(std::iter::repeat((&own, Edit::END)));
         let attempt = |(words, step): (&Vec<Word>, StepIndex)| {
@@ -156,10 +156,12 @@ impl Assignment<'_> {
     }
 
     fn on_another_prompt(self, dice: &mut Dice) -> Forgery {
-        let mut prompt = self.prompt.to_vec();
-        let place = dice.below(self.task.prompt_len) as usize;
-        prompt[place] = dice.other_than(prompt[place], self.vocabulary());
-        let task = Task { prompt_root: tokens_root(&prompt), ..self.task.clone() };
+        let mut prompt = self.task.prompt_in(self.prompt).to_vec();
+        if self.task.steering_len == 0 {
+            let place = dice.below(self.task.prompt_len) as usize;
+            prompt[place] = dice.other_than(prompt[place], self.vocabulary());
+        }
+        let task = Task { steering_len: 0, prompt_root: tokens_root(&prompt), ..self.task.clone() };
         Assignment { task: &task, prompt: &prompt, ..self }.truth()
     }
 
@@ -187,7 +189,7 @@ impl Assignment<'_> {
             return Forgery { streamed: truth.output.clone(), ..truth };
         };
         let shape = self.engine.model().shape();
-        let nodes = (shape.first_node(self.prompt.len() - 1 + place).0..).map(NodeIndex);
+        let nodes = (shape.first_node(self.prompt_len() - 1 + place).0..).map(NodeIndex);
         let node = { nodes }.find(|&node| shape.node(node).kind == NodeKind::Sample);
         let (node, xor) = (node.expect("every position samples"), token ^ truth.output[place]);
         let edit = Edit { node, step: Edit::END, word: Word::Token, xor };
@@ -200,15 +202,19 @@ impl Assignment<'_> {
         let earlier = (shape.first_node(shape.node(node).position).0..node.0).map(NodeIndex);
         let writer = earlier.rev().find(|&node| shape.node(node).kind == NodeKind::Rotate);
         writer.map_or(Vec::new(), |writer| {
-            Word::results(self.engine.model(), writer, self.prompt.len())
+            Word::results(self.engine.model(), writer, self.prompt_len())
         })
     }
 
     /// The bits that turn the token that `node` samples into another of the vocabulary.
     fn token_flips(self, truth: &Forgery, node: NodeIndex, dice: &mut Dice) -> u32 {
         let token =
-            truth.output[self.engine.model().shape().node(node).position + 1 - self.prompt.len()];
+            truth.output[self.engine.model().shape().node(node).position + 1 - self.prompt_len()];
         token ^ dice.other_than(token, self.vocabulary())
+    }
+
+    fn prompt_len(self) -> usize {
+        self.task.prompt_len as usize
     }
 
     fn vocabulary(self) -> u32 {

@@ -12,7 +12,7 @@ use crate::{Error, Head, Result};
 
 const FILE: &str = "archive.sqlite";
 /// Changes whenever the tables, or the encoding of a value in them, change.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// How long a reader waits for the recovery after a kill, and the writer for readers.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 

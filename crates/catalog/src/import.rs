@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use tollgate_model::{FITTING_VERSION, FORMAT, ImportError, Model, Shape, Weights};
+use tollgate_model::{Blueprint, FITTING_VERSION, FORMAT, ImportError, Model, Shape, Weights};
 
 use crate::cache::Entry;
 use crate::gguf::Gguf;
@@ -42,7 +42,9 @@ pub(crate) fn gguf(cache: &Path, path: &Path) -> Result<Weights, Error> {
             Tokenizer::from_gguf(&gguf, reader.blueprint.shape.context).map_err(in_file)?;
         let sample = Sample::new(&tokenizer).map_err(in_file)?;
         let bar = progress::bar("importing the model".into());
-        match Model::import(draft, &reader.blueprint, &reader, &sample.text, &bar) {
+        let spellings = tokenizer.pieces().to_vec();
+        let blueprint = Blueprint { spellings, ..reader.blueprint.clone() };
+        match Model::import(draft, &blueprint, &reader, &sample.text, &bar) {
             Ok(model) => sample.check(model).map_err(in_file),
             Err(ImportFailure::Reading(cause)) => Err(in_file(cause)),
             Err(ImportFailure::Writing(cause)) => Err(entry.error(into_io(cause))),

@@ -65,6 +65,7 @@ fn order(model: &Model, seed: u64) -> Run {
     let prompt: Vec<_> = (0..PROMPT).map(token).collect();
     let task = Task {
         prompt_len: PROMPT as u32,
+        steering_len: 0,
         prompt_root: tokens_root(&prompt),
         sampling: Sampling { temperature_q16: 1 << 16, top_p_q16: 62_259, seed },
         stop: Vec::new(),

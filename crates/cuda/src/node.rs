@@ -62,7 +62,9 @@ impl Pass<'_> {
                 self.queue(op)?;
                 self.fetch_input(shape.padded_hidden(), scratch)
             }
-            Op::Sample | Op::Finish => unreachable!("the engine does {op:?} itself"),
+            Op::Steer | Op::Truncate | Op::Sample | Op::Finish => {
+                unreachable!("the engine does {op:?} itself")
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::Zeroable;
 use tollgate_model::Shape;
-use tollgate_model::backend::{DeviceError, Sampler, Slot};
+use tollgate_model::backend::{DeviceError, Sampler, Slot, Steered};
 use tollgate_model::spec::layout::MatrixLayout;
 use tollgate_model::spec::ops::{Op, Target};
 use tollgate_model::spec::sampling::{RATE_AT_UNIT_TEMPERATURE, Sample, random};
@@ -31,6 +31,8 @@ pub struct Pass<'a> {
     /// Those that sample.
     sampling: Live,
     samplers: Address,
+    /// For each slot that samples.
+    steered: Vec<Option<Steered<'a>>>,
     pub input: Input,
     /// What the last projection into the product left.
     pub product: Activations,
@@ -53,7 +55,7 @@ impl<'a> Pass<'a> {
         workspace: &'a mut Workspace,
         caches: &[&mut PagedCache],
         slots: &[Slot],
-        samplers: &[Sampler],
+        samplers: &[Sampler<'a>],
     ) -> Result<Self, DeviceError> {
         let (gpu, shape) = (&*device.gpu, device.model.shape());
         workspace.make_room(Room { slots: slots.len(), samplers: samplers.len() })?;
@@ -87,6 +89,7 @@ impl<'a> Pass<'a> {
             live,
             sampling,
             samplers: description + samplers_at,
+            steered: samplers.iter().map(|sampler| sampler.steered).collect(),
             input: workspace.input(slots.len()),
             product: Activations::zeroed(),
             change: Activations::zeroed(),
@@ -134,8 +137,9 @@ impl<'a> Pass<'a> {
                 let (product, tables) = (self.product, self.tables());
                 launch!(self.stream, Kernel::ACTIVATE, grid, product, tables, self.input, self.copy)
             }
+            Op::Steer => self.steer_and_truncate(),
             Op::Sample => self.sample(),
-            Op::Finish => Ok(()),
+            Op::Truncate | Op::Finish => Ok(()),
         }
     }
 
@@ -295,6 +299,20 @@ impl<'a> Pass<'a> {
         launch!(self.stream, Kernel::NARROW_MEANS, grid, means, width as u32, self.input, self.copy)
     }
 
+    /// The host does this, so only a batch with a steered slot waits here.
+    fn steer_and_truncate(&self) -> Result<(), DeviceError> {
+        let stride = self.shape.padded_vocabulary() * size_of::<i32>();
+        for (slot, steered) in self.steered.iter().enumerate() {
+            let Some(steered) = steered else { continue };
+            let place = self.workspace.logits.address + (slot * stride) as Address;
+            let mut logits = vec![0; self.shape.vocabulary];
+            self.stream.download(&mut logits, place)?;
+            steered.apply(&mut logits);
+            self.stream.upload(place, &logits)?;
+        }
+        Ok(())
+    }
+
     fn sample(&self) -> Result<(), DeviceError> {
         let width = self.shape.padded_vocabulary();
         launch!(
@@ -330,7 +348,7 @@ impl<'a> Pass<'a> {
     }
 }
 
-fn sampler(Sampler { sampling, index }: &Sampler) -> layout::Sampler {
+fn sampler(Sampler { sampling, index, .. }: &Sampler) -> layout::Sampler {
     let rate = RATE_AT_UNIT_TEMPERATURE.checked_div(sampling.temperature_q16.into());
     layout::Sampler {
         rate: rate.unwrap_or(0),

@@ -63,7 +63,13 @@ fn plain_regions(weights: &Weights) -> impl Iterator<Item = &Range<usize>> {
         Op::AdjustHeads { biases, gains } => Some(vec![biases, gains]),
         Op::Normalise { gains } | Op::AddNormalised { gains } => Some(vec![gains]),
         Op::Project { matrix, .. } => Some(vec![&matrix.scales]),
-        Op::Rotate { .. } | Op::Attend { .. } | Op::Activate | Op::Sample | Op::Finish => None,
+        Op::Rotate { .. }
+        | Op::Attend { .. }
+        | Op::Activate
+        | Op::Steer
+        | Op::Truncate
+        | Op::Sample
+        | Op::Finish => None,
     });
     of_ops
         .flatten()

@@ -96,7 +96,14 @@ mod tests {
         let prompt = vec![5, 6, 7];
         let prompt_root = tollgate_vm::tokens_root(&prompt);
         let sampling = Sampling::GREEDY;
-        let task = Task { prompt_len: 3, prompt_root, sampling, stop: vec![], max_tokens };
+        let task = Task {
+            prompt_len: 3,
+            steering_len: 0,
+            prompt_root,
+            sampling,
+            stop: vec![],
+            max_tokens,
+        };
         (Model::tiny().into(), Tokens { task, prompt, output: vec![1, 1] })
     }
 

@@ -85,7 +85,7 @@ impl Sale {
     }
 
     fn lengths(&self) -> Lengths {
-        Lengths { prompt: self.task.prompt_len, output: self.output.len() as u32 }
+        Lengths::plain(self.task.prompt_len, self.output.len() as u32)
     }
 
     /// The server's, and the challengers'.

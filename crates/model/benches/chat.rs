@@ -35,8 +35,14 @@ fn main() {
 /// Answers as a server does, and says how long the first token took.
 fn first_token(engine: &Engine, prompt: Vec<Token>) -> Duration {
     let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(&prompt));
-    let task =
-        Task { prompt_len, prompt_root, sampling: Sampling::GREEDY, stop: vec![], max_tokens: 1 };
+    let task = Task {
+        prompt_len,
+        steering_len: 0,
+        prompt_root,
+        sampling: Sampling::GREEDY,
+        stop: vec![],
+        max_tokens: 1,
+    };
     let start = Instant::now();
     let mut run = Run::new(engine.model(), task, prompt).expect("the chat fits the model");
     engine.finish(&mut run);

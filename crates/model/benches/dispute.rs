@@ -22,7 +22,7 @@ fn main() {
 fn answer(model: &Arc<Model>, prompt_len: u32, max_tokens: u32) -> Run {
     let prompt: Vec<_> = (0..prompt_len).map(|at| at % model.shape().vocabulary as u32).collect();
     let (prompt_root, sampling, stop) = (tokens_root(&prompt), Sampling::GREEDY, Vec::new());
-    let task = Task { prompt_len, prompt_root, sampling, stop, max_tokens };
+    let task = Task { prompt_len, steering_len: 0, prompt_root, sampling, stop, max_tokens };
     let mut run = Run::new(model, task, prompt).expect("the task fits the model");
     Engine::new(model.clone(), Kernels::best(), 1).finish(&mut run);
     run

@@ -90,6 +90,7 @@ impl Case {
         let prompt: Vec<_> = (0..self.prompt).map(|i| random(seed, i) as Token % 256).collect();
         let task = Task {
             prompt_len: prompt.len() as u32,
+            steering_len: 0,
             prompt_root: tokens_root(&prompt),
             sampling: Sampling::GREEDY,
             stop: Vec::new(),

@@ -19,6 +19,7 @@ use tollgate_vm::{Sampling, Token};
 use crate::spec::memory::Scratch;
 use crate::spec::ops::Op;
 use crate::spec::sampling::Sample;
+use crate::spec::steering::{Context, Steering};
 
 /// Something that runs one model. Many threads may call it at once, each with caches of its own.
 pub trait Backend: Send + Sync {
@@ -38,7 +39,7 @@ pub trait Backend: Send + Sync {
     fn forward(&self, batch: Batch<'_, '_>) -> Result<Vec<Sample>, DeviceError>;
 
     /// Does one node of `slot`, and leaves every byte of `scratch` as the reference would. The node is
-    /// never [`Op::Sample`] or [`Op::Finish`]. Unless it [uses the cache](Op::cache_layer), that may be empty.
+    /// never [`Op::Steer`] or one after it. Unless it [uses the cache](Op::cache_layer), that may be empty.
     fn apply(
         &self,
         op: &Op,
@@ -85,7 +86,7 @@ pub struct Batch<'a, 'b> {
     pub slots: &'a [Slot],
     /// One for each of the first slots. All that lasts of the others is their rows of the cache, so they
     /// need no node after the last [`Op::Rotate`].
-    pub samplers: &'a [Sampler],
+    pub samplers: &'a [Sampler<'a>],
 }
 
 /// One position in a batch.
@@ -102,12 +103,31 @@ pub struct Slot {
 
 /// All that one token of the output depends on, besides its logits: the arguments of
 /// [`sample`](crate::spec::sampling::sample).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sampler {
+#[derive(Clone, Copy, Debug)]
+pub struct Sampler<'a> {
     /// What the order asks for.
     pub sampling: Sampling,
     /// The token's place in the output.
     pub index: usize,
+    /// What is first done to the logits, if anything.
+    pub steered: Option<Steered<'a>>,
+}
+
+/// An order's steering at one position. It is done on the host, whichever backend made the logits.
+#[derive(Clone, Copy, Debug)]
+pub struct Steered<'a> {
+    /// The order's.
+    pub steering: &'a Steering<'a>,
+    /// The position's.
+    pub context: Context<'a>,
+}
+
+impl Steered<'_> {
+    /// Does [`Op::Steer`] and [`Op::Truncate`] to a logit for each token.
+    pub fn apply(&self, logits: &mut [i32]) {
+        self.steering.steer(&self.context, logits);
+        self.steering.truncate(logits);
+    }
 }
 
 /// Why a backend did not do as it was asked.

@@ -31,5 +31,5 @@ pub use spec::shape::{MAX_CONTEXT, MAX_VOCABULARY, Shape, ShapeError};
 pub use tollgate_kernels::Kernels;
 pub use weights::{
     Blueprint, FORMAT, ImportError, LayerTensor, Matrix, Pairing, Rope, Source, Tensor, Weights,
-    Yarn,
+    Yarn, seeded_spelling,
 };

@@ -23,6 +23,8 @@ const ATTENDED_HEAD_PS: u64 = 2500;
 /// For each token of the vocabulary, over which a draw with top-p makes some twenty passes. It is
 /// twice the floor, since a position is allowed the greater of this and its weights, not their sum.
 const SAMPLED_TOKEN_PS: u64 = 20_000;
+/// For each token of the vocabulary too, under the dearest automaton and `top_k`.
+const STEERED_TOKEN_PS: u64 = 70_000;
 const HASHED_BYTE_PS: u64 = 2000;
 const STEP_NS: u64 = 40;
 
@@ -72,6 +74,7 @@ fn floor_speed(shape: &Shape) -> FloorSpeed {
         decode_ns,
         attention_ns: ns(shape.layers * 2 * shape.query_width(), ATTENDED_VALUE_PS)
             + ns(shape.layers * shape.heads, ATTENDED_HEAD_PS),
+        steer_ns: ns(shape.vocabulary, STEERED_TOKEN_PS),
         step_ns: STEP_NS,
         // Even the shortest replay reads the weights once, and a position is run again to look inside.
         move_ns: 2 * decode_ns + ROOTS_A_MOVE * ns(row + scratch, HASHED_BYTE_PS),
@@ -128,7 +131,7 @@ pub fn make_trial_move(engine: &Engine, registered: &Manifest) -> Duration {
     let model = engine.model();
     let output = 2.min(registered.context - 1);
     let prompt = (TRIAL_NS / floor_speed(model.shape()).prefill_ns).clamp(8, 256) as u32;
-    let lengths = Lengths { prompt: prompt.min(registered.context - output), output };
+    let lengths = Lengths::plain(prompt.min(registered.context - output), output);
     let steps = Course::new(model.graph(), 2).most_steps(lengths);
     std::hint::black_box(trial(&engine, lengths, steps));
     Duration::from_micros(registered.floor.work(Side::Challenger, lengths, steps).0)
@@ -140,6 +143,7 @@ fn trial(engine: &Engine, lengths: Lengths, steps: u32) -> Vec<Root> {
     let (prompt, guess) = (vec![0; lengths.prompt as usize], vec![0; lengths.output as usize]);
     let task = Task {
         prompt_len: lengths.prompt,
+        steering_len: 0,
         prompt_root: tokens_root(&prompt),
         sampling: TRIAL_SAMPLING,
         stop: Vec::new(),
@@ -189,7 +193,7 @@ mod tests {
 
     #[test]
     fn the_trial_takes_most_of_the_steps_that_it_is_allowed_time_for() {
-        let (model, lengths) = (narrow(), Lengths { prompt: 8, output: 2 });
+        let (model, lengths) = (narrow(), Lengths::plain(8, 2));
         let mut roots = trial(
             &Engine::single_threaded(model.clone()),
             lengths,

@@ -33,7 +33,7 @@ impl Claim {
 
     /// The lengths that it states.
     pub fn lengths(&self) -> Lengths {
-        Lengths { prompt: self.order.body.task.prompt_len, output: self.output_len }
+        Lengths::of(&self.order.body.task, self.output_len)
     }
 
     /// The acts that file this claim, each small enough for one check. They may arrive in any
@@ -77,7 +77,7 @@ impl Piece {
         }
         let task = &claim.order.body.task;
         let opens = |chunk: &Chunk| match chunk.stream {
-            Stream::Prompt => chunk.opens(task.prompt_root, task.prompt_len),
+            Stream::Prompt => chunk.opens(task.prompt_root, task.input_len()),
             Stream::Output => chunk.opens(claim.output_root, claim.output_len),
         };
         if chunks.is_empty() || !chunks.iter().all(opens) {

@@ -45,9 +45,7 @@ impl Transcript {
     /// None if the tokens cannot be those of any claim, or the prompt is not that of the task.
     pub fn summary(&self) -> Option<ClaimSummary<'_>> {
         let Self { answer, id, server, model, task, prompt, output, root, window_closes_at } = self;
-        let is_possible = prompt.len().max(output.len()) <= MAX_TOKENS
-            && prompt.len() == task.prompt_len as usize
-            && tokens_root(prompt) == task.prompt_root;
+        let is_possible = output.len() <= MAX_TOKENS && task.has_input(prompt);
         is_possible.then(|| ClaimSummary {
             answer: *answer,
             id: *id,

@@ -194,7 +194,7 @@ mod tests {
         ) {
             let nodes = vec![StepBound { base, per_position }];
             let graph = Graph { stages: vec![Stage { repeat, nodes }] };
-            let (course, lengths) = (Course::new(&graph, arity), Lengths { prompt, output });
+            let (course, lengths) = (Course::new(&graph, arity), Lengths::plain(prompt, output));
             let mut interval = course.whole(lengths);
             for pick in &picks[..course.round_bound(lengths).into()] {
                 if interval.lone_step().is_some() {

@@ -161,7 +161,7 @@ pub struct Transcript {
 impl Transcript {
     /// The answer's size.
     pub fn lengths(&self) -> Lengths {
-        Lengths { prompt: self.prompt.len() as u32, output: self.output.len() as u32 }
+        Lengths::of(&self.task, self.output.len() as u32)
     }
 }
 

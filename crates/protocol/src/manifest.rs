@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
-use tollgate_vm::{Graph, Image, MAX_STOP_TOKENS, MAX_TOKENS, StepBound};
+use tollgate_vm::{Graph, Image, MAX_STEERING, MAX_STOP_TOKENS, MAX_TOKENS, StepBound};
 
 use crate::{Course, Refusal, Root, Task, Token, Work};
 
@@ -33,6 +33,8 @@ pub struct FloorSpeed {
     pub decode_ns: u64,
     /// On top of those, for each earlier position that a position attends to.
     pub attention_ns: u64,
+    /// On top of those, for each token that an order with steering samples.
+    pub steer_ns: u64,
     /// For each step in the VM.
     pub step_ns: u64,
     /// For the rest of one move: reaching a node within its position, hashing, signing.
@@ -44,6 +46,8 @@ pub struct FloorSpeed {
 pub struct Lengths {
     /// Tokens in the prompt.
     pub prompt: u32,
+    /// Words of steering.
+    pub steering: u32,
     /// Tokens in the output.
     pub output: u32,
 }
@@ -58,6 +62,24 @@ pub enum Side {
 }
 
 impl Lengths {
+    /// So many words of steering count as one token of the prompt, in prices and in deadlines.
+    pub const STEERING_A_TOKEN: u32 = 32;
+
+    /// The lengths of an answer to `task` that has so many tokens of `output`.
+    pub fn of(task: &Task, output: u32) -> Self {
+        Self { prompt: task.prompt_len, steering: task.steering_len, output }
+    }
+
+    /// The lengths of an answer with no steering.
+    pub const fn plain(prompt: u32, output: u32) -> Self {
+        Self { prompt, steering: 0, output }
+    }
+
+    /// The tokens of the prompt that the steering counts as.
+    pub fn steering_tokens(self) -> u32 {
+        self.steering.div_ceil(Self::STEERING_A_TOKEN)
+    }
+
     /// The last output token is sampled but never embedded, so it has no position.
     pub fn positions(self) -> u32 {
         self.prompt + self.output - 1
@@ -78,8 +100,11 @@ impl FloorSpeed {
     pub fn work(&self, side: Side, lengths: Lengths, steps: u32) -> Work {
         let positions = u64::from(lengths.positions());
         let decoded = if side == Side::Challenger { u64::from(lengths.output) - 1 } else { 0 };
+        // Once more, to look inside a position.
+        let steered = if lengths.steering > 0 { u64::from(lengths.output) + 1 } else { 0 };
         Self::sum(&[
-            (self.prefill_ns, positions - decoded),
+            (self.steer_ns, steered),
+            (self.prefill_ns, positions - decoded + u64::from(lengths.steering_tokens())),
             (self.decode_ns, decoded),
             (self.attention_ns, positions * positions / 2),
             (self.step_ns, steps.into()),
@@ -111,9 +136,13 @@ impl Manifest {
         let floor = &self.floor;
         let context = u64::from(self.context);
         let positions = context.min(FloorSpeed::BATCH_POSITIONS.into());
-        let batch = [(floor.prefill_ns, positions), (floor.attention_ns, positions * context)];
-        let steps = self.most_steps(Lengths { prompt: self.context - 1, output: 1 });
-        let rest = [(floor.move_ns, 1), (floor.step_ns, steps.into())];
+        let batch = [
+            (floor.prefill_ns, positions),
+            (floor.steer_ns, positions),
+            (floor.attention_ns, positions * context),
+        ];
+        let steps = self.most_steps(Lengths::plain(self.context - 1, 1));
+        let rest = [(floor.move_ns, 1), (floor.steer_ns, 1), (floor.step_ns, steps.into())];
         FloorSpeed::sum(&batch).max(FloorSpeed::sum(&rest))
     }
 
@@ -125,13 +154,16 @@ impl Manifest {
     }
 
     /// Checks that an honest run of `task` cannot trap, whatever its prompt's tokens are, so long
-    /// as [`admits_tokens`](Self::admits_tokens) passes them.
+    /// as [`admits_tokens`](Self::admits_tokens) passes them. Its steering may be any words.
     pub fn admits(&self, task: &Task) -> Result<(), Refusal> {
         if task.prompt_len == 0 || task.max_tokens == 0 {
             return Err(Refusal::malformed("the prompt and the length limit must not be empty"));
         }
         if task.prompt_len.saturating_add(task.max_tokens) > self.context {
             return Err(Refusal::malformed("the prompt and the length limit exceed the context"));
+        }
+        if task.steering_len as usize > MAX_STEERING || task.input_len() as usize > MAX_TOKENS {
+            return Err(Refusal::malformed("the steering is too long"));
         }
         if task.stop.len() > MAX_STOP_TOKENS {
             return Err(Refusal::malformed("there are too many stop tokens"));
@@ -164,5 +196,28 @@ impl Manifest {
         } else {
             Err(Refusal::malformed("no game can be played on this manifest"))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Credits, Tariff};
+
+    #[test]
+    fn steering_is_paid_for_and_given_time_and_a_plain_answer_is_charged_nothing_for_it() {
+        let floor = FloorSpeed {
+            prefill_ns: 1000,
+            decode_ns: 0,
+            attention_ns: 0,
+            steer_ns: 100_000,
+            step_ns: 0,
+            move_ns: 0,
+        };
+        let tariff = Tariff { prompt_token: Credits(1), output_token: Credits(10) };
+        let costs = |lengths| (floor.work(Side::Server, lengths, 0), tariff.price(lengths));
+        let plain = Lengths::plain(3, 4);
+        assert_eq!(costs(plain), (Work(6), Credits(43)));
+        assert_eq!(costs(Lengths { steering: 33, ..plain }), (Work(6 + 2 + 5 * 100), Credits(45)));
     }
 }

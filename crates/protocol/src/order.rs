@@ -103,7 +103,7 @@ impl AnswerId {
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 pub struct Tariff {
-    /// For each token of the prompt.
+    /// For each token of the prompt, and each that the steering counts as.
     pub prompt_token: Credits,
     /// For each token of the output.
     pub output_token: Credits,
@@ -117,7 +117,7 @@ impl Tariff {
 
     /// The price of an answer of these lengths.
     pub fn price(self, lengths: Lengths) -> Credits {
-        self.prompt_token.times(lengths.prompt.into())
+        self.prompt_token.times(u64::from(lengths.prompt) + u64::from(lengths.steering_tokens()))
             + self.output_token.times(lengths.output.into())
     }
 }

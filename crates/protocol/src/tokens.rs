@@ -13,7 +13,7 @@ const CHUNK_DEPTH: u8 = (CHUNK_TOKENS as usize * size_of::<Token>() / LEAF_BYTES
 /// One of an answer's two sequences of tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Stream {
-    /// What the user sent.
+    /// What the user sent: the prompt's tokens, and then the steering.
     Prompt,
     /// What the server made of it.
     Output,

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    AnswerNo, ClaimSummary, Credits, Done, Fund, Manifest, Order, Piece, Refusal, Side, Status,
-    Stream, Task, Token, Work,
+    AnswerNo, CHUNK_TOKENS, ClaimSummary, Credits, Done, Fund, Manifest, Order, Piece, Refusal,
+    Side, Status, Stream, Task, Token, Work,
 };
 
 use crate::answer::Answer;
@@ -135,7 +135,11 @@ fn check_against(manifest: &Manifest, Piece { claim, chunks }: &Piece) -> Result
     for chunk in chunks {
         // Once against the vocabulary, and once against the stop rule.
         charge(Unit::CodedByte, 2 * size_of_val(&chunk.tokens[..]));
-        manifest.admits_tokens(&chunk.tokens)?;
+        let tokens = match chunk.stream {
+            Stream::Prompt => task.prompt_len.saturating_sub(chunk.index * CHUNK_TOKENS) as usize,
+            Stream::Output => chunk.tokens.len(),
+        };
+        manifest.admits_tokens(&chunk.tokens[..tokens.min(chunk.tokens.len())])?;
         let obeys = |(place, token)| stops(task, place, token) == (place + 1 == claim.output_len);
         if chunk.stream == Stream::Output && !chunk.placed().all(obeys) {
             return Err(Refusal::malformed("the output does not end where the stop rule fires"));

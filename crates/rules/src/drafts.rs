@@ -45,8 +45,9 @@ impl Drafts {
         id: AnswerId,
         piece: &Piece,
     ) -> Result<Option<Bytes>, Refusal> {
-        let (key, lengths) = ((server, id, piece.claim.root), piece.claim.lengths());
-        let whole = (Chunk::count(lengths.prompt) + Chunk::count(lengths.output)) as usize;
+        let key = (server, id, piece.claim.root);
+        let input_len = piece.claim.order.body.task.input_len();
+        let whole = (Chunk::count(input_len) + Chunk::count(piece.claim.output_len)) as usize;
         let arrived = piece.chunks.iter().map(|c| ((c.stream, c.index), packed::chunk(&c.tokens)));
         if piece.chunks.len() == whole {
             self.remove(key);

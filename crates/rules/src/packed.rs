@@ -32,7 +32,7 @@ pub fn row(claim: &Claim, chunks: impl Iterator<Item = Vec<u8>>) -> Bytes {
 pub fn read(mut row: &[u8]) -> Tokens {
     let (task, output_len) =
         <(Task, u32)>::deserialize(&mut row).expect("a row holds what the rules wrote to it");
-    let [prompt, output] = [task.prompt_len, output_len].map(|len| stream(&mut row, len));
+    let [prompt, output] = [task.input_len(), output_len].map(|len| stream(&mut row, len));
     Tokens { task, prompt, output }
 }
 

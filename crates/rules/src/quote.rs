@@ -67,6 +67,6 @@ pub fn audit_price(terms: Terms, manifest: &Manifest, lengths: Lengths) -> Credi
 
 /// What a seat for this model locks, and loses with a game or a missed audit.
 pub fn seat_bond(terms: Terms, manifest: &Manifest) -> Credits {
-    let longest = Lengths { prompt: 1, output: manifest.context - 1 };
+    let longest = Lengths::plain(1, manifest.context - 1);
     terms.bond + audit_price(terms, manifest, longest).times(terms.seat_bond_replays.into())
 }

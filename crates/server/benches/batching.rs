@@ -60,7 +60,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
         nonce: [0; 16],
         server: PartyKey([0; 32]),
         model: Root::from([0; 32]),
-        task: Task { prompt_len, prompt_root, sampling, stop: vec![], max_tokens },
+        task: Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens },
         tariff: Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO },
         expires_at: LogTime(0),
         audit: false,

@@ -90,7 +90,7 @@ impl Runner for Batcher {
         let Some((lane, _)) = loads.filter(has_room).min_by_key(|&(_, load)| load) else {
             return false;
         };
-        let prompt = Lengths { prompt: job.order.task.prompt_len, output: 1 };
+        let prompt = Lengths::plain(job.order.task.prompt_len, 1);
         let reading_us = self.floor.work(Side::Server, prompt, 0).0;
         lane.load.runs.fetch_add(1, Ordering::Relaxed);
         lane.load.backlog_us.fetch_add(reading_us, Ordering::Relaxed);

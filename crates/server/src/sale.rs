@@ -65,8 +65,8 @@ impl Sale {
 
     async fn serve(&self, funded: oneshot::Sender<()>) -> Result<Signed<Receipt>, Decline> {
         let order = &self.order.body;
-        let longest = Lengths { prompt: order.task.prompt_len, output: order.task.max_tokens };
-        let tokens = u64::from(longest.prompt + longest.output);
+        let longest = Lengths::of(&order.task, order.task.max_tokens);
+        let tokens = u64::from(longest.prompt + longest.steering_tokens() + longest.output);
         let risk = Risk { user: self.order.signer, price: self.charge(longest), tokens };
         self.check_time(longest)?;
         let purchase = self.reserve_price(risk).await?;
@@ -166,7 +166,7 @@ impl Sale {
         let Finished { output, cache_root, trace } = self.run(&mut room, cost).await?;
         let claim = Claim::new(self.order.clone(), &config.manifest.image, &output, cache_root);
         let lengths = claim.lengths();
-        let tokens = u64::from(lengths.prompt + lengths.output);
+        let tokens = u64::from(lengths.prompt + lengths.steering_tokens() + lengths.output);
 
         let result = file(&self.shared, self.id, claim, &self.prompt, &output).await;
         match &result {

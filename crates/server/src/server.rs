@@ -15,7 +15,6 @@ use tollgate_protocol::{
     AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, PlacedOrder, Refusal, Signed,
     Speed, Terms, Token,
 };
-use tollgate_vm::tokens_root;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
 use crate::capacity::FULL_FOR;
@@ -244,12 +243,10 @@ impl Shared {
             return Err(Decline::WrongTariff { tariff });
         }
         manifest.admits(&order.task)?;
-        if prompt.len() != order.task.prompt_len as usize
-            || tokens_root(prompt) != order.task.prompt_root
-        {
+        if !order.task.has_input(prompt) {
             return Err(Refusal::malformed("the prompt is not the one that the order names").into());
         }
-        manifest.admits_tokens(prompt)?;
+        manifest.admits_tokens(order.task.prompt_in(prompt))?;
         Ok(placed.verify(self.config.client.cluster())?)
     }
 

@@ -102,13 +102,13 @@ mod tests {
     #[test]
     fn an_interval_is_told_in_the_units_that_it_is_cut_in() {
         let legend =
-            Legend { per_position: 23, layers: Some((2, LayerNodes::with_len(9).unwrap())) };
+            Legend { per_position: 25, layers: Some((2, LayerNodes::with_len(9).unwrap())) };
         let nodes = |start, end| Interval::Nodes { start: NodeIndex(start), end: NodeIndex(end) };
-        let step = Interval::of_step(NodeIndex(60), StepIndex(7));
-        assert_eq!(legend.describe(nodes(23, 230)), "positions 1 to 9");
-        assert_eq!(legend.describe(nodes(46, 69)), "position 2");
-        assert_eq!(legend.describe(nodes(60, 69)), "nodes 14 to 22 of position 2");
+        let step = Interval::of_step(NodeIndex(64), StepIndex(7));
+        assert_eq!(legend.describe(nodes(25, 250)), "positions 1 to 9");
+        assert_eq!(legend.describe(nodes(50, 75)), "position 2");
+        assert_eq!(legend.describe(nodes(64, 75)), "nodes 14 to 24 of position 2");
         assert_eq!(legend.describe(step), "step 7 of attention-output at position 2, layer 1");
-        assert_eq!(Legend { layers: None, ..legend }.describe(step), "step 7 of node 60");
+        assert_eq!(Legend { layers: None, ..legend }.describe(step), "step 7 of node 64");
     }
 }

@@ -81,6 +81,7 @@ pub fn greedy_task(
     }
     Ok(Task {
         prompt_len: prompt.len() as u32,
+        steering_len: 0,
         prompt_root: tokens_root(prompt),
         sampling: Sampling::GREEDY,
         stop: tokenizer.stop_tokens().to_vec(),

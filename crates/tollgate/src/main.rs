@@ -29,6 +29,7 @@ mod server;
 mod settings;
 mod sim;
 mod standby;
+mod steering;
 mod up;
 mod watcher;
 

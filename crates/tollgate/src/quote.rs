@@ -86,7 +86,7 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
     let terms = Terms { audit_share_ppm: args.audit_share, ..Terms::default() };
     let settings = args.settings(terms)?;
     let manifest = manifest(&args.model)?;
-    let lengths = Lengths { prompt: args.prompt_tokens.get(), output: args.output_tokens.get() };
+    let lengths = Lengths::plain(args.prompt_tokens.get(), args.output_tokens.get());
     ensure!(
         lengths.prompt.saturating_add(lengths.output) <= manifest.context,
         "the prompt and the output must fit the model's context of {} tokens",

@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 use serde::Serialize;
 use tollgate_catalog::{Decoder, Message};
 use tollgate_model::{Engine, Run};
-use tollgate_vm::{Sampling, Token};
+use tollgate_steering::Preferences;
+use tollgate_vm::{Sampling, Token, tokens_root};
 
 use crate::engine::{EngineArgs, greedy_task};
 use crate::output::Output;
+use crate::steering::SteeringArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,6 +45,9 @@ pub struct Args {
     /// Decides every draw when the temperature is above 0
     #[arg(long, default_value_t = 0)]
     seed: u64,
+
+    #[command(flatten)]
+    steering: SteeringArgs,
 }
 
 #[derive(Serialize)]
@@ -71,18 +76,23 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
         true => tokenizer.encode(&args.prompt)?,
         false => tokenizer.encode_chat(&[Message::new("user", &args.prompt)])?,
     };
+    let preferences = Preferences::from(args.steering);
+    let steering = preferences.compile(args.temperature_q16, tokenizer.vocabulary())?;
     let engine = args.engine.engine()?;
     let mut task = greedy_task(engine.model(), &tokenizer, &prompt, args.max_tokens)?;
     task.sampling =
         Sampling { temperature_q16: args.temperature_q16, seed: args.seed, ..task.sampling };
     if args.ignore_eos {
         task.stop.clear();
-    } else if !args.raw {
+    } else if !args.raw && preferences.constraint.is_none() {
         task.stop = tokenizer.chat_stop_tokens();
     }
-    let mut run = Run::new(engine.model(), task, prompt)?;
+    let input = [prompt, steering].concat();
+    task.steering_len = input.len() as u32 - task.prompt_len;
+    task.prompt_root = tokens_root(&input);
+    let mut run = Run::new(engine.model(), task, input)?;
     if args.warm_up {
-        let mut rehearsal = Run::new(engine.model(), run.task().clone(), run.prompt().to_vec())?;
+        let mut rehearsal = Run::new(engine.model(), run.task().clone(), run.input())?;
         next_token(&engine, &mut rehearsal, &mut Spent::default());
     }
 

@@ -14,8 +14,8 @@ use tollgate_catalog::{Catalog, Error, ModelName};
 use crate::specimen::{Q8_0, Specimen, count};
 
 /// A change here means that old and new builds would dispute each other's answers.
-const GEMMA3_ROOT: &str = "b5ba26228dd799c017840d2730bef90205740ca8b2c6219af9d3e3c47b7ccc8d";
-const SMOLLM2_ROOT: &str = "37742c7bcfff3ed823039144fb5be85decefc491a8eb19d3b8cbacd9c4b502a2";
+const GEMMA3_ROOT: &str = "ff4c69657ec6d518b4aca71cda73d3e22354d0734b23858f279af4b51cd6fb0e";
+const SMOLLM2_ROOT: &str = "c343e4eab6220ba4988487740476c9a7dec8d6fb6532b0012a31774d3656f86e";
 const QUALITY_TEXT: &str = "/usr/share/common-licenses/GPL-3";
 
 fn tollgate(arguments: &str) -> Command {

@@ -40,7 +40,8 @@ pub use prover::{Past, Prover, Rom};
 pub use ram::{Ram, Timeline};
 pub use segment::Segment;
 pub use task::{
-    Header, MAX_STOP_TOKENS, MAX_TOKENS, Sampling, TOKEN_DEPTH, Task, Token, tokens_root,
+    Header, MAX_STEERING, MAX_STOP_TOKENS, MAX_TOKENS, Sampling, TOKEN_DEPTH, Task, Token,
+    tokens_root,
 };
 
 #[cfg(not(all(target_endian = "little", target_pointer_width = "64")))]

@@ -12,7 +12,7 @@ pub enum Segment {
     Program = 1,
     /// The model's weights and tables.
     Weights,
-    /// The prompt's tokens.
+    /// The prompt's tokens, and then the order's steering.
     Prompt,
     /// The [`Header`](crate::Header).
     Header,

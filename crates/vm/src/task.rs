@@ -17,6 +17,9 @@ pub const TOKEN_DEPTH: u8 = (MAX_TOKENS * size_of::<Token>() / LEAF_BYTES).ilog2
 /// The most stop tokens in a task.
 pub const MAX_STOP_TOKENS: usize = 8;
 
+/// The most words of steering in a task: 64 KiB.
+pub const MAX_STEERING: usize = 1 << 14;
+
 /// The root of a prompt or an output. It does not bind their length: the header does.
 ///
 /// # Panics
@@ -46,7 +49,10 @@ impl Sampling {
 pub struct Task {
     /// The number of tokens in the prompt, at least 1.
     pub prompt_len: u32,
-    /// The prompt's [`tokens_root`].
+    /// The number of words of steering, which follow the prompt's tokens wherever those go. They tell the
+    /// model's program how to change its logits, and mean nothing to the judge.
+    pub steering_len: u32,
+    /// The [`tokens_root`] of the prompt's tokens, followed by the steering.
     pub prompt_root: Root,
     /// How tokens are drawn.
     pub sampling: Sampling,
@@ -54,6 +60,25 @@ pub struct Task {
     pub stop: Vec<Token>,
     /// The length at which the output ends in any case.
     pub max_tokens: u32,
+}
+
+impl Task {
+    /// The number of words under [`Self::prompt_root`].
+    pub fn input_len(&self) -> u32 {
+        self.prompt_len.saturating_add(self.steering_len)
+    }
+
+    /// Whether `input` is the task's prompt and steering.
+    pub fn has_input(&self, input: &[Token]) -> bool {
+        input.len() == self.input_len() as usize
+            && input.len() <= MAX_TOKENS
+            && tokens_root(input) == self.prompt_root
+    }
+
+    /// The prompt's tokens in `input`, without the steering.
+    pub fn prompt_in<'a>(&self, input: &'a [Token]) -> &'a [Token] {
+        &input[..input.len().min(self.prompt_len as usize)]
+    }
 }
 
 /// The one leaf of [`Segment::Header`](crate::Segment::Header): the task, and how far it has got.
@@ -78,7 +103,11 @@ pub struct Header {
     pub stop: [Token; MAX_STOP_TOKENS],
     /// How many of `stop` count.
     pub stop_len: u32,
-    padding: [u32; 15],
+    /// As in [`Task`].
+    pub steering_len: u32,
+    /// The program's own, for the steering. It is 0 at the start and at the end.
+    pub state: u32,
+    padding: [u32; 13],
 }
 
 impl Header {
@@ -92,6 +121,7 @@ impl Header {
             prompt_len: task.prompt_len,
             max_tokens: task.max_tokens,
             stop_len: stop_len as u32,
+            steering_len: task.steering_len,
             ..Self::zeroed()
         };
         header.stop[..stop_len].copy_from_slice(&task.stop[..stop_len]);

@@ -82,7 +82,14 @@ impl World {
         let sell = |seed| {
             let (prompt, sampling) = (&[1, 2, 3][..], Sampling { seed, ..Sampling::GREEDY });
             let prompt_root = tokens_root(prompt);
-            let task = &Task { prompt_len: 3, prompt_root, sampling, stop: vec![], max_tokens: 2 };
+            let task = &Task {
+                prompt_len: 3,
+                steering_len: 0,
+                prompt_root,
+                sampling,
+                stop: vec![],
+                max_tokens: 2,
+            };
             let order = arena.order(server.key(), task);
             let answer = (cheat.forge(order.id(arena.genesis.cluster), task, prompt))
                 .unwrap_or_else(|| {

@@ -24,7 +24,8 @@ fn samplings() -> impl Strategy<Value = Sampling> {
 
 fn finished(prompt: &[Token], sampling: Sampling, max_tokens: u32) -> Run {
     let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(prompt));
-    let task = Task { prompt_len, prompt_root, sampling, stop: Vec::new(), max_tokens };
+    let task =
+        Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: Vec::new(), max_tokens };
     let mut run = Run::new(&TINY, task, prompt.to_vec()).unwrap();
     engine().finish(&mut run);
     run

@@ -5,5 +5,6 @@ mod edits;
 mod lies;
 mod outlook;
 mod plays;
+mod steering;
 mod table;
 mod transcripts;

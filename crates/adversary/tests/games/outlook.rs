@@ -17,7 +17,7 @@ use tollgate_vm::tokens_root;
 
 const HOUR_MS: u64 = 3_600_000;
 const ANSWERS: u64 = 8000;
-const LENGTHS: Lengths = Lengths { prompt: 1020, output: 129 };
+const LENGTHS: Lengths = Lengths::plain(1020, 129);
 const CLUSTER: ClusterId = ClusterId([1; 32]);
 
 /// When the cheater makes its dissections.
@@ -65,6 +65,7 @@ impl Storm {
         let output = vec![2; LENGTHS.output as usize];
         let task = Task {
             prompt_len: LENGTHS.prompt,
+            steering_len: 0,
             prompt_root: tokens_root(&prompt),
             sampling: Sampling::GREEDY,
             stop: vec![],

@@ -45,7 +45,8 @@ impl Table {
     pub fn with(arity: u8, prompt: &[Token], sampling: Sampling, max_tokens: u32) -> Self {
         let settings = Settings { arity, allowance_ms: 0, ..Settings::default() };
         let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(prompt));
-        let task = Task { prompt_len, prompt_root, sampling, stop: vec![], max_tokens };
+        let task =
+            Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens };
         Self {
             arena: Arena::new(manifest(&TINY, "tiny"), settings),
             task,

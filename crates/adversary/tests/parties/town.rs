@@ -60,6 +60,7 @@ impl Town {
         let prompt = &vec![number as u32 % 200; 2 + number as usize % 7];
         let task = &Task {
             prompt_len: prompt.len() as u32,
+            steering_len: 0,
             prompt_root: tokens_root(prompt),
             sampling: Sampling { seed: number, ..Sampling::GREEDY },
             stop: vec![],

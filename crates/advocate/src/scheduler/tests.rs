@@ -55,7 +55,14 @@ fn scheduler(workers: usize, cache_bytes: usize) -> Scheduler {
 
 fn scheduler_with(hands: Hands, cache_bytes: usize) -> Scheduler {
     let move_ns = MOVE_MS * 1_000_000;
-    let floor = FloorSpeed { prefill_ns: 0, decode_ns: 0, attention_ns: 0, step_ns: 0, move_ns };
+    let floor = FloorSpeed {
+        prefill_ns: 0,
+        decode_ns: 0,
+        attention_ns: 0,
+        steer_ns: 0,
+        step_ns: 0,
+        move_ns,
+    };
     Scheduler::new(hands, cache_bytes, floor, WINDOW_MS)
 }
 
@@ -66,7 +73,14 @@ fn transcript(answer: u64) -> Arc<Transcript> {
         id: AnswerId([0; 32]),
         server: PartyKey([0; 32]),
         model: root,
-        task: Task { prompt_len: 1, prompt_root: root, sampling, stop: vec![], max_tokens: 1 },
+        task: Task {
+            prompt_len: 1,
+            steering_len: 0,
+            prompt_root: root,
+            sampling,
+            stop: vec![],
+            max_tokens: 1,
+        },
         prompt: vec![0],
         output: vec![0],
         root,
@@ -410,7 +424,14 @@ fn a_few_moves_wait_for_a_worker_that_is_on_a_short_one() {
 #[test]
 fn no_move_waits_for_a_worker_that_has_no_trace_or_a_long_run() {
     let move_ns = WINDOW_MS * 1_000_000 / 100;
-    let floor = FloorSpeed { prefill_ns: 0, decode_ns: 0, attention_ns: 0, step_ns: 0, move_ns };
+    let floor = FloorSpeed {
+        prefill_ns: 0,
+        decode_ns: 0,
+        attention_ns: 0,
+        steer_ns: 0,
+        step_ns: 0,
+        move_ns,
+    };
     let mut long = Scheduler::new(Hands::new(4, u64::MAX), usize::MAX, floor, WINDOW_MS);
     long.keep(transcript(0), ballast());
     for mut scheduler in [long, scheduler(4, usize::MAX)] {

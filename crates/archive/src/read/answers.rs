@@ -103,7 +103,7 @@ impl Archive {
 }
 
 pub(super) fn answer(row: &Row) -> rusqlite::Result<Answer> {
-    let lengths = Lengths { prompt: row.get(4)?, output: row.get(5)? };
+    let lengths = Lengths::plain(row.get(4)?, row.get(5)?);
     let status = match maybe_by(row, 11)? {
         Some(by) => Status::Overturned(by),
         None if number(row, 10)? == 0 => Status::Pending,

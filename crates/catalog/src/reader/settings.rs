@@ -79,6 +79,8 @@ impl Settings<'_> {
         let factors_q32 = (0..dimensions / 2).map(factor).collect::<Result<_, _>>()?;
         let has_nominal_heads = self.family.layers_with_nominal_heads == Some(shape.layers);
         Ok(Blueprint {
+            // They are the tokenizer's to give.
+            spellings: Vec::new(),
             shape,
             local_rope: Rope { theta_q32: base("rope.freq_base_swa")?, ..plain.clone() },
             rope: Rope { factors_q32, ..plain },

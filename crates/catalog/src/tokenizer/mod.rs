@@ -123,6 +123,11 @@ impl Tokenizer {
         Ok(text + &decoder.finish())
     }
 
+    /// The bytes that each token stands for.
+    pub(crate) fn pieces(&self) -> &[Box<[u8]>] {
+        &self.pieces
+    }
+
     fn piece(&self, token: Token) -> Result<&[u8], TextError> {
         let unknown = TextError::UnknownToken { token, vocabulary: self.vocabulary() };
         self.pieces.get(token as usize).map(AsRef::as_ref).ok_or(unknown)

@@ -1,6 +1,6 @@
 //! The tokenizer of the seeded models, which learnt no language: a token for each byte.
 
-use tollgate_model::Shape;
+use tollgate_model::{Shape, seeded_spelling};
 use tollgate_vm::Token;
 
 use super::chat::ChatTemplate;
@@ -16,7 +16,7 @@ impl Tokenizer {
         assert!(vocabulary > END, "a seeded model needs a token for each byte and one to stop");
         Self {
             encoder: Encoder::Bytes,
-            pieces: (0..vocabulary).map(piece).collect(),
+            pieces: (0..vocabulary).map(seeded_spelling).collect(),
             context: shape.context as u32,
             start: None,
             stop: vec![END],
@@ -24,24 +24,4 @@ impl Tokenizer {
             template: ChatTemplate::new(TEMPLATE, "", ""),
         }
     }
-}
-
-fn piece(token: Token) -> Box<[u8]> {
-    match token {
-        ..END => [token as u8].into(),
-        END => [].into(),
-        _ => word(token - END).into(),
-    }
-}
-
-/// A pronounceable word for each number, so that a person can see when two answers differ.
-fn word(mut number: u32) -> Vec<u8> {
-    const CONSONANTS: &[u8; 16] = b"bdfghjklmnprstvz";
-    const VOWELS: &[u8; 4] = b"aeio";
-    let mut word = vec![b' '];
-    while number > 0 {
-        word.extend([CONSONANTS[number as usize % 16], VOWELS[number as usize / 16 % 4]]);
-        number /= 64;
-    }
-    word
 }

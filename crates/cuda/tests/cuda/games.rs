@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use tollgate_model::{Replay, Shape};
+use proptest::prelude::*;
+use tollgate_model::{Replay, Run, Shape};
 use tollgate_vm::{NodeIndex, Sampling, StepIndex};
 
-use crate::cases::{Recipe, engine, finished, prompt, task};
+use crate::cases::{Recipe, engine, finished, prompt, samplings, steered, steerings, task};
 use crate::devices::open;
 
 #[test]
@@ -30,4 +31,31 @@ fn a_replay_gives_the_roots_and_proofs_that_the_processor_gives() {
     });
     assert!(on_gpu == on_processor);
     assert_eq!(gpu.device_failure(), None);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(8))]
+
+    #[test]
+    fn steered_runs_and_plain_ones_share_a_batch(
+        (sampling, steerings) in (samplings(), prop::array::uniform3(steerings())),
+    ) {
+        let shape = Shape { layers: 1, width: 32, hidden: 32, ..Shape::TINY };
+        let model = Recipe { shape, seed: 2, hostile: false }.model();
+        let processor = engine(&model);
+        let gpu = processor.clone().with_device(Arc::new(open(&model, false)));
+        let prompt = prompt(1, 3, shape.vocabulary);
+        let [on_gpu, on_processor] = [&gpu, &processor].map(|engine| {
+            let mut runs = [&steerings[0][..], &[], &steerings[1], &steerings[2]].map(|steering| {
+                let (task, input) = steered(task(&prompt, sampling, 4), &prompt, steering);
+                Run::new(&model, task, input).unwrap()
+            });
+            while !runs.iter().all(Run::is_finished) {
+                engine.advance(&mut runs.each_mut(), 16);
+            }
+            runs.map(|run| engine.commit(&run))
+        });
+        prop_assert_eq!(on_gpu, on_processor);
+        prop_assert_eq!(gpu.device_failure(), None);
+    }
 }

@@ -25,7 +25,7 @@ fn agree(recipe: Recipe, position: usize, seed: u64, is_second: bool) {
     let mut cache = filled(&gpu, shape, &memory.cache);
 
     for (place, op) in model.weights().ops().iter().enumerate() {
-        if matches!(op, Op::Sample | Op::Finish) {
+        if matches!(op, Op::Steer | Op::Truncate | Op::Sample | Op::Finish) {
             continue;
         }
         let bytes = hostile_bytes(seed.wrapping_add(place as u64), layout.bytes);

@@ -52,7 +52,7 @@ fn sale(answer: u64) -> Sale {
     let mut length = |median: f64, sigma, most| {
         (random.sample(LogNormal::new(median.ln(), sigma).unwrap()) as u32).clamp(1, most)
     };
-    let lengths = Lengths { prompt: length(64.0, 1.0, 1024), output: length(16.0, 0.85, 256) };
+    let lengths = Lengths::plain(length(64.0, 1.0, 1024), length(16.0, 0.85, 256));
     Sale { id: AnswerId(random.random()), server, user, lengths, random }
 }
 
@@ -87,6 +87,7 @@ impl Market {
         let mut tokens = |len| (0..len).map(|_| random.random_range(0..vocabulary)).collect();
         let task = Task {
             prompt_len: lengths.prompt,
+            steering_len: 0,
             prompt_root: id.0.into(),
             sampling: Sampling::GREEDY,
             stop: vec![],

@@ -16,7 +16,7 @@ pub async fn claimed(explorer: State, Path(name): Path<String>) -> Reply {
         let tokens = view.tokens(&answer)?;
         let tokenizer = view.explorer.model(view.manifest(&answer)?.root()).map(|model| &model.1);
         Ok(Json(json!({
-            "prompt": pieces(&tokens.prompt, tokenizer),
+            "prompt": pieces(tokens.task.prompt_in(&tokens.prompt), tokenizer),
             "output": pieces(&tokens.output, tokenizer),
         })))
     })

@@ -156,7 +156,7 @@ impl<'a, R: Route> Buying<'a, R> {
     async fn shortfall(&self, listing: &Listing) -> Result<Failure, Failure> {
         let account = patiently(self.buyer.client.account(self.purchase.user.key())).await?;
         let available = account.map_or(Credits::ZERO, |account| account.funds.balance);
-        let longest = Lengths { prompt: self.task.prompt_len, output: self.task.max_tokens };
+        let longest = Lengths::of(&self.task, self.task.max_tokens);
         let mut needed = listing.tariff.price(longest);
         if self.purchase.audit.is_some() {
             let terms = patiently(self.buyer.client.overview()).await?.terms;
@@ -193,8 +193,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
         let placed = self.purchase.user.place(client.cluster(), order.clone());
-        let mut deliveries =
-            sellers.at(&listing.endpoint).sell(placed, self.purchase.prompt.clone());
+        let mut deliveries = sellers.at(&listing.endpoint).sell(placed, self.purchase.input());
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
         loop {
             match self.next(&mut deliveries).await? {
@@ -226,7 +225,7 @@ impl<'a, R: Route> Buying<'a, R> {
 
     /// How long the first `output` tokens take at the floor speed.
     fn floor_ms(&self, output: u32) -> u64 {
-        let lengths = Lengths { prompt: self.task.prompt_len, output };
+        let lengths = Lengths::of(&self.task, output);
         self.buyer.manifest.floor.work(Side::Challenger, lengths, 0).ms()
     }
 

@@ -45,6 +45,8 @@ pub struct Purchase<R = Vec<Listing>> {
     pub nonce: [u8; 16],
     /// What the model is to continue.
     pub prompt: Vec<Token>,
+    /// The words that change its logits, if any.
+    pub steering: Vec<u32>,
     /// How tokens are drawn.
     pub sampling: Sampling,
     /// Tokens that end the output.
@@ -129,10 +131,15 @@ pub enum Failure {
 }
 
 impl<R> Purchase<R> {
+    fn input(&self) -> Vec<Token> {
+        [&self.prompt[..], &self.steering].concat()
+    }
+
     fn task(&self) -> Task {
         Task {
             prompt_len: self.prompt.len() as u32,
-            prompt_root: tokens_root(&self.prompt),
+            steering_len: self.steering.len() as u32,
+            prompt_root: tokens_root(&self.input()),
             sampling: self.sampling,
             stop: self.stop.clone(),
             max_tokens: self.max_tokens,

@@ -20,6 +20,7 @@ impl Buyer {
         let prompt = vec![0];
         let task = Task {
             prompt_len: 1,
+            steering_len: 0,
             prompt_root: tokens_root(&prompt),
             sampling: Sampling { temperature_q16: 0, top_p_q16: 1 << 16, seed: 0 },
             stop: vec![],

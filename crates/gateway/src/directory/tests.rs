@@ -5,7 +5,7 @@ use tollgate_protocol::{Funds, LogTime, Record, Work};
 
 use super::*;
 
-const LENGTHS: Lengths = Lengths { prompt: 10, output: 10 };
+const LENGTHS: Lengths = Lengths::plain(10, 10);
 const STAKE: u64 = 1_000_000;
 /// How long a buyer waits for a silent server.
 const SILENCE: Duration = Duration::from_secs(10);

@@ -28,6 +28,12 @@ const DEFAULT_TEXT_TOKENS: u32 = 16;
 /// Long enough to ride out a burst. Beyond it, the client is better placed to decide.
 const RETRY_FOR: Duration = Duration::from_secs(1);
 
+/// What a request becomes under its order's prompt root.
+pub struct Input {
+    pub prompt: Vec<Token>,
+    pub steering: Vec<u32>,
+}
+
 /// A purchase under way.
 pub struct Completion {
     gateway: Arc<Gateway>,
@@ -52,24 +58,26 @@ impl Completion {
     pub fn start(
         gateway: Arc<Gateway>,
         request: Request,
-        prompt: Vec<Token>,
+        Input { prompt, steering }: Input,
         user: Identity,
         ticket: Ticket,
         permit: OwnedSemaphorePermit,
     ) -> Result<Self, ApiError> {
         let endpoint = request.endpoint;
         let lengths = lengths(&gateway, endpoint, prompt.len(), request.max_tokens)?;
+        let lengths = Lengths { steering: steering.len() as u32, ..lengths };
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
         let Request { temperature_q16, top_p_q16, seed, .. } = request;
         let purchase = Purchase {
             nonce: ticket.nonce,
             prompt,
+            steering,
             sampling: Sampling {
                 temperature_q16,
                 top_p_q16,
                 seed: seed.unwrap_or(ticket.seed(&user)),
             },
-            stop: stop_tokens(&gateway, endpoint, &request.stop, request.ignore_eos),
+            stop: stop_tokens(&gateway, &request),
             max_tokens: lengths.output,
             servers: gateway.directory.route(request.only.as_deref(), lengths)?,
             retry_for: RETRY_FOR,
@@ -219,26 +227,22 @@ fn lengths(
         );
         return Err(ApiError::bad(param, "context_length_exceeded", message));
     }
-    Ok(Lengths { prompt: prompt as u32, output })
+    Ok(Lengths::plain(prompt as u32, output))
 }
 
 /// The model's own stop tokens, and those stop strings that are one token: where they fire, the run
 /// itself ends, and nothing past them is paid for.
-fn stop_tokens(
-    gateway: &Gateway,
-    endpoint: Endpoint,
-    stops: &[String],
-    ignore_eos: bool,
-) -> Vec<Token> {
+fn stop_tokens(gateway: &Gateway, request: &Request) -> Vec<Token> {
     let tokenizer = &gateway.tokenizer;
     let single = |stop: &String| {
         let last = tokenizer.encode(stop).ok()?.pop()?;
         (tokenizer.decode(&[last]).ok()? == *stop).then_some(last)
     };
-    let own = match endpoint {
-        _ if ignore_eos => Vec::new(),
-        Endpoint::Chat => tokenizer.chat_stop_tokens(),
-        Endpoint::Text => tokenizer.stop_tokens().to_vec(),
+    let own = match request.endpoint {
+        _ if request.ignore_eos => Vec::new(),
+        // A chat's may be text, such as the end of a line, which a constraint does not allow for.
+        Endpoint::Chat if request.preferences.constraint.is_none() => tokenizer.chat_stop_tokens(),
+        Endpoint::Chat | Endpoint::Text => tokenizer.stop_tokens().to_vec(),
     };
-    own.into_iter().chain(stops.iter().filter_map(single)).take(MAX_STOP_TOKENS).collect()
+    own.into_iter().chain(request.stop.iter().filter_map(single)).take(MAX_STOP_TOKENS).collect()
 }

@@ -26,7 +26,7 @@ use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Tab};
 use tollgate_protocol::{Identity, Tariff};
 
-use self::completion::Completion;
+use self::completion::{Completion, Input};
 use self::error::ApiError;
 use self::nonces::Nonces;
 pub use self::nonces::keyed_nonce;
@@ -186,14 +186,16 @@ async fn complete(
         let _place = place;
         let request = Request::parse(endpoint, &text)?;
         reader.describe(&request.model)?;
-        completion::prompt_tokens(&reader, &request.prompt).map(|prompt| (request, prompt))
+        let steering = request.steering(reader.buyer.manifest().vocabulary)?;
+        let prompt = completion::prompt_tokens(&reader, &request.prompt)?;
+        Ok::<_, ApiError>((request, Input { prompt, steering }))
     });
     let stopping = |_| ApiError::unavailable("stopping", "the gateway is stopping; try again");
-    let (request, prompt) = read.await.map_err(stopping)??;
+    let (request, input) = read.await.map_err(stopping)??;
     // Only this future holds the ticket, so it is free for a retry the moment the client hangs up.
     let key = headers.get("idempotency-key").map(|key| key.as_bytes());
     let ticket = gateway.nonces.ticket(&user, key.filter(|key| !key.is_empty()), &body);
-    Completion::start(gateway, request, prompt, user, ticket, permit)?.respond().await
+    Completion::start(gateway, request, input, user, ticket, permit)?.respond().await
 }
 
 async fn models(

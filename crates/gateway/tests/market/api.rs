@@ -6,7 +6,7 @@ use axum::http::Request;
 use serde_json::{Value, json};
 use tollgate_catalog::{Catalog, ModelName};
 use tollgate_gateway::openai::{Config, Gateway};
-use tollgate_protocol::{Credits, Delivery, Identity};
+use tollgate_protocol::{Credits, Delivery, Identity, Lengths};
 use tower::ServiceExt;
 
 use crate::selling::Runs;
@@ -145,4 +145,22 @@ async fn a_client_that_times_out_and_retries_with_no_key_pays_once() {
     assert_eq!(ask().await.parts[0]["id"], id);
     assert_eq!(square.client.overview().await.counts.claimed, 1);
     assert_ne!(ask().await.parts[0]["id"], id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_constrained_answer_fits_and_its_steering_is_paid_for() {
+    let square = Square::open().await;
+    square.server("honest", |_| {}).await;
+    let user = square.party(PLENTY).await;
+    // Its automaton takes several pieces of a claim.
+    let regex = json!({"regex": "[a-c]{3}-[0-9]{2}|x{2000}y"});
+    let extra = json!({"structured_outputs": regex, "logit_bias": {"120": -100}, "top_k": 5,
+        "min_p": 0.01, "repetition_penalty": 1.2, "max_tokens": 20});
+    let reply = post(gateway(&square, &user).await, None, extra).await;
+    let (body, choice) = (&reply.parts[0], &reply.parts[0]["choices"][0]);
+    assert_eq!((reply.status, &choice["finish_reason"]), (200, &json!("stop")), "{body}");
+    let (letters, digits) = choice["text"].as_str().unwrap().split_once('-').unwrap();
+    assert!(letters.len() == 3 && digits.len() == 2 && digits.parse::<u8>().is_ok(), "{body}");
+    let plain = TARIFF.price(Lengths::plain(PROMPT.len() as u32, 7));
+    assert!(body["receipt"]["price"].as_u64().unwrap() > plain.0, "{body}");
 }

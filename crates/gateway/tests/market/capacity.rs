@@ -47,7 +47,7 @@ async fn a_server_raises_its_speed_as_it_sells_and_stops_before_the_cap_refuses_
 
     let buyers = join_all((0..8).map(|_| fill(&square, &server, &listing))).await;
     let sold: u64 = buyers.iter().map(|(sold, _)| sold).sum();
-    let lengths = Lengths { prompt: PROMPT.len() as u32, output: OUTPUT_LEN };
+    let lengths = Lengths::plain(PROMPT.len() as u32, OUTPUT_LEN);
     let room = 2 * HORIZON_MS * 1000 / square.manifest.worst_move(Side::Server, lengths).0;
     // Each sale under way may have been counted twice.
     assert!(sold > 0 && (room.saturating_sub(8)..=room).contains(&sold), "{sold} of {room}");

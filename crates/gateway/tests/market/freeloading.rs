@@ -124,7 +124,7 @@ async fn of_two_orders_with_one_nonce_only_the_first_is_run() {
 async fn an_order_must_outlast_its_run_on_a_crowded_server() {
     let mut victim = Victim::open(TARIFF, 1 << 20).await;
     let (user, manifest) = (victim.square.party(PLENTY).await, &victim.square.manifest);
-    let lengths = Lengths { prompt: PROMPT.len() as u32, output: manifest.context / 2 };
+    let lengths = Lengths::plain(PROMPT.len() as u32, manifest.context / 2);
     let crowded_ms = CROWDING * manifest.floor.work(Side::Challenger, lengths, 0).ms();
     let expires_at = victim.square.client.now().after(9000 + crowded_ms);
     let tight = |it: &mut Order| (it.task.max_tokens, it.expires_at) = (lengths.output, expires_at);

@@ -15,7 +15,7 @@ use tollgate_wire::market::Seller;
 
 use crate::square::{OUTPUT_LEN, PLENTY, PRICE, PROMPT, Square, TARIFF, eventually, purchase};
 
-const LENGTHS: Lengths = Lengths { prompt: PROMPT.len() as u32, output: OUTPUT_LEN };
+const LENGTHS: Lengths = Lengths::plain(PROMPT.len() as u32, OUTPUT_LEN);
 
 struct Silent;
 
@@ -44,9 +44,31 @@ impl Route for Recorder {
 
 fn routed<R>(purchase: Purchase, servers: R) -> Purchase<R> {
     let Purchase {
-        user, nonce, prompt, sampling, stop, max_tokens, retry_for, stream, audit, ..
+        user,
+        nonce,
+        prompt,
+        steering,
+        sampling,
+        stop,
+        max_tokens,
+        retry_for,
+        stream,
+        audit,
+        ..
     } = purchase;
-    Purchase { user, nonce, prompt, sampling, stop, max_tokens, servers, retry_for, stream, audit }
+    Purchase {
+        user,
+        nonce,
+        prompt,
+        steering,
+        sampling,
+        stop,
+        max_tokens,
+        servers,
+        retry_for,
+        stream,
+        audit,
+    }
 }
 
 impl Square {

@@ -187,6 +187,7 @@ impl Square {
 fn task() -> Task {
     Task {
         prompt_len: PROMPT.len() as u32,
+        steering_len: 0,
         prompt_root: tokens_root(&PROMPT),
         sampling: Sampling { temperature_q16: 1 << 16, top_p_q16: 1 << 16, seed: 7 },
         stop: vec![],
@@ -199,6 +200,7 @@ pub fn purchase(user: &Identity, servers: &[&Listing]) -> Purchase {
         user: user.clone(),
         nonce: random(),
         prompt: PROMPT.to_vec(),
+        steering: Vec::new(),
         sampling: task().sampling,
         stop: vec![],
         max_tokens: OUTPUT_LEN,

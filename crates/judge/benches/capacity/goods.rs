@@ -48,6 +48,7 @@ impl Goods {
         let (prompt, output) = (tokens(64.0, 1.0, 1024), tokens(16.0, 0.85, 256));
         let task = Task {
             prompt_len: prompt.len() as u32,
+            steering_len: 0,
             prompt_root: tokens_root(&prompt),
             sampling: Sampling { seed: random.random(), ..Sampling::GREEDY },
             stop: vec![],

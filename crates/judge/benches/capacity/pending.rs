@@ -140,6 +140,7 @@ impl Shop {
         let (output_len, output_root) = (output.len() as u32, tokens_root(&output));
         let task = Task {
             prompt_len: prompt.len() as u32,
+            steering_len: 0,
             prompt_root: tokens_root(&prompt),
             sampling: Sampling { seed: random.random(), ..Sampling::GREEDY },
             stop: vec![],

@@ -37,6 +37,7 @@ pub fn counting_model() -> (Manifest, Program) {
         prefill_ns: 10_000,
         decode_ns: 10_000,
         attention_ns: 0,
+        steer_ns: 0,
         step_ns: 0,
         move_ns: 0,
     };
@@ -69,8 +70,14 @@ impl Booth {
         let nothing = Tree::new(&[], 0, 0);
         let (prompt_len, max_tokens) = (PROMPT.len() as u32, OUTPUT.len() as u32);
         let prompt_root = tokens_root(&PROMPT);
-        let task =
-            Task { prompt_len, prompt_root, sampling: Sampling::GREEDY, stop: vec![], max_tokens };
+        let task = Task {
+            prompt_len,
+            steering_len: 0,
+            prompt_root,
+            sampling: Sampling::GREEDY,
+            stop: vec![],
+            max_tokens,
+        };
 
         let mut ram = Ram::default();
         ram.set(Segment::Header, &Header::new(&task).to_leaf());
@@ -87,7 +94,7 @@ impl Booth {
             Prover { machine: Machine::entering(NodeIndex(0)), ram }.prove(rom, &nothing).into();
 
         let course = Course::new(&manifest.graph, Settings::default().arity);
-        let whole = course.whole(Lengths { prompt: prompt_len, output: max_tokens });
+        let whole = course.whole(Lengths::plain(prompt_len, max_tokens));
         let first_segment =
             |&at: &Interval| course.segment(at, 0).filter(|_| at.lone_step().is_none());
         let path = std::iter::successors(Some(whole), first_segment).collect();

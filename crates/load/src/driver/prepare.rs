@@ -116,7 +116,7 @@ impl Run {
         let watchers: Vec<_> = (0..self.plan.workload.watchers).map(key).collect();
         for contest in self.plan.contests() {
             let wish = self.plan.wish(contest.ticket, self.manifest.vocabulary);
-            let lengths = Lengths { prompt: wish.task.prompt_len, output: wish.task.max_tokens };
+            let lengths = Lengths::plain(wish.task.prompt_len, wish.task.max_tokens);
             let line = json!({
                 "kind": "contest",
                 "id": self.cast.id(genesis.cluster, self.manifest.root(), &wish),

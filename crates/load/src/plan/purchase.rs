@@ -90,7 +90,8 @@ impl Plan {
         let sampling =
             Sampling { temperature_q16: 1 << 16, top_p_q16: 1 << 16, seed: random.random() };
         let prompt_root = tokens_root(&prompt);
-        let task = Task { prompt_len, prompt_root, sampling, stop: vec![], max_tokens };
+        let task =
+            Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: vec![], max_tokens };
         Wish { ticket, user, server, prompt, task }
     }
 

@@ -173,6 +173,7 @@ impl Users {
             nonce: wish.ticket.nonce_of(&user),
             user,
             prompt: wish.prompt.clone(),
+            steering: Vec::new(),
             sampling: wish.task.sampling,
             stop: wish.task.stop.clone(),
             max_tokens: wish.task.max_tokens,

@@ -6,7 +6,8 @@
 use std::sync::atomic::Ordering;
 
 use super::{Engine, Run};
-use crate::backend::{Batch, DeviceError, Slot};
+use crate::backend::{Batch, DeviceError, Sampler, Slot, Steered};
+use crate::spec::steering::Steering;
 
 /// A run, and how many rows its cache should come to have.
 pub(super) type Goal<'a> = (&'a mut Run, usize);
@@ -103,13 +104,25 @@ impl Engine {
     /// No run changes if it fails.
     fn forward(&self, shares: &mut [Share]) -> Result<(), DeviceError> {
         let (mut slots, mut others, mut samplers) = (Vec::new(), Vec::new(), Vec::new());
+        let histories: Vec<_> =
+            shares.iter_mut().map(|share| share.run.history(self.model(), &share.slots)).collect();
+        let steerings: Vec<_> =
+            histories.iter().map(|history| Steering::new(&history.as_ref()?.words)).collect();
         for (index, share) in shares.iter().enumerate() {
+            let steering = steerings[index].as_ref().zip(histories[index].as_ref());
+            let mut steered = steering.into_iter().flat_map(|(steering, history)| {
+                let contexts = history.contexts(steering, self.model().weights().spellings());
+                contexts.into_iter().map(move |context| Steered { steering, context })
+            });
             for slot in &share.slots {
                 let is_new = slot.position >= share.run.position();
                 let sampler = share.run.sampler(slot.position).filter(|_| is_new);
                 let list = if sampler.is_some() { &mut slots } else { &mut others };
                 list.push(Slot { run: index, ..*slot });
-                samplers.extend(sampler);
+                samplers.extend(sampler.map(|sampler| Sampler {
+                    steered: steered.find(|it| it.context.output.len() == sampler.index),
+                    ..sampler
+                }));
             }
         }
         slots.append(&mut others);

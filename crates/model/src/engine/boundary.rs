@@ -9,9 +9,11 @@ use tollgate_vm::{Header, NodeIndex, Ram, Segment, Token};
 use super::{Engine, Run};
 use crate::backend::Slot;
 use crate::model::Model;
+use crate::spec::automaton::START;
 use crate::spec::memory::Scratch;
 use crate::spec::ops::Op;
 use crate::spec::sampling::{self, Sample};
+use crate::spec::steering::{Context, Steering};
 
 /// All that a position can write, as it is between two of its nodes or at its end. The run has the rest
 /// of the memory: the task, the prompt and the earlier rows of the cache.
@@ -25,6 +27,8 @@ pub struct Boundary {
     pub output: Vec<Token>,
     /// Whether the stop rule has fired.
     pub finished: bool,
+    /// The state of the order's automaton.
+    pub state: u32,
     /// The keys and values in the position's row of the cache.
     pub row: Vec<i16>,
     /// The sample in that row.
@@ -42,6 +46,7 @@ impl Boundary {
             next: model.shape().first_node(position),
             output: run.output()[..sampled].to_vec(),
             finished: run.is_finished() && position == run.position(),
+            state: run.states_at(model, &[position])[0],
             row: vec![0; model.cache_layout().row_bytes / size_of::<i16>()],
             sample: Sample::default(),
             scratch: Scratch::zero(model.scratch_layout()),
@@ -52,7 +57,11 @@ impl Boundary {
     pub fn write(&self, model: &Model, run: &Run, ram: &mut Ram) {
         let mut header = Header::new(run.task());
         (header.output_len, header.finished) = (self.output.len() as u32, self.finished.into());
-        ram.set(Segment::Prompt, cast_slice(run.prompt()));
+        header.state = self.state;
+        let (prompt, steering) = (cast_slice(run.prompt()), cast_slice(run.steering()));
+        let input = ram.reset(Segment::Prompt, prompt.len() + steering.len());
+        input[..prompt.len()].copy_from_slice(prompt);
+        input[prompt.len()..].copy_from_slice(steering);
         ram.set(Segment::Header, &header.to_leaf());
         let output: &[u8] = cast_slice(&self.output);
         let room = ram.reset(Segment::Output, output.len() + size_of::<Token>());
@@ -71,6 +80,7 @@ impl Boundary {
         self.output = pod_collect_to_vec(ram.get(Segment::Output));
         self.output.truncate(header.output_len as usize);
         self.finished = header.finished != 0;
+        self.state = header.state;
         let (layout, row) = (model.cache_layout(), ram.get(Segment::Cache));
         self.row = pod_collect_to_vec(&row[..layout.row_bytes]);
         self.sample = pod_read_unaligned(&row[layout.half_stride..][..size_of::<Sample>()]);
@@ -101,6 +111,21 @@ impl Engine {
             return;
         }
         match model.weights().op(index) {
+            Op::Steer => {
+                if let Some(steering) = Steering::new(run.steering()) {
+                    let (spellings, output) = (model.weights().spellings(), &at.output[..]);
+                    at.state =
+                        steering.advance(spellings, at.state, output.last().copied().as_slice());
+                    let (prompt, stop) = (run.prompt(), &run.task().stop[..]);
+                    let context = Context { spellings, prompt, output, stop, state: at.state };
+                    steering.steer(&context, &mut at.scratch.logits[..model.shape().vocabulary]);
+                }
+            }
+            Op::Truncate => {
+                if let Some(steering) = Steering::new(run.steering()) {
+                    steering.truncate(&mut at.scratch.logits[..model.shape().vocabulary]);
+                }
+            }
             Op::Sample => {
                 let logits = &at.scratch.logits[..model.shape().vocabulary];
                 at.sample = sampler.expect("it samples").sample(self.processor.isa, logits);
@@ -108,6 +133,7 @@ impl Engine {
             }
             Op::Finish => {
                 at.finished = sampling::is_complete(run.task(), &at.output);
+                at.state = if at.finished { START } else { at.state };
                 at.scratch = Scratch::zero(model.scratch_layout());
             }
             op => self.with_crew(|engine| engine.compute(op, run, at)),

@@ -9,6 +9,7 @@ mod batching;
 mod boundary;
 mod commitment;
 mod crews;
+mod history;
 mod merging;
 mod placement;
 mod prefixes;

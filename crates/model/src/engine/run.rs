@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
-use tollgate_vm::{MAX_STOP_TOKENS, Task, Token, tokens_root};
+use tollgate_vm::{MAX_STEERING, MAX_STOP_TOKENS, Task, Token};
 
+use super::history::History;
 use super::placement::Placed;
-use crate::backend::{DeviceError, Sampler};
+use crate::backend::{DeviceError, Sampler, Slot};
 use crate::model::Model;
+use crate::spec::automaton::START;
 use crate::spec::layout::CacheLayout;
 use crate::spec::memory::Memory;
 use crate::spec::sampling::{self, Sample};
 use crate::spec::shape::Shape;
+use crate::spec::steering::Steering;
 
 /// A task that a model cannot run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,6 +34,8 @@ pub enum TaskError {
     UnknownToken { token: Token, vocabulary: usize },
     #[error("there are {0} stop tokens; give at most {MAX_STOP_TOKENS}")]
     TooManyStops(usize),
+    #[error("the steering has {0} words; give at most {MAX_STEERING}")]
+    TooMuchSteering(usize),
     #[error("the prompt is not the one that the task commits to; send that one")]
     WrongPrompt,
 }
@@ -59,6 +65,11 @@ pub struct Run {
     task: Task,
     /// The prompt, then the output.
     tokens: Vec<Token>,
+    /// The words that follow the prompt in the order, if any do.
+    steering: Option<Arc<[u32]>>,
+    /// A length of the output, and the state of the steering's automaton after it. It saves reading the
+    /// whole output again for each token.
+    known_state: (usize, u32),
     /// One for each position done that samples. They depend on the task, so they stay out of the cache,
     /// which other runs may take over.
     samples: Vec<Sample>,
@@ -74,16 +85,19 @@ pub struct Run {
 }
 
 impl Run {
-    /// A run before its first node.
+    /// A run before its first node. The task's steering follows the tokens in `prompt`.
     pub fn new(model: &Model, task: Task, prompt: Vec<Token>) -> Result<Self, TaskError> {
-        model.shape().check_prompt(&prompt, task.max_tokens as usize)?;
+        model.shape().check_prompt(task.prompt_in(&prompt), task.max_tokens as usize)?;
+        if task.steering_len as usize > MAX_STEERING {
+            return Err(TaskError::TooMuchSteering(task.steering_len as usize));
+        }
         if task.max_tokens == 0 {
             return Err(TaskError::NoOutput);
         }
         if task.stop.len() > MAX_STOP_TOKENS {
             return Err(TaskError::TooManyStops(task.stop.len()));
         }
-        if (prompt.len(), tokens_root(&prompt)) != (task.prompt_len as usize, task.prompt_root) {
+        if !task.has_input(&prompt) {
             return Err(TaskError::WrongPrompt);
         }
         Ok(Self::start(task, prompt))
@@ -91,18 +105,33 @@ impl Run {
 
     /// The run that has `memory`, less its scratch, when `position` begins.
     pub fn from_memory(memory: &Memory, position: usize) -> Self {
-        let tokens = [&memory.prompt[..], &memory.output].concat();
+        let input = [&memory.prompt[..], &memory.steering].concat();
         let given = memory.cache[..position].iter().cloned().enumerate().collect();
-        let start = Self::start(memory.task.clone(), tokens);
+        let mut start = Self::start(memory.task.clone(), input);
+        start.tokens.extend(&memory.output);
         let samples = memory.samples.iter().take(position).skip(memory.prompt.len() - 1);
         let samples = samples.copied().collect();
         Self { finished: memory.finished, position, given, samples, ..start }
     }
 
-    pub(super) fn start(task: Task, tokens: Vec<Token>) -> Self {
-        let (samples, claimed, cache, given) = Default::default();
+    pub(super) fn start(task: Task, mut tokens: Vec<Token>) -> Self {
+        let steering = tokens.split_off(task.prompt_in(&tokens).len());
+        let steering = (!steering.is_empty()).then(|| steering.into());
+        let (samples, claimed, cache, given, known_state) = Default::default();
         let (finished, position, positions_run) = (false, 0, 0);
-        Self { task, tokens, samples, finished, position, positions_run, claimed, cache, given }
+        Self {
+            task,
+            tokens,
+            steering,
+            known_state,
+            samples,
+            finished,
+            position,
+            positions_run,
+            claimed,
+            cache,
+            given,
+        }
     }
 
     /// What the order asks for.
@@ -113,6 +142,45 @@ impl Run {
     /// The prompt's tokens.
     pub fn prompt(&self) -> &[Token] {
         &self.tokens[..self.task.prompt_len as usize]
+    }
+
+    /// The words of the order's steering.
+    pub fn steering(&self) -> &[u32] {
+        self.steering.as_deref().unwrap_or_default()
+    }
+
+    /// The prompt and the steering, as [`Self::new`] takes them.
+    pub fn input(&self) -> Vec<Token> {
+        [self.prompt(), self.steering()].concat()
+    }
+
+    /// The header's state at the start of each of `positions`, which ascend. The automaton has then read all
+    /// of the output but its last token.
+    pub(crate) fn states_at(&self, model: &Model, positions: &[usize]) -> Vec<u32> {
+        let Some(steering) = Steering::new(self.steering()) else {
+            return vec![START; positions.len()];
+        };
+        let (mut read, mut state) = (0, START);
+        let at = |&position: &usize| {
+            let len = position.saturating_sub(self.prompt().len());
+            let tokens = &self.output()[std::mem::replace(&mut read, len)..len];
+            state = steering.advance(model.weights().spellings(), state, tokens);
+            if self.finished && position == self.position { START } else { state }
+        };
+        positions.iter().map(at).collect()
+    }
+
+    /// A copy of what the steering needs at `slots`, which are its next positions, unless it has none.
+    pub(super) fn history(&mut self, model: &Model, slots: &[Slot]) -> Option<History> {
+        let words = self.steering.clone()?;
+        let (read, state) = self.known_state;
+        let unread = &self.output()[read..];
+        let state = Steering::new(&words)?.advance(model.weights().spellings(), state, unread);
+        self.known_state = (self.output().len(), state);
+        let guesses = slots.iter().filter(|slot| slot.position >= self.tokens.len());
+        let tokens = self.tokens.iter().copied().chain(guesses.map(|slot| slot.token)).collect();
+        let (prompt_len, stop) = (self.prompt().len(), self.task.stop.clone());
+        Some(History { words, tokens, prompt_len, stop, known_state: self.known_state })
     }
 
     /// The tokens sampled so far.
@@ -148,7 +216,9 @@ impl Run {
 
     /// The memory that the run holds, on the host or on a device.
     pub fn heap_bytes(&self) -> usize {
-        let tokens = self.tokens.capacity() + self.claimed.as_ref().map_or(0, Vec::capacity);
+        let tokens = self.tokens.capacity()
+            + self.steering().len()
+            + self.claimed.as_ref().map_or(0, Vec::capacity);
         let given = self.given.values().map(|row| size_of_val(&row[..])).sum::<usize>();
         let cache = self.cache.as_ref().map_or(0, Placed::bytes);
         tokens * size_of::<Token>() + self.samples.capacity() * size_of::<Sample>() + given + cache
@@ -199,10 +269,10 @@ impl Run {
         self.tokens.get(position).copied().unwrap_or(0)
     }
 
-    /// How `position` chooses its token, if it samples one.
-    pub(super) fn sampler(&self, position: usize) -> Option<Sampler> {
+    /// How `position` draws its token from steered logits, if it samples one.
+    pub(super) fn sampler(&self, position: usize) -> Option<Sampler<'static>> {
         let index = (position + 1).checked_sub(self.task.prompt_len as usize)?;
-        Some(Sampler { sampling: self.task.sampling, index })
+        Some(Sampler { sampling: self.task.sampling, index, steered: None })
     }
 
     /// Counts the row of `position` as written. If the position is a new one, it ends with `sampled`.
@@ -227,6 +297,7 @@ impl Run {
     ) {
         self.tokens.truncate(self.task.prompt_len as usize);
         self.tokens.extend(output);
+        self.known_state = (0, START);
         let index = self.sampler(position).map(|sampler| sampler.index);
         self.samples.resize(index.unwrap_or(0), Sample::default());
         self.samples.extend(index.map(|_| sample));

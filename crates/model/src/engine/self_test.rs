@@ -99,7 +99,17 @@ impl Engine {
         let prompt: Vec<_> = (0..length.min(shape.context - output).max(1)).map(token).collect();
         let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(&prompt));
         let (sampling, max_tokens) = (SAMPLING, output as u32);
-        Run::start(Task { prompt_len, prompt_root, sampling, stop: Vec::new(), max_tokens }, prompt)
+        Run::start(
+            Task {
+                prompt_len,
+                steering_len: 0,
+                prompt_root,
+                sampling,
+                stop: Vec::new(),
+                max_tokens,
+            },
+            prompt,
+        )
     }
 
     /// Goes through a position that samples node by node, and holds the result against the run's.
@@ -110,7 +120,7 @@ impl Engine {
         by_reference: bool,
     ) -> Result<(), BackendError> {
         let (model, shape) = (self.model(), self.model().shape());
-        let mut memory = Memory::start(shape, run.task().clone(), run.prompt().to_vec());
+        let mut memory = Memory::start(shape, run.task().clone(), run.input());
         memory.cache =
             (0..=position).map(|row| self.read(run, row..row + 1, 0..shape.layers)).collect();
         let row = memory.cache[position].clone();

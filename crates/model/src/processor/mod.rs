@@ -18,6 +18,7 @@ mod shares;
 mod threads;
 
 use std::any::Any;
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -190,9 +191,12 @@ fn own(cache: &mut dyn backend::Cache) -> &mut Cache {
     (cache as &mut dyn Any).downcast_mut().expect(FOREIGN)
 }
 
-impl Sampler {
+impl Sampler<'_> {
     pub(crate) fn sample(&self, isa: Isa, logits: &[i32]) -> Sample {
-        let tables = Tables::get();
-        vectorised!(isa, sampling::sample(tables, logits, &self.sampling, self.index))
+        let (tables, mut logits) = (Tables::get(), Cow::Borrowed(logits));
+        if let Some(steered) = self.steered {
+            steered.apply(logits.to_mut());
+        }
+        vectorised!(isa, sampling::sample(tables, &logits, &self.sampling, self.index))
     }
 }

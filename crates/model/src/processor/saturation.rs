@@ -151,7 +151,13 @@ impl Saturation {
                     self.count::<i32>(Format::Activation, weights.numbers(biases));
                     self.count::<i32>(Format::Gain, weights.numbers(gains));
                 }
-                Op::Rotate { .. } | Op::Attend { .. } | Op::Activate | Op::Sample | Op::Finish => {}
+                Op::Rotate { .. }
+                | Op::Attend { .. }
+                | Op::Activate
+                | Op::Steer
+                | Op::Truncate
+                | Op::Sample
+                | Op::Finish => {}
             }
         }
     }

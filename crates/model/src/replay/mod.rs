@@ -36,7 +36,8 @@ pub struct Replay {
 }
 
 impl Replay {
-    /// The true run of `task`, over as many positions as an answer of `claimed` tokens has.
+    /// The true run of `task`, over as many positions as an answer of `claimed` tokens has. Its steering
+    /// follows the tokens in `prompt`.
     ///
     /// The claimed tokens are only a guess, which lets a right answer be checked in batches. From
     /// the first wrong one on the run decodes its own.
@@ -48,7 +49,7 @@ impl Replay {
     ) -> Result<Self, TaskError> {
         let mut run = Run::new(engine.model(), task.clone(), prompt.to_vec())?;
         run.expect(claimed.to_vec());
-        Ok(Self::of(Record::new(engine, run, prompt.len() + claimed.len() - 1)))
+        Ok(Self::of(Record::new(engine, run, task.prompt_len as usize + claimed.len() - 1)))
     }
 
     /// The whole of `run`, up to its own end. What it has done is not done again.

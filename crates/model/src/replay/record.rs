@@ -117,7 +117,9 @@ impl Record {
     pub fn roots(&self, positions: &[usize]) -> Vec<Root> {
         let (mut headers, mut outputs) = (History::new(0), History::new(TOKEN_DEPTH));
         let mut header = Header::new(self.run.task());
-        for &position in positions {
+        for (&position, state) in positions.iter().zip(self.run.states_at(self.model(), positions))
+        {
+            header.state = state;
             let output =
                 &self.run.output()[..(position + 1).saturating_sub(self.run.prompt().len())];
             header.output_len = output.len() as u32;

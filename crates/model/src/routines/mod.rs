@@ -6,6 +6,7 @@
 
 mod attention;
 mod fixed;
+mod steering;
 mod tokens;
 mod vectors;
 
@@ -66,6 +67,8 @@ impl<'r> Author<'r> {
             Op::Rotate { .. } => self.rotate(),
             Op::Attend { .. } => self.attend(),
             Op::Activate => self.activate(),
+            Op::Steer => self.steer(),
+            Op::Truncate => self.truncate(),
             Op::Sample => self.sample(),
             Op::Finish => self.finish(),
         }

@@ -75,7 +75,11 @@ impl<'r> Author<'r> {
 
         let len = self.header(offset_of!(Header, output_len));
         self.code.halt_if(len.equals(0));
-        let finish = || self.set_header(offset_of!(Header, finished), self.code.constant(1));
+        let finish = || {
+            self.set_header(offset_of!(Header, finished), self.code.constant(1));
+            // The judge derives the final header, and knows no automaton.
+            self.set_header(offset_of!(Header, state), self.code.constant(0));
+        };
         self.code.when(len.is_at_least(self.header(offset_of!(Header, max_tokens))), finish);
 
         let last = self.token_at(Segment::Output, &(len - 1)).load::<Token>(0);
@@ -177,15 +181,15 @@ impl<'r> Author<'r> {
     }
 
     /// A pointer to token number `index` of the prompt or the output.
-    fn token_at(&self, segment: Segment, index: &Value<'r>) -> Value<'r> {
+    pub(super) fn token_at(&self, segment: Segment, index: &Value<'r>) -> Value<'r> {
         self.code.address(segment, 0) + (index << 2)
     }
 
-    fn header(&self, field: usize) -> Value<'r> {
+    pub(super) fn header(&self, field: usize) -> Value<'r> {
         self.code.address(Segment::Header, 0).load::<u32>(field)
     }
 
-    fn set_header(&self, field: usize, value: Value<'r>) {
+    pub(super) fn set_header(&self, field: usize, value: Value<'r>) {
         self.code.address(Segment::Header, 0).store::<u32>(field, value);
     }
 }

@@ -40,6 +40,10 @@ pub enum NodeKind {
     OutputNorm,
     /// Projects to logits.
     Logits,
+    /// Applies the order's biases, penalties and automaton to the logits.
+    Steer,
+    /// Applies its `top_k` and `min_p`.
+    Truncate,
     /// Appends a token to the output.
     Sample,
     /// Applies the stop rule, and zeroes scratch.
@@ -67,12 +71,16 @@ impl NodeKind {
     ];
 
     /// A position's nodes after its layers.
-    pub const CLOSING: [Self; 4] = [Self::OutputNorm, Self::Logits, Self::Sample, Self::Finish];
+    pub const CLOSING: [Self; 6] =
+        [Self::OutputNorm, Self::Logits, Self::Steer, Self::Truncate, Self::Sample, Self::Finish];
 
     /// Whether it is needed only where a token is sampled, and so does nothing before the prompt's
     /// last position.
     pub const fn serves_sampling(self) -> bool {
-        matches!(self, Self::OutputNorm | Self::Logits | Self::Sample)
+        matches!(
+            self,
+            Self::OutputNorm | Self::Logits | Self::Steer | Self::Truncate | Self::Sample
+        )
     }
 
     /// What people call it.
@@ -93,6 +101,8 @@ impl NodeKind {
             Self::Down => "down",
             Self::OutputNorm => "output-norm",
             Self::Logits => "logits",
+            Self::Steer => "steer",
+            Self::Truncate => "truncate",
             Self::Sample => "sample",
             Self::Finish => "finish",
         }

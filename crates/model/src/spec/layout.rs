@@ -9,6 +9,7 @@ use tollgate_merkle::LEAF_BYTES;
 use super::architecture::Architecture;
 use super::sampling::Sample;
 use super::shape::Shape;
+use super::spellings::{Spelling, trie_entries};
 use super::tables::Tables;
 
 /// The rows of a matrix that are stored together, and the multiple that vectors are padded to.
@@ -102,6 +103,10 @@ pub struct WeightLayout {
     pub output_norm: Range<usize>,
     /// The same as `embedding` where the two are tied.
     pub output: MatrixLayout,
+    /// A [`Spelling`] for each token.
+    pub spellings: Range<usize>,
+    /// Their [trie](super::spellings::Spellings::trie).
+    pub trie: Range<usize>,
     /// The length of it all: whole leaves.
     pub bytes: usize,
 }
@@ -136,6 +141,8 @@ impl WeightLayout {
             true => embedding.clone(),
             false => regions.matrix(shape.padded_vocabulary(), width),
         };
+        let spellings = regions.take::<Spelling>(shape.vocabulary);
+        let trie = regions.take::<u32>(trie_entries(shape.vocabulary));
         let bytes = regions.end;
         Self {
             preamble,
@@ -146,6 +153,8 @@ impl WeightLayout {
             layers,
             output_norm,
             output,
+            spellings,
+            trie,
             bytes,
         }
     }
@@ -209,7 +218,7 @@ pub struct ScratchLayout {
     pub query: Range<usize>,
     pub product: Range<usize>,
     pub logits: Range<usize>,
-    /// A VM routine's own: two leaves, and an `i32` for each position or token. Zero between nodes.
+    /// A VM routine's own: two leaves, and an `i32` for each position, token or value of a byte. Zero between nodes.
     pub work: Range<usize>,
     /// The length of it all: whole leaves.
     pub bytes: usize,
@@ -219,7 +228,8 @@ impl ScratchLayout {
     /// Lays out the scratch of `shape`.
     pub fn new(shape: &Shape) -> Self {
         let (width, hidden) = (shape.padded_width(), shape.padded_hidden());
-        let longest_list = shape.context.max(shape.vocabulary).next_multiple_of(PANEL_ROWS);
+        let longest_list =
+            shape.context.max(shape.vocabulary).max(256).next_multiple_of(PANEL_ROWS);
         let mut regions = Regions { end: 0 };
         Self {
             residual: regions.take::<i32>(width),

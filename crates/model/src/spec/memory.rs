@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use tollgate_vm::{Task, Token};
 
+use super::automaton::START;
 use super::layout::ScratchLayout;
 use super::sampling::Sample;
 use super::shape::Shape;
@@ -73,6 +74,10 @@ pub struct Memory {
     pub task: Task,
     /// The prompt's tokens.
     pub prompt: Vec<Token>,
+    /// The words of the order's [steering](super::steering).
+    pub steering: Vec<u32>,
+    /// The state of its automaton, after all tokens that a [`Steer`](super::ops::Op::Steer) node has seen.
+    pub state: u32,
     /// The tokens sampled so far.
     pub output: Vec<Token>,
     /// Whether the stop rule has fired.
@@ -87,11 +92,22 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// The memory before a run's first node.
-    pub fn start(shape: &Shape, task: Task, prompt: Vec<Token>) -> Self {
+    /// The memory before a run's first node. The task's steering follows the tokens in `prompt`.
+    pub fn start(shape: &Shape, task: Task, mut prompt: Vec<Token>) -> Self {
+        let steering = prompt.split_off(prompt.len() - task.steering_len as usize);
         let scratch = Scratch::zero(&ScratchLayout::new(shape));
         let (output, cache, samples) = Default::default();
-        Self { task, prompt, output, finished: false, cache, samples, scratch }
+        Self {
+            task,
+            prompt,
+            steering,
+            state: START,
+            output,
+            finished: false,
+            cache,
+            samples,
+            scratch,
+        }
     }
 
     /// The token at `position`: the prompt's, and then the output's.

@@ -4,6 +4,7 @@
 //! of work, [`ops`] for what each node is asked to do, and [`mod@reference`] for the work.
 
 pub mod architecture;
+pub mod automaton;
 pub mod fixed;
 pub mod graph;
 pub mod layout;
@@ -13,4 +14,6 @@ pub(crate) mod precise;
 pub mod reference;
 pub mod sampling;
 pub mod shape;
+pub mod spellings;
+pub mod steering;
 pub mod tables;

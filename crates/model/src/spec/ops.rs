@@ -59,6 +59,10 @@ pub enum Op {
     },
     /// Makes the input from the product's gates and their operands.
     Activate,
+    /// Takes the order's automaton past the last token, and [steers](super::steering::Steering::steer) the logits.
+    Steer,
+    /// [Truncates](super::steering::Steering::truncate) the logits.
+    Truncate,
     /// Appends a token to the output, and caches how it was chosen.
     Sample,
     /// Applies the stop rule, and zeroes scratch.
@@ -109,6 +113,8 @@ impl NodeKind {
             Self::FeedPostNorm => post_norm(&block.feed_post_norm),
             Self::OutputNorm => normalise(&weights.output_norm),
             Self::Logits => project(&weights.output, Target::Logits),
+            Self::Steer => Op::Steer,
+            Self::Truncate => Op::Truncate,
             Self::Sample => Op::Sample,
             Self::Finish => Op::Finish,
         }
@@ -128,7 +134,7 @@ impl Op {
             Self::Rotate { layer } | Self::Attend { layer } => Some(layer),
             Self::Embed { .. } | Self::Normalise { .. } | Self::Project { .. } => None,
             Self::AdjustHeads { .. } | Self::AddNormalised { .. } => None,
-            Self::Activate | Self::Sample | Self::Finish => None,
+            Self::Activate | Self::Steer | Self::Truncate | Self::Sample | Self::Finish => None,
         }
     }
 }

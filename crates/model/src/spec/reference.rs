@@ -2,6 +2,7 @@
 
 use tollgate_vm::NodeIndex;
 
+use super::automaton::START;
 use super::fixed::{
     self, ACTIVATION_BITS, GAIN_BITS, KEY_BITS, QUERY_BITS, SCALE_BITS, VALUE_BITS,
 };
@@ -10,6 +11,7 @@ use super::memory::{Memory, Scratch};
 use super::ops::{Op, Target};
 use super::sampling::{self, Sample};
 use super::shape::Shape;
+use super::steering::{Context, Steering};
 use super::tables::Tables;
 use crate::weights::{Matrix, Weights};
 
@@ -22,7 +24,8 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
     let node = shape.node(index);
     let token = memory.token(node.position);
     let is_sampling = node.position + 1 >= memory.prompt.len();
-    let Memory { task, output, finished, cache, samples, scratch, .. } = memory;
+    let Memory { task, prompt, steering, state, output, finished, cache, samples, scratch } =
+        memory;
     cache.resize(node.position + 1, vec![0; shape.layers * 2 * shape.kv_width()]);
     samples.resize(node.position + 1, Sample::default());
 
@@ -45,6 +48,20 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
             attend(shape, *layer, &cache[shape.first_seen(*layer, node.position)..], scratch);
         }
         Op::Activate => activate(shape, scratch),
+        Op::Steer => {
+            if let Some(steering) = Steering::new(steering) {
+                let spellings = weights.spellings();
+                *state = steering.advance(spellings, *state, output.last().copied().as_slice());
+                let context =
+                    Context { spellings, prompt, output, stop: &task.stop, state: *state };
+                steering.steer(&context, &mut scratch.logits[..shape.vocabulary]);
+            }
+        }
+        Op::Truncate => {
+            if let Some(steering) = Steering::new(steering) {
+                steering.truncate(&mut scratch.logits[..shape.vocabulary]);
+            }
+        }
         Op::Sample => {
             let logits = &scratch.logits[..shape.vocabulary];
             let sample = sampling::sample(Tables::get(), logits, &task.sampling, output.len());
@@ -53,6 +70,7 @@ pub fn apply(weights: &Weights, memory: &mut Memory, index: NodeIndex) {
         }
         Op::Finish => {
             *finished = sampling::is_complete(task, output);
+            *state = if *finished { START } else { *state };
             *scratch = Scratch::zero(&ScratchLayout::new(shape));
         }
     }

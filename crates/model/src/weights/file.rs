@@ -23,7 +23,7 @@ use crate::spec::shape::{Shape, ShapeError};
 use crate::spec::tables::Tables;
 
 /// The version of the model file. It changes whenever the same source would give other bytes.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 
 const MAGIC: [u8; 8] = *b"tollgate";
 

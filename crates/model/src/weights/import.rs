@@ -12,6 +12,7 @@ use super::scales::{Log, Scales};
 use super::source::{Blueprint, LayerTensor, SOURCE_BITS, Source, Tensor};
 use crate::spec::fixed::{ACTIVATION_BITS, GAIN_BITS, SCALE_BITS, round_shift, saturate_i32};
 use crate::spec::layout::{PANEL_ROWS, WeightLayout, panel_index};
+use crate::spec::spellings;
 use crate::spec::tables::{LOG2_E_Q32, Tables};
 
 /// Writes the weights segment, in the order of [`WeightLayout`].
@@ -57,6 +58,9 @@ impl<S: Source, W: Write> Importer<'_, S, W> {
         if !shape.tied_output {
             self.write_matrix(&[(Tensor::Output, &tokens)], &output_columns)?;
         }
+        let (by_token, trie) = spellings::tabulate(&blueprint.spellings, shape.vocabulary);
+        self.write(cast_slice(&by_token))?;
+        self.write(cast_slice(&trie))?;
         assert_eq!(self.written, total, "the importer and the layout disagree");
         (self.progress)(total as u64, total as u64);
         Ok(())

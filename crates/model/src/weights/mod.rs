@@ -18,10 +18,12 @@ use tollgate_vm::NodeIndex;
 pub use self::file::{FORMAT, ImportError};
 pub use self::rope::{Rope, Yarn};
 pub(crate) use self::scales::{Log, Scales};
+pub use self::seeded::seeded_spelling;
 pub use self::source::{Blueprint, LayerTensor, Pairing, Source, Tensor};
 use crate::spec::layout::{MatrixLayout, WeightLayout, panel_index};
 use crate::spec::ops::Op;
 use crate::spec::shape::Shape;
+use crate::spec::spellings::Spellings;
 use crate::spec::tables::Tables;
 
 /// The weights segment, mapped into memory. The kernels and the VM read the same bytes.
@@ -108,6 +110,12 @@ impl Weights {
     /// The tables for the model's activation, of which the segment has a copy.
     pub fn tables(&self) -> &'static Tables {
         Tables::of(self.shape.architecture.activation)
+    }
+
+    /// The bytes of each token.
+    pub fn spellings(&self) -> Spellings<'_> {
+        let by_token = self.numbers(&self.layout.spellings);
+        Spellings { by_token, trie: self.numbers(&self.layout.trie) }
     }
 
     /// The numbers in a `region` of the layout.

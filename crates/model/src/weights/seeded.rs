@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use tollgate_vm::Token;
+
 use super::source::SOURCE_BITS;
 use super::{Blueprint, ImportError, LayerTensor, Rope, Source, Tensor, Weights};
 use crate::spec::sampling::random;
@@ -37,7 +39,22 @@ fn blueprint(shape: Shape) -> Blueprint {
         dimensions: shape.head_size,
         factors_q32: Vec::new(),
     };
-    Blueprint { local_rope: rope(100), ..Blueprint::new(shape, rope(10_000)) }
+    let spellings = (0..shape.vocabulary as Token).map(seeded_spelling).collect();
+    Blueprint { local_rope: rope(100), spellings, ..Blueprint::new(shape, rope(10_000)) }
+}
+
+/// The bytes of a seeded model's `token`. The first 256 are single bytes, and the next has none. The rest
+/// are pronounceable words, so that a person can see when two answers differ.
+pub fn seeded_spelling(token: Token) -> Box<[u8]> {
+    const CONSONANTS: &[u8; 16] = b"bdfghjklmnprstvz";
+    const VOWELS: &[u8; 4] = b"aeio";
+    let Some(mut number) = token.checked_sub(256) else { return [token as u8].into() };
+    let mut word = Vec::from_iter((number > 0).then_some(b' '));
+    while number > 0 {
+        word.extend([CONSONANTS[number as usize % 16], VOWELS[number as usize / 16 % 4]]);
+        number /= 64;
+    }
+    word.into()
 }
 
 struct Seeded {

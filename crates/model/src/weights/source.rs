@@ -24,6 +24,8 @@ pub struct Blueprint {
     pub score_divisor: usize,
     /// What scores are multiplied by besides, times 2^32.
     pub score_factor_q32: u64,
+    /// The bytes of each token. No automaton allows a token that has none, or is left out.
+    pub spellings: Vec<Box<[u8]>>,
 }
 
 impl Blueprint {
@@ -37,6 +39,7 @@ impl Blueprint {
             embedding_factor_q32: 1 << SOURCE_BITS,
             score_divisor: shape.head_size,
             score_factor_q32: 1 << SOURCE_BITS,
+            spellings: Vec::new(),
         }
     }
 }

@@ -15,7 +15,13 @@ use tollgate_vm::{NodeIndex, Sampling, Task, Token, tokens_root};
 
 pub fn task(prompt: &[Token], sampling: Sampling, max_tokens: u32) -> Task {
     let (prompt_len, prompt_root) = (prompt.len() as u32, tokens_root(prompt));
-    Task { prompt_len, prompt_root, sampling, stop: Vec::new(), max_tokens }
+    Task { prompt_len, steering_len: 0, prompt_root, sampling, stop: Vec::new(), max_tokens }
+}
+
+/// A task with `steering`, and all that lies under its prompt root.
+pub fn steered(task: Task, prompt: &[Token], steering: &[u32]) -> (Task, Vec<Token>) {
+    let (steering_len, input) = (steering.len() as u32, [prompt, steering].concat());
+    (Task { steering_len, prompt_root: tokens_root(&input), ..task }, input)
 }
 
 pub fn prompt(seed: u64, length: usize, vocabulary: usize) -> Vec<Token> {
@@ -69,6 +75,7 @@ pub fn boundary(model: &Model, memory: &Memory, node: NodeIndex) -> Boundary {
         next: node,
         output: memory.output.clone(),
         finished: memory.finished,
+        state: memory.state,
         row: memory.cache.get(position).cloned().unwrap_or_else(zeros),
         sample: memory.samples.get(position).copied().unwrap_or_default(),
         scratch: memory.scratch.clone(),
@@ -159,7 +166,14 @@ impl Recipe {
             factors_q32: vec![],
         };
         let local_rope = Rope { theta_q32: 30 << 32, ..rope.clone() };
-        let blueprint = Blueprint { local_rope, ..Blueprint::new(self.shape, rope) };
+        // Of few bytes, so that some are alike and some begin others. Some are empty, and some too long.
+        let spelling = |token| {
+            let bits = random(self.seed, token);
+            let len = [0, 0, 1, 1, 1, 1, 2, 2, 2, 3, 3, 5, 0, 0, 31, 32][bits as usize % 16];
+            (0..len).map(|place| [0, 97, 255][random(bits, place) as usize % 3]).collect()
+        };
+        let spellings = (0..self.shape.vocabulary as u64).map(spelling).collect();
+        let blueprint = Blueprint { local_rope, spellings, ..Blueprint::new(self.shape, rope) };
         let weights = match self.hostile {
             true => Weights::in_memory(&blueprint, &Hostile(self.seed)),
             false => Weights::seeded(self.shape, self.seed),
@@ -183,6 +197,37 @@ pub fn samplings() -> impl Strategy<Value = Sampling> {
         top_p_q16,
         seed,
     })
+}
+
+/// Any words at all, or words with extreme settings and an automaton that is partly alive, cut anywhere.
+pub fn steerings() -> impl Strategy<Value = Vec<u32>> {
+    use prop::collection::vec;
+    let edges = [0, 0, 1, 2, 1 << 14, 1 << 16, 1 << 31, u32::MAX >> 1, u32::MAX];
+    let word = move || {
+        prop_oneof![prop::sample::select(edges.to_vec()), 0_u32..90, 0_u32..1 << 18, any::<u32>()]
+    };
+    let biases = prop_oneof![vec((word(), word()), 0..4), vec((word(), word()), 299..=300)];
+    let states = prop_oneof![6 => (0_u32..4).prop_map(|row| row * 5), 1 => Just(0xffff), 1 => 0_u32..1 << 16];
+    let automaton = (vec(any::<u32>(), 64), vec(states, 20)).prop_map(|(classes, states)| {
+        let entries = (0..).zip(states).map(|(place, next): (u32, _)| next << 16 | (place % 5));
+        classes.iter().map(|four| four & 0x0101_0101 | four >> 31).chain(entries).collect()
+    });
+    let parts = (vec(word(), 5), biases, prop::option::weighted(0.8, automaton), word());
+    let laid_out = parts.prop_map(
+        |(mut words, biases, automaton, excess): (_, Vec<_>, Option<Vec<u32>>, _)| {
+            words.push(if biases.len() == 300 { excess.max(300) } else { biases.len() as u32 });
+            words.push(automaton.is_some().into());
+            words.extend(biases.into_iter().flat_map(<[u32; 2]>::from));
+            words.extend(automaton.into_iter().flatten());
+            words
+        },
+    );
+    let cut = (laid_out.clone(), any::<prop::sample::Index>());
+    prop_oneof![
+        6 => laid_out,
+        1 => cut.prop_map(|(words, end)| words[..end.index(words.len())].to_vec()),
+        1 => vec(word(), 0..900),
+    ]
 }
 
 /// Bytes in which whole words are often the extremes of `i16` and `i32`.

@@ -16,4 +16,5 @@ mod routines;
 mod runs;
 mod sampling;
 mod seeded;
+mod steering;
 mod threads;

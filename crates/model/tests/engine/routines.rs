@@ -10,17 +10,33 @@ use tollgate_catalog::Catalog;
 use tollgate_merkle::{LEAF_BYTES, Leaf, Tree, leaf_at, root_of};
 use tollgate_model::spec::reference;
 use tollgate_model::spec::sampling::random;
+use tollgate_model::spec::steering::{Settings, Steering};
 use tollgate_model::{Boundary, Engine, Kernels, Memory, Model, Run, Scratch, Shape, Weights};
 use tollgate_vm::{
-    MAX_PROOF_BYTES, Machine, NodeIndex, Prover, Ram, Rom, Sampling, Segment, describe_step,
+    MAX_PROOF_BYTES, Machine, NodeIndex, Prover, Ram, Rom, Sampling, Segment, Task, describe_step,
 };
 
 use crate::cases::{
-    EVERYTHING, boundary, finished, hostile_bytes, prompt, recipes, rows, samplings, task,
+    EVERYTHING, Recipe, boundary, finished, hostile_bytes, prompt, recipes, rows, samplings,
+    steered, steerings, task,
 };
 
 /// Takes every branch of the sampler.
 const NUCLEUS: Sampling = Sampling { temperature_q16: 50_000, top_p_q16: 60_000, seed: 7 };
+
+/// Takes every branch of the steering. Its automaton wants odd bytes and even ones in turn.
+fn every_steering() -> Vec<u32> {
+    let settings = Settings {
+        repetition_q16: 80_000,
+        presence: 5000,
+        frequency: -3000,
+        top_k: 40,
+        reach: 90_000,
+        ..Settings::default()
+    };
+    let automaton = [&[0x0100_0100; 64][..], &[0, 0, 0, 4 << 16 | 3, 0, 1, 2]].concat();
+    Steering::encode(settings, &[(7, 40_000), (9, -9)], &automaton)
+}
 
 /// The cache before one position, as the VM reads it.
 struct Past {
@@ -133,7 +149,8 @@ fn compare_position(engine: &Engine, run: &mut Run, mut census: Option<&mut Cens
 fn compare_and_prove_at_full_context(model: Model) {
     let (shape, model) = (*model.shape(), Arc::new(model));
     let (tokens, position) = (prompt(1, shape.context - 1, shape.vocabulary), shape.context - 2);
-    let mut memory = Memory::start(&shape, task(&tokens, NUCLEUS, 1), tokens);
+    let (task, input) = steered(task(&tokens, NUCLEUS, 1), &tokens, &every_steering());
+    let mut memory = Memory::start(&shape, task, input);
     memory.task.stop = vec![0, 1];
     let row = |row: usize| {
         let words = 0..model.cache_layout().row_bytes as u64 / 2;
@@ -153,14 +170,20 @@ fn compare_and_prove_at_full_context(model: Model) {
 
 fn compare_whole_run(model: Model, tokens: &[u32], max_tokens: u32) {
     let engine = Engine::new(Arc::new(model), Kernels::best(), 1);
-    let task = task(tokens, NUCLEUS, max_tokens);
+    for steering in [Vec::new(), every_steering()] {
+        let (task, input) = steered(task(tokens, NUCLEUS, max_tokens), tokens, &steering);
+        compare_task(&engine, task, &input);
+    }
+}
+
+fn compare_task(engine: &Engine, task: Task, tokens: &[u32]) {
     let mut run = Run::new(engine.model(), task.clone(), tokens.to_vec()).unwrap();
     while !run.is_finished() {
-        compare_position(&engine, &mut run, None);
+        compare_position(engine, &mut run, None);
     }
     // And one more position, whose nodes must do nothing.
-    compare_position(&engine, &mut run, None);
-    assert_eq!(engine.commit(&run), engine.commit(&finished(&engine, &task, tokens)));
+    compare_position(engine, &mut run, None);
+    assert_eq!(engine.commit(&run), engine.commit(&finished(engine, &task, tokens)));
 }
 
 fn built_in(name: &str) -> Model {
@@ -252,6 +275,45 @@ proptest! {
             let [before, after] = [&before, &after].map(|memory| {
                 ram(&model, &run, &boundary(&model, memory, node))
             });
+            assert_routine_leaves(&model, &past, node, before, &after);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1024))]
+
+    #[test]
+    fn no_steering_traps_a_routine_or_parts_it_from_the_reference(
+        (recipe, steering) in (recipes(), steerings()),
+        (prompt_len, sampled, state) in (1_usize..20, 0_usize..20, prop_oneof![Just(0), Just(5), 0_u32..1 << 16]),
+        stop in prop::collection::vec(prop_oneof![0_u32..12, any::<u32>()], 0..=8),
+        seed: u64,
+    ) {
+        // Only the vocabulary matters here.
+        let Shape { vocabulary, context, .. } = recipe.shape;
+        let shape = Shape { layers: 1, width: 1, hidden: 1, heads: 1, vocabulary, context, ..Shape::TINY };
+        let model = Recipe { shape, ..recipe }.model();
+        let range = [4, vocabulary + 2, u32::MAX as usize][seed as usize % 3];
+        let mut tokens = prompt(seed, prompt_len + sampled, range);
+        let (output, position) = (tokens.split_off(prompt_len), prompt_len + sampled - 1);
+        let (task, input) = steered(task(&tokens, NUCLEUS, seed as u32 % 40), &tokens, &steering);
+        let mut memory = Memory::start(&shape, task, input);
+        (memory.output, memory.task.stop, memory.state) = (output, stop, state);
+        memory.cache = vec![vec![0; model.cache_layout().row_bytes / 2]; position + 1];
+        let layout = model.scratch_layout();
+        let past = Past::new(&model, memory.cache[..position].to_vec());
+        let run = Run::from_memory(&memory, position);
+
+        let end = shape.first_node(position + 1).0;
+        for node in (end - 4..end).map(NodeIndex) {
+            // Otherwise a node gets what the last one left.
+            if node.0 == end - 4 || random(seed, node.0.into()).is_multiple_of(2) {
+                memory.scratch = Scratch::from_bytes(layout, &hostile_bytes(seed, layout.bytes));
+            }
+            let before = ram(&model, &run, &boundary(&model, &memory, node));
+            reference::apply(model.weights(), &mut memory, node);
+            let after = ram(&model, &run, &boundary(&model, &memory, node));
             assert_routine_leaves(&model, &past, node, before, &after);
         }
     }

@@ -21,9 +21,9 @@ fn tiny_has_its_golden_roots() {
         assert_eq!(
             roots.map(|root| root.to_string()),
             [
-                "72e49b63ca363ef4d7f28e81dcb81bd388f32ff28ba18cf2a66ec94b4c4155ff",
+                "824cb425010f0b8fe0ed35feb4db477df3dcf4984f31adfb7e96972b80527e52",
                 "4c6f121059823e6f8fbc76ec48074986e4ee0f0afe6715387ad5f14e1ed6273e",
-                "3ed1d1084c2ef20b6f4c4909a1b019cd711fa5dffa6853e2ecafc2edc98ce7c8"
+                "fa9921f5c86f0bccf213de2d914dba3a66e5742237ae7a2094158a90039c1870"
             ]
         );
     }

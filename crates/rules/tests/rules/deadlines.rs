@@ -16,6 +16,7 @@ pub const FLOOR: FloorSpeed = FloorSpeed {
     prefill_ns: 10 * MS,
     decode_ns: 300 * MS,
     attention_ns: 7 * MS,
+    steer_ns: 0,
     step_ns: STEP_MS * MS,
     move_ns: 500 * MS,
 };

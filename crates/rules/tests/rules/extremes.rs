@@ -79,10 +79,10 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
 proptest! {
     #[test]
     fn extreme_numbers_in_any_field_panic_nothing_and_conserve_credits(
-        [prefill_ns, decode_ns, attention_ns, step_ns, move_ns] in [(); 5].map(|()| extreme()),
+        [prefill_ns, decode_ns, attention_ns, steer_ns, step_ns, move_ns] in [(); 6].map(|()| extreme()),
         steps in vec((1..5_u32, 0..13_u8, [(); 4].map(|()| extreme())), 60),
     ) {
-        let mut room = room_at(FloorSpeed { prefill_ns, decode_ns, attention_ns, step_ns, move_ns });
+        let mut room = room_at(FloorSpeed { prefill_ns, decode_ns, attention_ns, steer_ns, step_ns, move_ns });
         for party in [USER, SERVER, WATCHER] {
             room.must(OPERATOR, Act::Issue { to: party.key(), total: Credits(1 << 60) });
             room.must(party, Act::Stake { total: Credits(1 << 59) });

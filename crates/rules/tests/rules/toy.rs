@@ -14,7 +14,7 @@ use tollgate_vm::{
 
 pub const PROMPT: [Token; 3] = [5, 6, 7];
 pub const OUTPUT: [Token; 3] = [0; 3];
-pub const LENGTHS: Lengths = Lengths { prompt: 3, output: 3 };
+pub const LENGTHS: Lengths = Lengths::plain(3, 3);
 pub const NODES: u32 = 5 * 4;
 
 pub static TOY: LazyLock<Toy> = LazyLock::new(Toy::new);
@@ -28,7 +28,14 @@ pub struct Toy {
 
 pub fn task() -> Task {
     let prompt_root = tokens_root(&PROMPT);
-    Task { prompt_len: 3, prompt_root, sampling: Sampling::GREEDY, stop: vec![9], max_tokens: 3 }
+    Task {
+        prompt_len: 3,
+        steering_len: 0,
+        prompt_root,
+        sampling: Sampling::GREEDY,
+        stop: vec![9],
+        max_tokens: 3,
+    }
 }
 
 impl Toy {
@@ -53,6 +60,7 @@ impl Toy {
             prefill_ns: 1_000_000,
             decode_ns: 2_000_000,
             attention_ns: 0,
+            steer_ns: 0,
             step_ns: 0,
             move_ns: 0,
         };

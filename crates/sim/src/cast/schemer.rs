@@ -85,7 +85,7 @@ impl Schemer {
         while self.actor.milestones.lock().healed_at_ms.is_none() {
             sleep_ms(POLL_MS).await;
         }
-        if let Some(receipt) = self.file(Lengths { prompt: 1, output: 1 }).await {
+        if let Some(receipt) = self.file(Lengths::plain(1, 1)).await {
             self.actor.world.history.lock().last_lie = Some(receipt.answer);
         }
     }
@@ -104,6 +104,7 @@ impl Schemer {
         let output = vec![2; lengths.output as usize];
         let task = Task {
             prompt_len: lengths.prompt,
+            steering_len: 0,
             prompt_root: tokens_root(&prompt),
             sampling: Sampling { temperature_q16: 0, top_p_q16: 60_000, seed: 0 },
             stop: vec![],

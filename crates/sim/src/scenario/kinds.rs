@@ -17,11 +17,12 @@ const SLOW_FLOOR: FloorSpeed = FloorSpeed {
     prefill_ns: 20_000_000,
     decode_ns: 40_000_000,
     attention_ns: 100_000,
+    steer_ns: 0,
     step_ns: 500,
     move_ns: 20_000_000,
 };
 
-const LONGEST_DECOY: Lengths = Lengths { prompt: DECOY_TOKENS as u32 - 1, output: 1 };
+const LONGEST_DECOY: Lengths = Lengths::plain(DECOY_TOKENS as u32 - 1, 1);
 
 /// What a run puts under strain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

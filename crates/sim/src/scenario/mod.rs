@@ -36,7 +36,7 @@ const RESPONSE_WINDOW_MS: u64 = 4000;
 const ALLOWANCE_MS: u64 = 6000;
 const SHORT_PROMPT: u64 = 6;
 /// Its claim travels in two pieces.
-const LONGEST: Lengths = Lengths { prompt: 1000, output: 5 };
+const LONGEST: Lengths = Lengths::plain(1000, 5);
 
 /// Every kind of node that a real model has, and next to no work in any.
 pub static MODEL: LazyLock<Arc<Model>> = LazyLock::new(|| {
@@ -175,6 +175,7 @@ impl Scenario {
     pub fn orders(&self, purchase: &Purchase) -> (Vec<AnswerId>, Task) {
         let task = Task {
             prompt_len: purchase.prompt.len() as u32,
+            steering_len: 0,
             prompt_root: tokens_root(&purchase.prompt),
             sampling: purchase.sampling,
             stop: purchase.stop.clone(),
@@ -241,7 +242,7 @@ impl Scenario {
         let settling_ms = 70_000 + self.genesis.settings.challenge_window_ms + games_ms;
         if self.kind == Kind::Siege {
             // Each move may wait for one of every member of the mob, on every answer.
-            let lengths = Lengths { prompt: self.manifest.context - 1, output: 1 };
+            let lengths = Lengths::plain(self.manifest.context - 1, 1);
             let games = (self.errands.len() * self.identities(Node::MOB).len()) as u64;
             return settling_ms
                 + moves * games * self.manifest.worst_move(Side::Server, lengths).ms();
@@ -276,6 +277,7 @@ impl Scenario {
             user: users.swap_remove(0),
             nonce: luck.bytes(),
             prompt: tokens(if is_long { LONGEST.prompt.into() } else { short }),
+            steering: Vec::new(),
             sampling,
             stop: tokens(luck.within(0..=3)),
             max_tokens: luck.within(1..=LONGEST.output.into()) as u32,

@@ -60,7 +60,7 @@ impl Scheme {
             Group {
                 after_ms: luck.choose(&[0, 0, 500, 3000]),
                 count: luck.within(count),
-                lengths: Lengths { prompt: prompt as u32, output: (tokens - prompt) as u32 },
+                lengths: Lengths::plain(prompt as u32, (tokens - prompt) as u32),
                 has_accomplice: luck.one_in(2),
                 rounds: luck.choose(&[0, 1, 1, 2, 3]),
                 ending: luck.choose(&ending),

@@ -148,7 +148,9 @@ impl Report {
             claimed_at_ms: receipt.claimed_at,
             window_closes_at_ms: receipt.window_closes_at,
             log_time_ms: view.now,
-            prompt: transcript.as_ref().and_then(|transcript| text(&transcript.prompt)),
+            prompt: transcript
+                .as_ref()
+                .and_then(|transcript| text(transcript.task.prompt_in(&transcript.prompt))),
             output: transcript.as_ref().and_then(|transcript| text(&transcript.output)),
             games,
             pruned: view.is_pruned,

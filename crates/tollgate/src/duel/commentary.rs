@@ -40,7 +40,7 @@ impl Display for Commentary<'_> {
 
 impl Commentary<'_> {
     fn opening(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Lengths { prompt, output } = self.lengths;
+        let Lengths { prompt, output, .. } = self.lengths;
         writeln!(f, "A server answers a prompt of {prompt} tokens with {output}: {:?}", self.text)?;
         writeln!(f, "It gives the judge a hash (a \"root\") of its memory at the end of the run.")?;
         match self.edit {

@@ -167,6 +167,7 @@ impl Parties {
     pub fn claim(&self) -> Claim {
         let task = Task {
             prompt_len: PROMPT.len() as u32,
+            steering_len: 0,
             prompt_root: tokens_root(&PROMPT),
             sampling: Sampling::GREEDY,
             stop: vec![],

@@ -99,6 +99,7 @@ impl Hand {
 fn task(max_tokens: usize) -> Task {
     Task {
         prompt_len: PROMPT.len() as u32,
+        steering_len: 0,
         prompt_root: tokens_root(PROMPT),
         sampling: Sampling::GREEDY,
         stop: vec![],

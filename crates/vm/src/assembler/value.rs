@@ -83,7 +83,7 @@ macro_rules! scalars {
     )*};
 }
 
-scalars!(i8: Lb Sb, i16: Lh Sh, i32: Lw Sw, u32: Lwu Sw, u64: Ld Sd);
+scalars!(i8: Lb Sb, u8: Lbu Sb, i16: Lh Sh, u16: Lhu Sh, i32: Lw Sw, u32: Lwu Sw, u64: Ld Sd);
 
 impl<'r> Value<'r> {
     /// The result of the binary `op` on this and `other`.

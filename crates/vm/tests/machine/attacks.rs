@@ -23,7 +23,7 @@ fn moves(rig: &Rig, prover: &mut Prover) -> bool {
 
 fn task() -> Task {
     let (prompt_root, sampling) = (tokens_root(&[5]), Sampling::GREEDY);
-    Task { prompt_len: 1, prompt_root, sampling, stop: Vec::new(), max_tokens: 4 }
+    Task { prompt_len: 1, steering_len: 0, prompt_root, sampling, stop: Vec::new(), max_tokens: 4 }
 }
 
 fn memory_root(rig: &Rig, prover: &Prover) -> Root {

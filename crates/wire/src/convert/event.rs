@@ -13,7 +13,7 @@ messages! {
     Transcript => Transcript {
         answer, id, server, model, task, prompt, output, root, window_closes_at
     }
-    Task => Task { prompt_len, prompt_root, sampling, stop, max_tokens }
+    Task => Task { prompt_len, steering_len, prompt_root, sampling, stop, max_tokens }
     Sampling => Sampling { temperature_q16, top_p_q16, seed }
 }
 

@@ -34,7 +34,7 @@ messages! {
     Graph => Graph { stages }
     Stage => Stage { repeat, nodes }
     StepBound => StepBound { base, per_position }
-    FloorSpeed => FloorSpeed { prefill_ns, decode_ns, attention_ns, step_ns, move_ns }
+    FloorSpeed => FloorSpeed { prefill_ns, decode_ns, attention_ns, steer_ns, step_ns, move_ns }
 
     AccountView => AccountView {
         key, funds, is_bonded, record, allowance_ms, owed_moves, owed_work, speed, speed_version, load,
@@ -58,7 +58,7 @@ messages! {
         id, answer, root, output_len, output_root, price, claimed_at, window_closes_at
     }
     PurchaseView => PurchaseView { balance, spent_on }
-    Lengths => Lengths { prompt, output }
+    Lengths => Lengths { prompt, steering, output }
     GameView => GameView { challenger, rounds, interval, verdict, fees }
     Verdict => Verdict { winner, by }
     Story => Story { game, rounds, proof }

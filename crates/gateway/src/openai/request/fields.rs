@@ -84,13 +84,11 @@ fn changes_nothing(name: &str, value: &Value) -> bool {
             "user" | "metadata" | "safety_identifier" | "prompt_cache_key" => true,
             "parallel_tool_calls" => true,
             "n" | "best_of" => value == 1,
-            "frequency_penalty" | "presence_penalty" => value.as_f64() == Some(0.0),
             "logprobs" | "echo" | "store" | "include_obfuscation" => value == false,
             "suffix" => value == "",
             "tool_choice" | "function_call" => value == "none" || value == "auto",
             "service_tier" => value == "auto" || value == "default",
             "modalities" => *value == json!(["text"]),
-            "response_format" => *value == json!({"type": "text"}),
             _ => false,
         }
 }

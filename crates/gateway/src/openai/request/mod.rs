@@ -1,12 +1,14 @@
 //! Reading a request. Every field is honoured, is known to change nothing, or is an error.
 
 mod fields;
+mod steering;
 
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
 use tollgate_catalog::Message;
 use tollgate_protocol::Token;
+use tollgate_steering::Preferences;
 
 use self::fields::Fields;
 use super::error::ApiError;
@@ -30,7 +32,7 @@ pub enum Prompt {
 }
 
 /// A request to either endpoint.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Request {
     pub endpoint: Endpoint,
     pub model: String,
@@ -39,6 +41,7 @@ pub struct Request {
     pub temperature_q16: u32,
     pub top_p_q16: u32,
     pub seed: Option<u64>,
+    pub preferences: Preferences,
     pub stop: Vec<String>,
     /// Whether the output goes on past the model's own stop tokens.
     pub ignore_eos: bool,
@@ -91,6 +94,7 @@ impl Request {
             temperature_q16: fraction_q16(&mut fields, "temperature", 2.0)?,
             top_p_q16: fraction_q16(&mut fields, "top_p", 1.0)?,
             seed: seed(&mut fields)?,
+            preferences: steering::preferences(&mut fields)?,
             stop: stop(&mut fields)?,
             ignore_eos: fields.take("ignore_eos", "true or false")?.unwrap_or(false),
             stream: fields.take("stream", "true or false")?.unwrap_or(false),
@@ -99,7 +103,26 @@ impl Request {
             audit: fields.take("audit", "true or false")?.unwrap_or(false),
             only: fields.inner("provider", "only", "a list of servers' names or keys")?,
         };
+        // Either would cut the text short of what the constraint allows, or run on past it.
+        for (name, is_set) in
+            [("stop", !request.stop.is_empty()), ("ignore_eos", request.ignore_eos)]
+        {
+            if is_set && request.preferences.constraint.is_some() {
+                return Err(fields.invalid(name, "left out if the output is constrained"));
+            }
+        }
         fields.finish().map(|()| request)
+    }
+
+    /// The words of its order's steering. Blocks for as long as a large automaton takes.
+    pub fn steering(&self, vocabulary: u32) -> Result<Vec<u32>, ApiError> {
+        self.preferences.compile(self.temperature_q16, vocabulary).map_err(|error| {
+            let param = match error {
+                tollgate_steering::Error::Setting { name, .. } => name,
+                _ => steering::param_of(self.preferences.constraint.as_ref()),
+            };
+            ApiError::bad(param, "invalid_value", error)
+        })
     }
 }
 

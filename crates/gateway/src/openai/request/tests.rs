@@ -18,11 +18,19 @@ fn settings_at_their_defaults_change_nothing() {
 #[test]
 fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
     let image = json!([{"role": "user", "content": [{"type": "image_url"}]}]);
+    let schema = json!({"type": "json_schema", "json_schema": {"schema": {"not": {}}}});
     for (extra, param) in [
         (json!({"n": 2}), "n"),
-        (json!({"frequency_penalty": 0.5}), "frequency_penalty"),
+        (json!({"frequency_penalty": 2.5}), "frequency_penalty"),
         (json!({"tools": [{"type": "function"}]}), "tools"),
-        (json!({"top_k": 40}), "top_k"),
+        (json!({"top_k": -2}), "top_k"),
+        (json!({"logit_bias": {"288": 1}}), "logit_bias"),
+        (json!({"logit_bias": {"the": 1}}), "logit_bias"),
+        (json!({"response_format": {"type": "xml"}}), "response_format.type"),
+        (json!({"response_format": schema}), "response_format"),
+        (json!({"response_format": {"type": "json_object"}, "stop": "}"}), "stop"),
+        (json!({"structured_outputs": {"regex": "("}}), "structured_outputs.regex"),
+        (json!({"structured_outputs": {"grammar": "a"}}), "structured_outputs.grammar"),
         (json!({"temperature": 2.1}), "temperature"),
         (json!({"top_p": "all"}), "top_p"),
         (json!({"seed": 1.5}), "seed"),
@@ -34,7 +42,7 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
         (json!({"messages": [{"role": "tool", "content": ""}]}), "messages[0].role"),
         (json!({"messages": image}), "messages[0].content"),
     ] {
-        let error = chat(&extra).unwrap_err();
+        let error = chat(&extra).and_then(|request| request.steering(288)).unwrap_err();
         assert_eq!((error.status.as_u16(), error.param.as_deref()), (400, Some(param)));
     }
 }

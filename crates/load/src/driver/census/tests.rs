@@ -37,7 +37,7 @@ fn backlog() -> (Arena, Vec<Fingerprint>) {
 fn claim(arena: &mut Arena) -> Receipt {
     let (server, tokens) = (arena.enlist("server"), [1]);
     let (prompt_root, sampling, stop) = (tokens_root(&tokens), Sampling::GREEDY, vec![]);
-    let task = Task { prompt_len: 1, prompt_root, sampling, stop, max_tokens: 1 };
+    let task = Task { prompt_len: 1, steering_len: 0, prompt_root, sampling, stop, max_tokens: 1 };
     let order = arena.order(server.key(), &task);
     let claim = Claim::new(order, &arena.manifest.image, &tokens, Root::from([0; 32]));
     match arena.act(&server, claim.pieces(&tokens, &tokens).remove(0)) {

@@ -60,7 +60,7 @@ impl<'a, 'b> Batch<'a, 'b> {
         let mut ops = weights.ops();
         loop {
             let done = match ops {
-                [] | [Op::Sample, ..] => return,
+                [] | [Op::Steer, ..] => return,
                 // Scratch is zero after a position, so all that lasts of one that samples nothing is
                 // its keys and values. Whatever comes after the last of those would be dead work.
                 [Op::Project { matrix, .. }, Op::Rotate { .. }, later @ ..]
@@ -109,7 +109,9 @@ impl<'a, 'b> Batch<'a, 'b> {
             Op::Rotate { layer } => self.rotate(*layer),
             Op::Attend { layer } => self.attend(*layer),
             Op::Activate => self.activate(),
-            Op::Sample | Op::Finish => unreachable!("{op:?} needs no batch"),
+            Op::Steer | Op::Truncate | Op::Sample | Op::Finish => {
+                unreachable!("{op:?} needs no batch")
+            }
         }
     }
 

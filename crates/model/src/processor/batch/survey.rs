@@ -9,8 +9,7 @@ impl Batch<'_, '_> {
     /// As [`Self::forward`], for slots that all sample, and shows `observer` every number that can saturate.
     pub fn survey(&mut self, observer: &mut impl Observer) {
         assert_eq!(self.samplers, self.slots.len(), "a survey skips no node");
-        for (node, op) in self.weights.ops().iter().take_while(|&op| *op != Op::Sample).enumerate()
-        {
+        for (node, op) in self.weights.ops().iter().take_while(|&op| *op != Op::Steer).enumerate() {
             let place = |slot: usize| Place { node, position: self.slots[slot].position };
             let places: Vec<_> = (0..self.slots.len()).map(place).enumerate().collect();
             places.iter().for_each(|&(slot, place)| self.show_input(op, slot, place, observer));
@@ -54,7 +53,7 @@ impl Batch<'_, '_> {
             Op::AdjustHeads { .. } => shape.qkv_width(),
             Op::Attend { .. } => shape.query_width(),
             Op::Activate => shape.hidden,
-            Op::Sample | Op::Finish => 0,
+            Op::Steer | Op::Truncate | Op::Sample | Op::Finish => 0,
         };
         observer.see(place, Format::Activation, &grids.product.row(slot)[..activations]);
     }

@@ -29,7 +29,7 @@ impl<'a> Plan<'a> {
     pub fn new(weights: &'a Weights) -> Option<Self> {
         let mut plan = Self::default();
         let mut ops = weights.ops();
-        while *ops.first()? != Op::Sample {
+        while *ops.first()? != Op::Steer {
             let (step, nodes) = Step::first_of(weights, ops)?;
             match step {
                 Step::Project(matrix, _) => plan.matrices.push(matrix),

@@ -1,0 +1,150 @@
+//! From sampling settings, a JSON schema or a regular expression to the words of an order's
+//! [steering](tollgate_model::spec::steering).
+//!
+//! Only the user runs this. The order carries the result, so nothing here can decide a verdict.
+
+mod automaton;
+mod schema;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use serde_json::Value;
+use tollgate_model::fixed::ACTIVATION_BITS;
+use tollgate_model::spec::steering::{MAX_BIASES, Settings, Steering};
+use tollgate_vm::Token;
+
+/// What a user asks for besides the temperature and `top_p`, with vLLM's names and meanings.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Preferences {
+    /// Only so many of the likeliest tokens are drawn from. 0 and -1 mean all.
+    pub top_k: i64,
+    /// Only tokens that have this share of the likeliest one's probability are drawn from.
+    pub min_p: f64,
+    /// Taken from the logit of each token that the output has.
+    pub presence_penalty: f64,
+    /// The same, for each time that it is there.
+    pub frequency_penalty: f64,
+    /// Divides the positive logit of a token of the prompt or the output, and multiplies a negative one.
+    pub repetition_penalty: f64,
+    /// Added to these tokens' logits.
+    pub logit_bias: BTreeMap<Token, f64>,
+    /// What the whole output must fit.
+    pub constraint: Option<Constraint>,
+}
+
+/// A set of texts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Constraint {
+    /// Those that a regular expression matches from end to end.
+    Regex(String),
+    /// JSON that is valid under a schema.
+    Schema(Value),
+}
+
+/// Why preferences cannot be ordered. Each is one line.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// A setting is out of its range.
+    #[error("`{name}` must be {expected}")]
+    Setting {
+        /// Its name in [`Preferences`].
+        name: &'static str,
+        /// What is supported.
+        expected: String,
+    },
+    /// The regular expression cannot be read.
+    #[error(
+        "the regular expression is not supported ({0}); use the syntax of Rust's regex crate, \
+         which has no look-around or backreferences"
+    )]
+    Regex(String),
+    /// The schema has something that no automaton here enforces.
+    #[error("the schema has {0}; supported are {SUPPORTED}", SUPPORTED = schema::SUPPORTED)]
+    Schema(String),
+    /// The automaton, or the work of making it, is over its limit.
+    #[error(
+        "the automaton would be too large, and an order carries at most 64 KiB; \
+         use fewer properties, less nesting or lower counts"
+    )]
+    TooLarge,
+}
+
+impl Default for Preferences {
+    fn default() -> Self {
+        Self {
+            top_k: 0,
+            min_p: 0.0,
+            presence_penalty: 0.0,
+            frequency_penalty: 0.0,
+            repetition_penalty: 1.0,
+            logit_bias: BTreeMap::new(),
+            constraint: None,
+        }
+    }
+}
+
+impl Preferences {
+    /// The steering of an order at this temperature, for a model with so many tokens. It is empty if all
+    /// is at its default. The time and memory that it takes are bounded, whatever the constraint.
+    pub fn compile(&self, temperature_q16: u32, vocabulary: u32) -> Result<Vec<u32>, Error> {
+        let settings = self.settings(temperature_q16, vocabulary)?;
+        let biases = self.biases(vocabulary)?;
+        let automaton = match &self.constraint {
+            None => Vec::new(),
+            Some(Constraint::Regex(regex)) => automaton::of_users_regex(regex)?,
+            Some(Constraint::Schema(schema)) => automaton::of_regex(&schema::to_regex(schema)?)?,
+        };
+        let words = Steering::encode(settings, &biases, &automaton);
+        if words.len() > tollgate_vm::MAX_STEERING { Err(Error::TooLarge) } else { Ok(words) }
+    }
+
+    fn settings(&self, temperature_q16: u32, vocabulary: u32) -> Result<Settings, Error> {
+        let top_k = match self.top_k {
+            ..-1 => return Err(invalid("top_k", "-1, 0, or a number of tokens".to_owned())),
+            top_k if top_k >= vocabulary.into() => 0,
+            top_k => top_k.max(0) as u32,
+        };
+        let repetition = within("repetition_penalty", self.repetition_penalty, 0.01..=100.0)?;
+        let min_p = within("min_p", self.min_p, 0.0..=1.0)?;
+        // A probability is `min_p` of the best one's where its logit is this far behind.
+        let behind = -min_p.ln() * f64::from(temperature_q16) / 65_536.0;
+        Ok(Settings {
+            repetition_q16: if repetition == 1.0 {
+                0
+            } else {
+                (repetition * 65_536.0).round() as u32
+            },
+            presence: activation(within("presence_penalty", self.presence_penalty, -2.0..=2.0)?),
+            frequency: activation(within("frequency_penalty", self.frequency_penalty, -2.0..=2.0)?),
+            top_k,
+            reach: if min_p == 0.0 { 0 } else { activation(behind).cast_unsigned() + 1 },
+            ..Settings::default()
+        })
+    }
+
+    fn biases(&self, vocabulary: u32) -> Result<Vec<(Token, i32)>, Error> {
+        let is_valid =
+            |(&token, bias): (&Token, &f64)| token < vocabulary && (-100.0..=100.0).contains(bias);
+        if self.logit_bias.len() > MAX_BIASES || !self.logit_bias.iter().all(is_valid) {
+            let expected = format!(
+                "at most {MAX_BIASES} tokens below {vocabulary}, each with a number from -100 to 100"
+            );
+            return Err(invalid("logit_bias", expected));
+        }
+        Ok(self.logit_bias.iter().map(|(&token, &bias)| (token, activation(bias))).collect())
+    }
+}
+
+fn activation(value: f64) -> i32 {
+    (value * f64::from(1 << ACTIVATION_BITS)).round() as i32
+}
+
+fn within(name: &'static str, value: f64, range: RangeInclusive<f64>) -> Result<f64, Error> {
+    let expected = || format!("a number from {} to {}", range.start(), range.end());
+    if range.contains(&value) { Ok(value) } else { Err(invalid(name, expected())) }
+}
+
+fn invalid(name: &'static str, expected: String) -> Error {
+    Error::Setting { name, expected }
+}

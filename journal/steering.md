@@ -1,0 +1,74 @@
+# Steering: penalties, biases and structured output
+
+An order had a temperature, `top_p` and a seed. The gateway refused `top_k`, `min_p`, the penalties, `logit_bias` and `response_format`, because a
+server that applied them would have been overturned. They had to enter the disputed run, reach watchers through the log, and cost a plain order nothing.
+
+## One stream, not a field for each
+
+| Option | Why not, or why |
+|---|---|
+| Fields in `Task` | Every piece of a claim repeats the order, and a piece has 4 KiB. 300 biases take 2.4 KiB, and an automaton does not fit. Five more numbers are 20 bytes on every plain claim |
+| A third stream, with its own root and segment | 32 more bytes in every order and every step proof, and new code in the feed, the archive, the mirror and the wire |
+| **Words after the prompt, under its root** | Chosen. Chunks, drafts, the feed, standbys and the archive carry them already. An order grows by one length, 4 bytes |
+
+The judge learns only to count the words, and not to hold them against the vocabulary. It checks nothing else of them, so **any words must have a meaning**.
+That was easier than validating them: a token is clamped to the vocabulary, a count never bounds a loop, and a state has 16 bits, so its row is always inside the segment.
+The price of this choice is a name: a field called `prompt` now holds the steering too.
+
+## Bytes, not tokens
+
+A table over tokens makes the VM's work trivial, but the order must then describe the vocabulary. That option was not built. By arithmetic, one bit for each of
+smollm2's 49,152 tokens is 6 KiB for a single state, and a class for each token is at least 48 KiB before any table. For gemma3 it is 256 KiB.
+
+So the automaton reads bytes, and the weights hold each token's bytes, under the model's root. They are there twice: by token, to follow the last token in a few
+hundred steps, and as a trie, to try all tokens in one loop of a fixed length. The layout must follow from the shape, so the trie has room for three entries a token.
+smollm2 uses 2.0 and gemma3 2.2. A token of more than 31 bytes is never allowed. The two tables add 2.2 MB to smollm2 and 11.5 MB to gemma3, and a plain run never reads them.
+
+Most states of a schema have one way out, so rows overlap as in a parser generator's tables, and such a state takes one word.
+
+| `cargo bench -p tollgate-steering`, dev profile, on a busy Xeon | Bytes | To compile |
+|---|---|---|
+| An IP address | 392 | 0.3 to 0.4 ms |
+| An object of two strings, an integer and a list | 2,068 | 1 to 5 ms |
+| Any object, three levels deep | 5,232 | 15 to 31 ms |
+| A string of at most 200 characters | 38,712 | 75 to 85 ms |
+| `[ab]*a[ab]{40}` | Refused | 43 to 71 ms |
+| `(?s)(.?){3000}\w` | Refused | 2.0 s |
+
+Counted strings are the weak case: each character repeats the states that check UTF-8.
+
+## Which library
+
+- **llguidance** parses lazily, and has no finite table to put in an order.
+- **outlines-core** turns a schema into a regular expression, which is what we need. But its source silently ignores `minimum`, and `pattern` beside `maxLength`, and joins
+  the parts of an `allOf` end to end. So its matches need not be valid. Nothing bounds the expression's size, and it needs `tokenizers` with a C library.
+- **regex-automata** was in the build already, and makes the DFA. The step from a schema to an expression is ours, and refuses every keyword that it cannot enforce.
+
+Our first guess was that the library's limits on memory would bound its time. The last row above took 8 to 9 s within them, because one transition may visit the whole NFA.
+We now drive its lazy DFA ourselves, and stop after 2 s.
+
+## What a plain order pays
+
+Deadlines, fees and the round bound follow from the longest node, which is `sample`. So steering is two nodes, each shorter than that, and both halt at once in a plain order.
+
+| Most steps at position 0 | `steer` | `truncate` | `sample` |
+|---|---|---|---|
+| tiny | 17,439 | 26,899 | 27,313 |
+| smollm2 | 4,322,066 | 3,154,196 | 4,564,048 |
+| gemma3 | 23,085,334 | 16,785,687 | 24,339,009 |
+
+At first `steer` went over the whole vocabulary to penalise, and took 5.7 million steps on smollm2. It now goes over the tokens so far. `top_k` counts by bytes in four passes, since
+a search bit by bit would not fit. A position of `tiny` has 25 nodes in place of 23, so one dissection of a game has two more roots. Its cache root is unchanged.
+The time for one batch that any deadline allows grows by 96 steered tokens, which is 2 ms on `tiny`.
+
+A steered draw with top-p took 430 to 614 us on smollm2, against 294 us plain, and 2.6 to 3.6 ms against 1.6 on gemma3. That is at most 8 ns more for each token of the
+vocabulary, and the floor allows 70. A GPU hands the logits of steered slots to the host, one slot at a time. That has run only on the emulator, and will be slow for large batches.
+
+## What the tests found
+
+A shortcut stopped the native walk at the trie's first zero entry. But the byte 0 at depth 0, with no token, is such an entry. The comparison with the VM under hostile values failed on its next run.
+
+## Known limits
+
+- The sum of squares that an [auditor](audits.md) must know is of the steered logits. Where an order bans most tokens, an auditor could skip their rows of the output matrix, though not the layers.
+- Seeded models and imported ones have new roots, since the weights hold the spellings.
