@@ -118,6 +118,10 @@ impl Scenario {
             settings.allowance_ms = luck.choose(&[0, 0, 1000]);
         }
 
+        // A deadline counts one key's work, and a scheme can give one key far more of it than another.
+        let second = self.identities.iter().rposition(|(host, _)| *host == Node::WATCHERS[1]);
+        self.identities.remove(second.expect("that watcher has two keys"));
+
         let scheme = Scheme::draw(luck);
         let check_ms = |lengths| SLOW_FLOOR.work(Side::Challenger, lengths, 0).ms();
         settings.challenge_window_ms += scheme.answers().map(check_ms).sum::<u64>();
