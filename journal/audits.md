@@ -76,7 +76,7 @@ By the work meter, with 20,000 claims drawn at a share of 90% and up to 4,096 se
 | Taking or leaving a seat | 23 µs | 18,010 |
 | A proof that costs a seat with all those audits | 42 µs | 21,241 |
 
-One seat act first counted 592,022 instructions. Of those, 589,067 were glibc's `_int_malloc`, on the first large allocation after the test's largest dispute. The test now takes that seat with its other accounts.
+One seat act first counted 592,022 instructions. Of those, 589,067 were glibc's `_int_malloc`, on the first large allocation after the test's largest dispute. Replicas use jemalloc, so the test now has glibc do that sorting before the act.
 
 ## In the simulator
 

@@ -120,4 +120,4 @@ At `b3ad081`, in a release build, each run on a quiet virtual machine of 8 cores
 - **The horizon is still in every round.** Warm pricing takes it out, and [makes honest servers forfeit](reference-schedule.md#warm-pricing).
 - Accomplices who scatter add moves that the cap does not count. They pay a fee for each.
 - A watcher measures itself only when it starts.
-- One key that plays on two models, or one process that plays for two keys, must have the sum of their speeds. Nothing checks that.
+- One key that plays on two models, or one process that plays for two keys, must have the sum of their speeds. Nothing checks that, and for two challengers [it may not be enough](review-of-replaced-tests.md#two-keys-on-one-core).

@@ -100,3 +100,46 @@ Two terms of the freeze's bound excuse the design, and not what any judge must d
 
 - A rogue's batch is excused at every tick, because a batch is checked in one piece. At seed 183 forged signatures freeze log time for 10 s, though the crowd has one connection.
 - The 5 s are added to the burden, and do not overlap it. The larger of 5 s and a second plus the burden would fail seeds 183 and 480, of 600. In all, 92 of those runs freeze for over 5 s.
+
+## Audits, mirrors and architectures
+
+A third reader went through every test and rule that was changed from `857e098` to `0e309dd`, and in `bd11b85` and `e4d63a8`. Nine had become weaker. All are restored, and none had been hiding a fault.
+
+| What was lost | The planted bug that passed | Now |
+|---|---|---|
+| With no volunteers, `sim` let any lie become final that an honest or a lazy auditor had not passed | An audit ends with its seat: 200 runs of `audits` | Caught in the first run (`audit-ends-with-its-seat.patch`). Only the accomplice may pass a lie, and a failed audit needs an overturned answer |
+| `sim` took any order's right root for right, and any id for an audited purchase | | Both go by the ids of that purchase's chain of nonces. 600 runs of `audits` pass |
+| The import now rescales what it used to refuse, so no test saw seven of the formats saturate | Keys and residual lengths are not counted: the fidelity tests of `model` and `catalog` | `each_format_that_an_unfitted_model_saturates` |
+| The test of a decoy no longer asked that strangers are checked | Suspects get nearly all the work: the watcher's tests | `a_server_that_gets_caught_on_purpose_takes_at_most_half` |
+| The explorer left the tests of moving replicas, and the mirror did not take its place | | The mirror has an old cluster file in both |
+| The watcher that stops without a judge was given `no-seat` | | A second one has a seat |
+| A seat act was moved in `work` after it had failed there | | It is back. The cost was glibc's, which replicas do not use, and is now paid before the act |
+| `finality` let an undrawn audit keep an answer pending past its window | | Only a drawn one does |
+| `conservation` let a seat that had been left keep its bond locked | | Only a taken seat does |
+
+| Test or rule | Finding |
+|---|---|
+| `sim` excuses a watcher that has lost a seat | It hides no forfeit. A seat that is lost within the allowance breaks Fairness, as `audit-without-allowance.patch` shows |
+| `sim`'s default mix, settling time and earnings | The tests name their kinds, and make as many runs of each. Only runs with audits get longer. Seed 106 was the checker's mistake, and the reward is bounded from both sides |
+| `refunds` and `pays-once` | The rule was not changed after it failed. The history gained the claims that it lacked, which also leaves fewer users in doubt. `pays-once` counts by user, so a failed purchase can hide one that is bought twice |
+| `drawn-falls` | Its first version was wrong. An `output` lie claims the right run, so its pass is right, and the contradiction is still required |
+| `audit-share` | Sound, but at a share of 5% it needs about 900 lies to notice that none is drawn (*calculated*) |
+| `audit-seats`, `audit-pay`, `audit-finality`, `collateral`, `challenge-window` | Sound. A deadline is held to a window from the claim, and not from the draw. A watcher with no pass is not held to its gains |
+| `a_claim_counts_once`, `a_replay_takes_memory`, the judge's clock tests, `browse.cjs`, llama.cpp's tolerance | Stricter |
+| `one_item_that_is_overdue`; the door's tests in `bd11b85` | The behaviour changed on purpose, and is pinned as closely |
+| The audiences; `refunds.rs` | As strict. One test takes another step, and the other waits for the mirror |
+| The explorer's budget of lookups | Gone with its lookups |
+| Golden roots and transcripts | The cache and the model's root changed. The engine is still held to the reference and to the VM. `one-wrong-value` now happens to end on a `halt` |
+| The watcher's lot | Gone on purpose. **With an audit share of 0, which is `up`'s default, the end of a flood is safe for a new cheater.** [security.md](../docs/security.md#not-covered) now says so |
+| Workloads and benchmark limits | None that existed was loosened |
+
+### Two keys on one core
+
+Seed 760001285 had [an honest forfeit](reference-schedule.md) at `857e098`. A trace of its deadlines and its core shows why. One key came to owe eight picks in one tick, and the other key the last two of those.
+The second key's deadlines counted only its own two. The process took all eight in the judge's order, at 738 ms each and with no pause, and came to those two too late.
+
+The test was wrong, since no deadline promises that. So was the remedy in security.md, a speed for each key: twice the speed would be late behind twenty picks in the same way (*reasoned*).
+It now says that a process which challenges must have one key. Servers and standbys work by deadline, so for them the sum of the speeds stands.
+
+In `deadlines` a watcher now has one key, on the same machine. The five bugs that are planted for that kind are still caught, in runs 2 to 225. Sieges keep two keys at the speed of one, which asks more than is promised.
+The reader who made this change has not had it checked.

@@ -65,6 +65,13 @@ fn an_answer_that_is_settled_ahead_of_its_audit_is_caught() {
 }
 
 #[test]
+fn only_an_audit_that_has_been_drawn_keeps_an_answer_pending_past_its_window() {
+    let pending = |audit| json!({ "status": "pending", "audit": { "status": audit } });
+    assert!(audited().change(passed_and_final(), pending("owed")).keeps("finality"));
+    audited().change(passed_and_final(), pending("undrawn")).breaks("finality");
+}
+
+#[test]
 fn an_audit_that_is_forgotten_or_given_up_on_early_is_caught() {
     audited().change(passed_and_final(), json!({ "audit": null })).breaks("audit-finality");
     let given_up = |wait_ms: u64| {
