@@ -14,6 +14,7 @@ and [rejoining](rejoining.md).
 | [architectures](architectures.md) | Qwen, Gemma and Mistral as entries in a table, held against llama.cpp |
 | [steering](steering.md) | Penalties, biases and structured output as words after the prompt; an automaton over bytes, against one over tokens |
 | [import](import.md) | From a GGUF file to the same root everywhere |
+| [tokenizers](tokenizers.md) | Our own merging in place of two libraries, and chat templates with tools and a date |
 | [refusing-models](refusing-models.md) | Keys, tokenizers and sizes of numbers that would be run wrongly |
 | [kernels-and-threads](kernels-and-threads.md) | Making integer arithmetic quicker than llama.cpp |
 | [cuda](cuda.md) | The same bits on a GPU, how fast, and testing them with none |

@@ -70,6 +70,8 @@ bit has rotted. That is included in the "from the cache" column, and buys safety
 
 ## The tokenizer
 
+The library has since been [replaced](tokenizers.md), and templates have gained a date and tools.
+
 `shimmytok` reads GGUF vocabularies directly; Hugging Face's `tokenizers` would need a converter and llama.cpp's table of
 split patterns, and was not tried. I expected to call the library and be done. Checks against llama.cpp found otherwise:
 

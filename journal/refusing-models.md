@@ -23,7 +23,9 @@ Llama 70B's, is refused before the import and not after. A context that is cut t
 
 ## Tokenizers
 
-llama.cpp's source has vocabularies with 46 test texts each, which `tokenizer::vectors` runs. Those say little about odd characters, so 3,052
+This is how it stood with `shimmytok`, which has since been [replaced](tokenizers.md). `tekken` is now allowed, and no text is cut at 16 KiB.
+
+llama.cpp's source has vocabularies with 46 test texts each, which a test runs. Those say little about odd characters, so 3,052
 more texts (random strings of awkward pieces, and the GPL) went through llama.cpp's library, from `llama-cpp-python` 0.3.36, and ours.
 
 | Tokenizer | Its vectors | Of 3,052 texts, differ | |

@@ -32,7 +32,7 @@ static TOKENIZER: LazyLock<Tokenizer> =
 fuzz_target!(init: tollgate_fuzz::sow("openai", SEEDS), |body: &[u8]| {
     for request in [Endpoint::Chat, Endpoint::Text].into_iter().flat_map(|at| Request::parse(at, body)) {
         let tokens = match request.prompt {
-            Prompt::Messages(messages) => TOKENIZER.encode_chat(&messages),
+            Prompt::Messages(chat) => TOKENIZER.encode_conversation(&chat),
             Prompt::Text(text) => TOKENIZER.encode(&text),
             Prompt::Tokens(tokens) => Ok(tokens),
         };

@@ -18,7 +18,7 @@ use crate::{Error, ModelName, Tokenizer, progress, read_model, sample};
 const READER_VERSION: u32 = 1;
 /// Raise this when a file that used to be imported would be refused. An import is kept only if it
 /// passed the checks, and its name says which, so one that predates a check is never opened.
-const CHECKS_VERSION: u32 = 1;
+const CHECKS_VERSION: u32 = 2;
 
 pub(crate) fn seeded(cache: &Path, name: &ModelName, shape: Shape) -> Result<Weights, Error> {
     let entry = Entry::new(cache, &name.to_string(), &version(&format!("{shape:?}")));

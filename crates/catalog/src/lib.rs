@@ -30,7 +30,9 @@ use crate::gguf::Gguf;
 pub use crate::gguf::GgufError;
 pub use crate::name::ModelName;
 use crate::reader::Reader;
-pub use crate::tokenizer::{Decoder, Message, TextError, Tokenizer};
+pub use crate::tokenizer::{
+    Conversation, Date, Decoder, Json, Message, TextError, Tokenizer, ToolCall,
+};
 
 const CACHE_VARIABLE: &str = "TOLLGATE_CACHE";
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Read};
+use std::ops::Range;
 
 use super::GgufError;
 
@@ -22,7 +23,6 @@ const TYPE_ARRAY: u32 = 9;
 
 pub(super) struct Header {
     pub metadata: BTreeMap<String, Value>,
-    pub metadata_end: u64,
     pub tensors: Vec<TensorEntry>,
     pub end: u64,
 }
@@ -32,10 +32,11 @@ pub(super) enum Value {
     FloatBits(u32),
     Flag(bool),
     Text(String),
-    /// Only the tokenizer's library needs the elements, and it reads them itself.
+    /// Only the tokenizer needs the elements, so they are left in the file.
     Array {
         element_type: u32,
         len: u32,
+        place: Range<u64>,
     },
     Unused,
 }
@@ -75,9 +76,8 @@ impl Header {
                 return Err(GgufError::Damaged(format!("the key {key:?} appears twice")));
             }
         }
-        let metadata_end = reader.position;
         let tensors = (0..tensor_count).map(|_| reader.tensor()).collect::<Result<_, _>>()?;
-        Ok(Self { metadata, metadata_end, tensors, end: reader.position })
+        Ok(Self { metadata, tensors, end: reader.position })
     }
 }
 
@@ -127,6 +127,7 @@ impl Reader<'_> {
         let element_type = self.u32()?;
         let len = self.len(self.elements_left, "an array")?;
         self.elements_left -= len;
+        let start = self.position;
         if element_type == TYPE_TEXT {
             for _ in 0..len {
                 let bytes = self.len(MAX_TEXT_BYTES, "a string")?;
@@ -135,7 +136,7 @@ impl Reader<'_> {
         } else {
             self.skip(len * scalar_bytes(element_type)?)?;
         }
-        Ok(Value::Array { element_type, len: len as u32 })
+        Ok(Value::Array { element_type, len: len as u32, place: start..self.position })
     }
 
     fn tensor(&mut self) -> Result<TensorEntry, GgufError> {

@@ -146,13 +146,6 @@ impl Gguf {
         Ok(Self { file, status, header, later_parts: Vec::new() })
     }
 
-    /// The file up to the end of its metadata, for a library that parses it again.
-    pub fn metadata_bytes(&self) -> Result<Vec<u8>, GgufError> {
-        let mut bytes = vec![0; self.header.metadata_end as usize];
-        self.file.read_exact_at(&mut bytes, 0)?;
-        Ok(bytes)
-    }
-
     /// In alphabetical order.
     pub fn keys(&self) -> impl Iterator<Item = &str> {
         self.header.metadata.keys().map(String::as_str)
@@ -189,9 +182,44 @@ impl Gguf {
 
     pub fn array_len(&self, key: &str, element: Element) -> Result<Option<u32>, GgufError> {
         self.get(key, |value| match value {
-            Value::Array { element_type, len } if *element_type == element as u32 => Some(*len),
+            Value::Array { element_type, len, .. } if *element_type == element as u32 => Some(*len),
             _ => None,
         })
+    }
+
+    pub fn texts(&self, key: &str) -> Result<Option<Vec<String>>, GgufError> {
+        let Some(bytes) = self.array_bytes(key, Element::Text)? else { return Ok(None) };
+        let mut rest = &bytes[..];
+        let mut texts = Vec::new();
+        while let Some((len, after)) = rest.split_first_chunk() {
+            let len = usize::try_from(u64::from_le_bytes(*len)).unwrap_or(usize::MAX);
+            let (text, after) = after.split_at_checked(len).ok_or(GgufError::Truncated)?;
+            let not_text = |_| GgufError::Damaged(format!("a string in {key} is not UTF-8"));
+            texts.push(str::from_utf8(text).map_err(not_text)?.to_owned());
+            rest = after;
+        }
+        Ok(Some(texts))
+    }
+
+    /// The bit patterns in a list of 32-bit numbers.
+    pub fn words(&self, key: &str, element: Element) -> Result<Option<Vec<u32>>, GgufError> {
+        let words = |bytes: Vec<u8>| {
+            bytes.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)).collect()
+        };
+        Ok(self.array_bytes(key, element)?.map(words))
+    }
+
+    fn array_bytes(&self, key: &str, element: Element) -> Result<Option<Vec<u8>>, GgufError> {
+        let place = self.get(key, |value| match value {
+            Value::Array { element_type, place, .. } if *element_type == element as u32 => {
+                Some(place)
+            }
+            _ => None,
+        })?;
+        let Some(place) = place else { return Ok(None) };
+        let mut bytes = vec![0; (place.end - place.start) as usize];
+        self.file.read_exact_at(&mut bytes, place.start)?;
+        Ok(Some(bytes))
     }
 
     fn get<'a, T>(

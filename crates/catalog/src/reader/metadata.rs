@@ -34,6 +34,7 @@ fn known(key: &str, family: &str, own_keys: &[(&str, Known)]) -> Option<Known> {
     }
     match key {
         "split.count" | "split.no" | "tokenizer.chat_template" => Some(Known::Read),
+        "tokenizer.chat_template.tool_use" => Some(Known::Read),
         "split.tensors.count" | "tokenizer.chat_templates" => Some(Known::Harmless),
         _ => HARMLESS_PREFIXES.iter().any(|p| key.starts_with(p)).then_some(Known::Harmless),
     }

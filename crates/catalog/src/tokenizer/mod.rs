@@ -1,21 +1,27 @@
 //! Text to tokens and back. Disputes are over token ids, so nothing here can decide a verdict.
 
 mod chat;
+mod conversation;
 mod decoder;
+mod json;
+mod merge;
+#[cfg(test)]
+mod references;
 mod scheme;
 mod seeded;
 mod trained;
-#[cfg(test)]
-mod vectors;
+mod vocabulary;
+mod words;
 
 use tollgate_vm::Token;
 
 use self::chat::ChatTemplate;
-pub use self::chat::Message;
+pub use self::conversation::{Conversation, Date, Message, ToolCall};
 pub use self::decoder::Decoder;
+pub use self::json::Json;
 use self::trained::TrainedEncoder;
 
-/// Text or tokens that a tokenizer cannot take: the fault of the request, not of the model.
+/// Why a tokenizer cannot take some text or tokens.
 #[derive(Debug, thiserror::Error)]
 pub enum TextError {
     /// A token id that the model does not have.
@@ -35,6 +41,23 @@ pub enum TextError {
     /// The chat template rejected the conversation.
     #[error("the model's chat template refused the messages ({0}); check their roles and order")]
     Refused(String),
+    /// The chat template broke down on a conversation that it did not reject.
+    #[error(
+        "the model's chat template failed ({0}); send raw text, or mend the template in the model's file"
+    )]
+    TemplateFailed(String),
+    /// The conversation has tools, and the model would never hear of them.
+    #[error(
+        "the model's chat template has no place for tools; leave them out, or use another model"
+    )]
+    NoTools,
+}
+
+impl TextError {
+    /// Whether the model lacks something, as opposed to the text being wrong.
+    pub fn is_the_models_fault(&self) -> bool {
+        matches!(self, Self::NoTemplate(_) | Self::TemplateFailed(_) | Self::NoTools)
+    }
 }
 
 /// A model's vocabulary, chat template and stop tokens.
@@ -49,6 +72,8 @@ pub struct Tokenizer {
     turn_ends: Vec<Token>,
     /// A broken template is kept as its error, because raw text works without one.
     template: Result<ChatTemplate, String>,
+    /// Some files have a second template, for conversations with tools.
+    tool_template: Option<Result<ChatTemplate, String>>,
 }
 
 enum Encoder {
@@ -107,10 +132,17 @@ impl Tokenizer {
         Ok(tokens)
     }
 
-    /// The prompt that asks for the assistant's next message.
+    /// The prompt that asks for the assistant's next message, with no tools and no date given.
     pub fn encode_chat(&self, messages: &[Message]) -> Result<Vec<Token>, TextError> {
-        let template = self.template.as_ref().map_err(|why| TextError::NoTemplate(why.clone()))?;
-        self.encode(&template.render(messages)?)
+        self.encode_conversation(&Conversation::new(messages.to_vec()))
+    }
+
+    /// The prompt that asks for the assistant's next message. It depends on nothing else.
+    pub fn encode_conversation(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
+        let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
+        let template = for_tools.unwrap_or(&self.template);
+        let template = template.as_ref().map_err(|why| TextError::NoTemplate(why.clone()))?;
+        self.encode(&template.render(chat)?)
     }
 
     /// The text of a whole answer: the same as a [`Decoder`] gives piece by piece.

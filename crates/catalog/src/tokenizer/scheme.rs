@@ -1,81 +1,116 @@
-//! The tokenizers that are known to give llama.cpp's tokens. Any other is refused.
+//! The tokenizers that are known to give their owners' tokens. Any other is refused.
 //!
-//! The library accepts any pre-tokenizer's name and guesses at the rest, and some of its patterns
-//! drop text. To allow another, add it here and run the test in `vectors`.
+//! A GGUF file holds a vocabulary, but only names the rules that cut text into words. To allow
+//! another name, add its rules here. A test in `references` then asks for its test vectors.
 
-use crate::gguf::{Element, Gguf, GgufError};
+use super::words::{self, Pattern};
+use crate::gguf::{Gguf, GgufError};
 
-/// The pre-tokenizers of Llama 3, whose prompts have a start token unless the file says otherwise.
-const LLAMA_3: [&str; 3] = ["llama-bpe", "llama-v3", "llama3"];
-const OTHER_PRE_TOKENIZERS: [&str; 6] =
-    ["command-r", "deepseek-coder", "qwen2", "refact", "smollm", "starcoder"];
+/// What is done to text before its bytes are merged.
+pub(super) struct PreTokenizer {
+    /// Its values of `tokenizer.ggml.pre`.
+    pub names: &'static [&'static str],
+    /// Each cuts the words that the one before it left.
+    pub patterns: &'static [Pattern],
+    /// Whether accents are first joined to their letters, as Unicode's form NFC has them.
+    pub composes: bool,
+    /// Whether a word in the vocabulary is one token, even if no merges lead to it.
+    pub keeps_known_words: bool,
+    /// Whether prompts have a start token, if the file does not say.
+    pub adds_start: bool,
+}
 
-/// How a vocabulary writes the bytes of its tokens.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Spelling {
-    /// As text, with `▁` for a space and `<0x0A>` for a lone byte: Llama 2, Mistral.
-    SentencePiece,
-    /// Each byte as one printable character: Llama 3, SmolLM.
-    Gpt2,
+const PLAIN: PreTokenizer = PreTokenizer {
+    names: &[],
+    patterns: &[words::DIGIT, words::GPT_2],
+    composes: false,
+    keeps_known_words: false,
+    adds_start: false,
+};
+
+pub(super) const PRE_TOKENIZERS: [PreTokenizer; 6] = [
+    PreTokenizer {
+        names: &["llama-bpe", "llama-v3", "llama3"],
+        patterns: &[words::LLAMA_3],
+        keeps_known_words: true,
+        adds_start: true,
+        ..PLAIN
+    },
+    PreTokenizer {
+        names: &["tekken", "pixtral"],
+        patterns: &[words::TEKKEN],
+        keeps_known_words: true,
+        adds_start: true,
+        ..PLAIN
+    },
+    PreTokenizer {
+        names: &["qwen2", "deepseek-r1-qwen"],
+        patterns: &[words::QWEN_2],
+        composes: true,
+        ..PLAIN
+    },
+    PreTokenizer { names: &["smollm", "starcoder", "refact"], ..PLAIN },
+    PreTokenizer { names: &["command-r"], composes: true, ..PLAIN },
+    PreTokenizer { names: &["deepseek-coder"], patterns: words::DEEPSEEK_CODER, ..PLAIN },
+];
+
+/// How text is merged into tokens, and how the vocabulary writes their bytes.
+#[derive(Clone, Copy)]
+pub(super) enum Algorithm {
+    /// Tokens are text, with `▁` for a space and `<0x0A>` for a lone byte: Llama 2, Gemma 3.
+    SentencePiece {
+        /// Whether each stretch of text begins with a space that nobody wrote.
+        adds_space: bool,
+    },
+    /// Tokens have one printable character for each byte, as GPT-2's do: Llama 3, Qwen, SmolLM.
+    BytePairs(&'static PreTokenizer),
 }
 
 /// How a file's text is to be tokenized.
 #[derive(Clone, Copy)]
 pub(super) struct Scheme {
-    pub spelling: Spelling,
+    pub algorithm: Algorithm,
     /// Whether every prompt begins with the start token.
     pub adds_start: bool,
-    /// Whether each stretch of text begins with a space that nobody wrote.
-    pub adds_space: bool,
+}
+
+impl PreTokenizer {
+    pub fn named(name: &str) -> Option<&'static Self> {
+        PRE_TOKENIZERS.iter().find(|known| known.names.contains(&name))
+    }
 }
 
 impl Scheme {
     pub fn read(gguf: &Gguf) -> Result<Self, GgufError> {
         let pre = gguf.text("tokenizer.ggml.pre")?.unwrap_or("default");
-        let is_llama_3 = LLAMA_3.contains(&pre);
-        let spelling = match gguf.text("tokenizer.ggml.model")?.unwrap_or("none") {
-            "llama" if pre == "default" => Spelling::SentencePiece,
-            "gpt2" if is_llama_3 || OTHER_PRE_TOKENIZERS.contains(&pre) => Spelling::Gpt2,
-            "llama" | "gpt2" => return Err(unsupported("the pre-tokenizer", pre)),
-            other => return Err(unsupported("the tokenizer", other)),
+        let adds_space = gguf.flag("tokenizer.ggml.add_space_prefix")?;
+        let model = gguf.text("tokenizer.ggml.model")?.unwrap_or("none");
+        let (algorithm, adds_start) = match (model, PreTokenizer::named(pre)) {
+            ("llama", _) if pre == "default" => {
+                (Algorithm::SentencePiece { adds_space: adds_space.unwrap_or(true) }, true)
+            }
+            ("gpt2", Some(_)) if adds_space == Some(true) => {
+                let kind = "tokenizer.ggml.add_space_prefix with the pre-tokenizer";
+                return Err(unsupported(kind, pre));
+            }
+            ("gpt2", Some(known)) => (Algorithm::BytePairs(known), known.adds_start),
+            ("llama" | "gpt2", _) => return Err(unsupported("the pre-tokenizer", pre)),
+            (other, _) => return Err(unsupported("the tokenizer", other)),
         };
         // llama.cpp goes by this name to strip the space after each control token.
         let name = gguf.text("general.name")?.unwrap_or_default().to_lowercase();
         if name.contains("phi-3") || name.contains("phi3") {
             return Err(unsupported("the tokenizer of", "Phi-3"));
         }
-        check_lists(gguf, spelling)?;
-
-        let is_sentence_piece = spelling == Spelling::SentencePiece;
-        let adds_space = gguf.flag("tokenizer.ggml.add_space_prefix")?.unwrap_or(is_sentence_piece);
-        if adds_space && !is_sentence_piece {
-            return Err(unsupported("tokenizer.ggml.add_space_prefix with the pre-tokenizer", pre));
-        }
-        let adds_start = gguf.flag("tokenizer.ggml.add_bos_token")?;
-        let adds_start = adds_start.unwrap_or(is_sentence_piece || is_llama_3);
-        Ok(Self { spelling, adds_start, adds_space })
+        let adds_start = gguf.flag("tokenizer.ggml.add_bos_token")?.unwrap_or(adds_start);
+        Ok(Self { algorithm, adds_start })
     }
-}
-
-/// The library takes a list of the wrong type for an absent one, and carries on without it.
-fn check_lists(gguf: &Gguf, spelling: Spelling) -> Result<(), GgufError> {
-    let lists = [
-        ("tokenizer.ggml.tokens", Element::Text, true),
-        ("tokenizer.ggml.token_type", Element::I32, true),
-        ("tokenizer.ggml.scores", Element::F32, spelling == Spelling::SentencePiece),
-        ("tokenizer.ggml.merges", Element::Text, spelling == Spelling::Gpt2),
-    ];
-    for (key, element, is_needed) in lists {
-        if gguf.array_len(key, element)?.is_none() && is_needed {
-            return Err(GgufError::Damaged(format!("{key} is missing")));
-        }
-    }
-    Ok(())
 }
 
 fn unsupported(kind: &str, name: &str) -> GgufError {
     GgufError::Unsupported {
         what: format!("{kind} {:.64}", name.escape_debug().to_string()),
-        advice: "use a model with the tokenizer of Llama 2 or 3, Mistral 7B, SmolLM or Qwen 2",
+        advice: "use a model with the tokenizer of Llama 2 or 3, Qwen 2 to 3, Gemma 3, Mistral, \
+                 SmolLM, StarCoder, Command R or DeepSeek Coder",
     }
 }

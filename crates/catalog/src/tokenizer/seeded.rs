@@ -22,6 +22,7 @@ impl Tokenizer {
             stop: vec![END],
             turn_ends: Vec::new(),
             template: ChatTemplate::new(TEMPLATE, "", ""),
+            tool_template: None,
         }
     }
 }

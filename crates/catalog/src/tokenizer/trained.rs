@@ -1,210 +1,207 @@
-//! The tokenizer in a GGUF file. A library does the merging; control tokens and decoding are
-//! done here, because it finds the first in quadratic time and gives only whole characters back.
+//! The tokenizer in a GGUF file: find the control tokens, cut the rest into words, and merge each.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
 
 use aho_corasick::{AhoCorasick, MatchKind};
-use shimmytok::TokenType;
-use shimmytok::byte_encoder::unicode_to_bytes;
 use tollgate_vm::{MAX_STOP_TOKENS, Token};
+use unicode_normalization::{UnicodeNormalization, is_nfc};
 
 use super::chat::ChatTemplate;
-use super::scheme::{Scheme, Spelling};
+use super::merge::{Merge, Merger, Symbol};
+use super::scheme::{Algorithm, PreTokenizer, Scheme};
+use super::vocabulary::{Kind, TURN_ENDS, Vocabulary, byte_characters, damaged};
+use super::words::Cutter;
 use super::{Encoder, TextError, Tokenizer};
-use crate::gguf::{Element, Gguf, GgufError};
+use crate::gguf::{Gguf, GgufError};
 
-/// Control tokens that end a turn. Files often name only the one that ends a document, and often
-/// fail to mark the others as control tokens.
-const TURN_ENDS: [&str; 6] =
-    ["<|im_end|>", "<|eot_id|>", "<|eom_id|>", "<|end_of_text|>", "<|endoftext|>", "<end_of_turn>"];
-const STOP_KEYS: [&str; 3] =
-    ["tokenizer.ggml.eos_token_id", "tokenizer.ggml.eot_token_id", "tokenizer.ggml.eom_token_id"];
-
-/// The most that the library's regular expressions see at once. On a megabyte of spaces they
-/// overflow their stack, and the library retries for ever.
-const MAX_PART_BYTES: usize = 16 << 10;
-
-/// In SentencePiece too, the library takes this letter for a space, as GPT-2 spells one.
-const FALSE_SPACE: &str = "Ġ";
-/// A non-character, which merges with nothing. See [`TrainedEncoder::merge_verbatim`].
-const GUARD: &str = "\u{10ffff}";
+/// Places in a text are 32-bit numbers, and SentencePiece writes a space as three bytes.
+const MAX_TEXT_BYTES: usize = 1 << 30;
 
 pub(super) struct TrainedEncoder {
-    merger: shimmytok::Tokenizer,
-    scheme: Scheme,
     /// Finds the tokens that are never split or merged, as indexes into `literal_tokens`.
     literals: AhoCorasick,
     literal_tokens: Vec<Token>,
+    index: HashMap<Box<str>, Token>,
+    rules: Rules,
+}
+
+enum Rules {
+    SentencePiece(SentencePiece),
+    BytePairs(Box<BytePairs>),
+}
+
+struct SentencePiece {
+    adds_space: bool,
+    ranks: Vec<u32>,
+    byte_tokens: Vec<Option<Token>>,
+}
+
+struct BytePairs {
+    pre: &'static PreTokenizer,
+    cutter: Cutter,
+    characters: [char; 256],
+    byte_tokens: [Option<Token>; 256],
+    pairs: HashMap<(Token, Token), Merge>,
 }
 
 impl Tokenizer {
     pub(crate) fn from_gguf(gguf: &Gguf, context: usize) -> Result<Self, GgufError> {
-        let scheme = Scheme::read(gguf)?;
-        check_token_ids(gguf)?;
-        let (start, end) = (token_id(gguf, "bos")?, token_id(gguf, "eos")?);
-        let merger = shimmytok::Tokenizer::from_bytes(&gguf.metadata_bytes()?).map_err(damaged)?;
-        let texts = (0..merger.vocab_size() as Token).map(|token| merger.token_to_piece(token));
-        let texts = texts.collect::<Result<Vec<_>, _>>().map_err(damaged)?;
-        let kind = |(token, text): (Token, &String)| match TURN_ENDS.contains(&text.as_str()) {
-            true => TokenType::Control,
-            false => merger.token_type(token),
-        };
-        let kinds: Vec<_> = (0..).zip(&texts).map(kind).collect();
-        let pieces =
-            texts.iter().zip(&kinds).map(|(text, &kind)| scheme.spelling.piece(text, kind));
-        let template = match merger.chat_template() {
-            Some(source) => ChatTemplate::new(source, &texts[start as usize], &texts[end as usize]),
-            None => Err("its file has none".to_owned()),
-        };
+        let Scheme { algorithm, adds_start } = Scheme::read(gguf)?;
+        let vocabulary = Vocabulary::read(gguf, algorithm)?;
+        let named = |name| named_token(gguf, name, &vocabulary);
+        // Other programs each have their own guess at one that is missing.
+        let missing = |name| damaged(format!("tokenizer.ggml.{name}_token_id is missing"));
+        let start = named("bos")?.ok_or_else(|| missing("bos"))?;
+        let end = named("eos")?.ok_or_else(|| missing("eos"))?;
+        let encoder = TrainedEncoder::new(&vocabulary, algorithm)?;
+
+        let turn_ends = TURN_ENDS.iter().filter_map(|&text| encoder.index.get(text).copied());
+        let mut stop: Vec<_> =
+            turn_ends.chain([end]).chain(named("eot")?).chain(named("eom")?).collect();
+        stop.sort_unstable();
+        stop.dedup();
+        if stop.len() > MAX_STOP_TOKENS {
+            return Err(damaged(format!("more than {MAX_STOP_TOKENS} tokens end an answer")));
+        }
+
+        let text = |token: Token| &vocabulary.texts[token as usize];
+        let compile = |source| ChatTemplate::new(source, text(start), text(end));
+        let template = gguf.text("tokenizer.chat_template")?.map(compile);
         Ok(Self {
-            pieces: pieces.collect(),
+            encoder: Encoder::Trained(Box::new(encoder)),
+            pieces: vocabulary.pieces(algorithm),
             context: context as u32,
-            start: scheme.adds_start.then_some(start),
-            stop: stop_tokens(gguf, &merger)?,
+            start: adds_start.then_some(start),
+            stop,
             turn_ends: Vec::new(),
-            template,
-            encoder: Encoder::Trained(Box::new(TrainedEncoder::new(
-                merger, &texts, &kinds, scheme,
-            )?)),
+            template: template.unwrap_or_else(|| Err("its file has none".to_owned())),
+            tool_template: gguf.text("tokenizer.chat_template.tool_use")?.map(compile),
         })
     }
 }
 
+fn named_token(gguf: &Gguf, name: &str, of: &Vocabulary) -> Result<Option<Token>, GgufError> {
+    match gguf.count(&format!("tokenizer.ggml.{name}_token_id"))? {
+        Some(token) if token as usize >= of.texts.len() => {
+            Err(damaged(format!("its {name} token is outside the vocabulary")))
+        }
+        token => Ok(token),
+    }
+}
+
 impl TrainedEncoder {
-    fn new(
-        merger: shimmytok::Tokenizer,
-        texts: &[String],
-        kinds: &[TokenType],
-        scheme: Scheme,
-    ) -> Result<Self, GgufError> {
-        use TokenType::{Control, Unknown, UserDefined};
-        let is_literal =
-            |token: Token| matches!(kinds[token as usize], Control | Unknown | UserDefined);
+    pub fn new(vocabulary: &Vocabulary, algorithm: Algorithm) -> Result<Self, GgufError> {
+        let is_literal = |&(token, text): &(Token, &String)| {
+            matches!(vocabulary.kinds[token as usize], Kind::Control | Kind::Literal)
+                && !text.is_empty()
+        };
         let (literal_tokens, literal_texts): (Vec<Token>, Vec<&String>) =
-            (0..).zip(texts).filter(|(token, text)| is_literal(*token) && !text.is_empty()).unzip();
+            (0..).zip(&vocabulary.texts).filter(is_literal).unzip();
         let literals = (AhoCorasick::builder().match_kind(MatchKind::LeftmostLongest))
             .build(literal_texts)
             .map_err(damaged)?;
-        let misleads = |text: &&String| {
-            text.contains(GUARD) || text.contains(FALSE_SPACE) && *text != FALSE_SPACE
+        let index = vocabulary.index();
+        let token = |text: String| index.get(text.as_str()).copied();
+        let rules = match algorithm {
+            Algorithm::SentencePiece { adds_space } => Rules::SentencePiece(SentencePiece {
+                adds_space,
+                ranks: vocabulary.ranks(),
+                byte_tokens: (0..256).map(|byte| token(format!("<0x{byte:02X}>"))).collect(),
+            }),
+            Algorithm::BytePairs(pre) => Rules::BytePairs(Box::new(BytePairs {
+                pre,
+                cutter: Cutter::new(pre.patterns),
+                characters: byte_characters(),
+                byte_tokens: byte_characters().map(|character| token(character.into())),
+                pairs: vocabulary.pairs(&index)?,
+            })),
         };
-        if scheme.spelling == Spelling::SentencePiece
-            && let Some(text) = texts.iter().find(misleads)
-        {
-            return Err(GgufError::Unsupported {
-                what: format!("the SentencePiece token {:.64}", format!("{text:?}")),
-                advice: "use another model",
-            });
-        }
-        Ok(Self { merger, scheme, literals, literal_tokens })
+        Ok(Self { literals, literal_tokens, index, rules })
     }
 
     pub fn encode(&self, text: &str) -> Result<Vec<Token>, TextError> {
-        let mut tokens = Vec::new();
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(TextError::Unencodable("it is over 1 GiB".into()));
+        }
+        let mut encoding =
+            Encoding { index: &self.index, merger: Merger::default(), tokens: Vec::new() };
         let mut done = 0;
         for literal in self.literals.find_iter(text) {
-            self.encode_plain(&text[done..literal.start()], &mut tokens)?;
-            tokens.push(self.literal_tokens[literal.pattern()]);
+            encoding.push_text(&self.rules, &text[done..literal.start()])?;
+            encoding.tokens.push(self.literal_tokens[literal.pattern()]);
             done = literal.end();
         }
-        self.encode_plain(&text[done..], &mut tokens)?;
-        Ok(tokens)
+        encoding.push_text(&self.rules, &text[done..])?;
+        Ok(encoding.tokens)
     }
+}
 
-    fn encode_plain(&self, mut text: &str, tokens: &mut Vec<Token>) -> Result<(), TextError> {
-        match self.scheme.spelling {
+/// One text on its way to tokens.
+struct Encoding<'a> {
+    index: &'a HashMap<Box<str>, Token>,
+    merger: Merger,
+    tokens: Vec<Token>,
+}
+
+impl Encoding<'_> {
+    fn push_text(&mut self, rules: &Rules, text: &str) -> Result<(), TextError> {
+        match rules {
             _ if text.is_empty() => {}
-            Spelling::SentencePiece => {
-                let text = [if self.scheme.adds_space { " " } else { "" }, text].concat();
-                for (index, part) in text.split(FALSE_SPACE).enumerate() {
-                    if index > 0 {
-                        tokens.extend(self.false_space()?);
-                    }
-                    tokens.extend(self.merge_verbatim(part)?);
-                }
-            }
-            Spelling::Gpt2 => {
-                while text.len() > MAX_PART_BYTES {
-                    let (part, rest) = text.split_at(part_end(text));
-                    tokens.extend(self.merge(part)?);
-                    text = rest;
-                }
-                tokens.extend(self.merge(text)?);
+            Rules::SentencePiece(rules) => self.push_sentence(rules, text)?,
+            Rules::BytePairs(rules) => {
+                let text = match rules.pre.composes && !is_nfc(text) {
+                    true => Cow::Owned(text.nfc().collect()),
+                    false => Cow::Borrowed(text),
+                };
+                rules.cutter.for_each_word(&text, &mut |word| self.push_word(rules, word));
             }
         }
         Ok(())
     }
 
-    fn merge(&self, text: &str) -> Result<Vec<Token>, TextError> {
-        self.merger.encode(text, false).map_err(|error| TextError::Unencodable(error.to_string()))
-    }
-
-    /// The library adds a space to the start of a text by rules of its own. So the text follows a
-    /// guard, whose tokens are then dropped together with that space.
-    fn merge_verbatim(&self, text: &str) -> Result<Vec<Token>, TextError> {
-        let guard = self.merge(GUARD)?;
-        Ok(self.merge(&[GUARD, text].concat())?.into_iter().skip(guard.len()).collect())
-    }
-
-    /// Its own token, or else those of its bytes.
-    fn false_space(&self) -> Result<Vec<Token>, TextError> {
-        let token = |text: &str| self.merger.get_token(text);
-        let bytes = || FALSE_SPACE.bytes().map(|byte| token(&format!("<0x{byte:02X}>"))).collect();
-        let tokens = token(FALSE_SPACE).map(|token| vec![token]).or_else(bytes);
-        tokens.ok_or_else(|| TextError::Unencodable(format!("no token spells {FALSE_SPACE}")))
-    }
-}
-
-/// Where to cut a long text: between a letter and white space, which no token spans, if it can be.
-fn part_end(text: &str) -> usize {
-    let ends_word = |pair: &[u8]| pair[0].is_ascii_alphabetic() && pair[1].is_ascii_whitespace();
-    let last_letter = text.as_bytes()[..MAX_PART_BYTES].windows(2).rposition(ends_word);
-    last_letter.map_or(text.floor_char_boundary(MAX_PART_BYTES), |letter| letter + 1)
-}
-
-impl Spelling {
-    fn piece(self, text: &str, kind: TokenType) -> Box<[u8]> {
-        let bytes = match (kind, self) {
-            (TokenType::Control, _) => Some(Vec::new()),
-            (TokenType::UserDefined | TokenType::Unknown, _) => None,
-            (TokenType::Byte, _) => (text.strip_prefix("<0x"))
-                .and_then(|digits| hex::decode(digits.strip_suffix('>')?).ok()),
-            (_, Self::SentencePiece) => Some(text.replace('▁', " ").into_bytes()),
-            (_, Self::Gpt2) => text.chars().map(|c| unicode_to_bytes().get(&c).copied()).collect(),
+    /// Begins with characters, and joins any two neighbours that spell a token.
+    fn push_sentence(&mut self, rules: &SentencePiece, text: &str) -> Result<(), TextError> {
+        let text = [if rules.adds_space { " " } else { "" }, text].concat().replace(' ', "▁");
+        let part = |start: u32, end: u32| &text[start as usize..end as usize];
+        let token = |start, end| self.index.get(part(start, end)).copied();
+        let characters = text.char_indices().map(|(start, character)| {
+            let (start, end) = (start as u32, (start + character.len_utf8()) as u32);
+            Symbol { start, end, token: token(start, end) }
+        });
+        let join = |left: Symbol, right: Symbol| {
+            let token = token(left.start, right.end)?;
+            Some(Merge { rank: rules.ranks[token as usize], token })
         };
-        bytes.unwrap_or_else(|| text.into()).into()
-    }
-}
-
-/// The library assumes that the ids in a file exist, as do 0, 1 and 2, which it falls back on.
-fn check_token_ids(gguf: &Gguf) -> Result<(), GgufError> {
-    let vocabulary = gguf.array_len("tokenizer.ggml.tokens", Element::Text)?.unwrap_or(0);
-    for name in ["bos", "eos", "eot", "eom", "unknown"] {
-        let id = gguf.count(&format!("tokenizer.ggml.{name}_token_id"))?.unwrap_or(0);
-        if id.max(2) >= vocabulary {
-            return Err(damaged(format!("its {name} token is outside the vocabulary")));
+        for symbol in self.merger.merge(characters, join) {
+            if let Some(token) = symbol.token {
+                self.tokens.push(token);
+                continue;
+            }
+            let character = part(symbol.start, symbol.end);
+            let unspelt = || TextError::Unencodable(format!("no token spells {character:?}"));
+            for byte in character.bytes() {
+                self.tokens.push(rules.byte_tokens[usize::from(byte)].ok_or_else(unspelt)?);
+            }
         }
+        Ok(())
     }
-    Ok(())
-}
 
-fn stop_tokens(gguf: &Gguf, merger: &shimmytok::Tokenizer) -> Result<Vec<Token>, GgufError> {
-    let mut stop: Vec<Token> = TURN_ENDS.iter().filter_map(|text| merger.get_token(text)).collect();
-    for key in STOP_KEYS {
-        stop.extend(gguf.count(key)?);
+    /// Begins with bytes, and joins the pairs in the file's list.
+    fn push_word(&mut self, rules: &BytePairs, word: &str) {
+        let bytes = || word.bytes().map(usize::from);
+        if rules.pre.keeps_known_words {
+            let spelling: String = bytes().map(|byte| rules.characters[byte]).collect();
+            if let Some(&token) = self.index.get(spelling.as_str()) {
+                return self.tokens.push(token);
+            }
+        }
+        // SmolLM has no token for some control characters, and its owner's tokenizer skips them.
+        let symbols = (0..).zip(bytes()).filter_map(|(start, byte)| {
+            Some(Symbol { start, end: start + 1, token: Some(rules.byte_tokens[byte]?) })
+        });
+        let join =
+            |left: Symbol, right: Symbol| rules.pairs.get(&(left.token?, right.token?)).copied();
+        self.tokens.extend(self.merger.merge(symbols, join).filter_map(|symbol| symbol.token));
     }
-    stop.sort_unstable();
-    stop.dedup();
-    if stop.len() > MAX_STOP_TOKENS {
-        return Err(damaged(format!("more than {MAX_STOP_TOKENS} tokens end an answer")));
-    }
-    Ok(stop)
-}
-
-/// The library and llama.cpp each have their own guess at one that is missing.
-fn token_id(gguf: &Gguf, name: &str) -> Result<Token, GgufError> {
-    let key = format!("tokenizer.ggml.{name}_token_id");
-    gguf.count(&key)?.ok_or_else(|| damaged(format!("{key} is missing")))
-}
-
-fn damaged(why: impl ToString) -> GgufError {
-    GgufError::Damaged(format!("the tokenizer is unusable: {:.200}", why.to_string()))
 }

@@ -58,8 +58,10 @@ fn keys_that_ask_for_nothing_change_nothing() {
 
 #[test]
 fn a_tokenizer_not_known_to_match_llama_cpp_is_refused_by_name() {
-    byte_pairs("smollm").on_disk().tokenizer().unwrap();
-    for pre in ["pixtral", "gpt-2", "mpt", "falcon", "qwen35", "deepseek-llm", "default"] {
+    for pre in ["smollm", "llama-bpe", "qwen2", "tekken", "pixtral"] {
+        byte_pairs(pre).on_disk().tokenizer().unwrap();
+    }
+    for pre in ["tekken-num3", "gpt-2", "mpt", "falcon", "qwen35", "deepseek-llm", "default"] {
         assert_refused_unread(byte_pairs(pre), &format!("the pre-tokenizer {pre} "));
     }
     let plain = || Specimen::new(Q8_0);
@@ -74,7 +76,15 @@ fn a_tokenizer_not_known_to_match_llama_cpp_is_refused_by_name() {
 }
 
 #[test]
-fn a_part_of_the_tokenizer_that_the_library_would_guess_at_is_refused_by_name() {
+fn a_vocabulary_that_contradicts_itself_is_refused() {
+    let stray = byte_pairs("smollm").with("tokenizer.ggml.merges", array([text("i h")]));
+    assert_refused_unread(stray, "is not of its tokens");
+    let short = Specimen::new(Q8_0).with("tokenizer.ggml.scores", array([float(0.0)]));
+    assert_refused_unread(short, "differ in length");
+}
+
+#[test]
+fn a_part_of_the_tokenizer_that_others_would_guess_at_is_refused_by_name() {
     for name in ["scores", "token_type", "bos_token_id", "eos_token_id"] {
         let mut lacking = Specimen::new(Q8_0);
         lacking.metadata.remove(&format!("tokenizer.ggml.{name}"));

@@ -1,5 +1,6 @@
 //! The catalog from outside: GGUF files, sound and hostile, and the tokenizers.
 
+mod chat;
 mod families;
 mod fidelity;
 mod hostile;

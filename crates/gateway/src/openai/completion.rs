@@ -194,13 +194,17 @@ async fn buy(
 pub fn prompt_tokens(gateway: &Gateway, prompt: &Prompt) -> Result<Vec<Token>, ApiError> {
     let tokenizer = &gateway.tokenizer;
     let (param, tokens) = match prompt {
-        Prompt::Messages(messages) => ("messages", tokenizer.encode_chat(messages)),
+        Prompt::Messages(chat) => ("messages", tokenizer.encode_conversation(chat)),
         Prompt::Text(text) => ("prompt", tokenizer.encode(text)),
         Prompt::Tokens(tokens) => ("prompt", tokenizer.decode(tokens).map(|_| tokens.clone())),
     };
     match tokens {
         Ok(tokens) if tokens.is_empty() => {
             Err(ApiError::bad(param, "invalid_value", "the prompt is empty"))
+        }
+        // Not a 5xx, which the SDKs would retry in vain.
+        Err(error) if error.is_the_models_fault() => {
+            Err(ApiError::bad("model", "chat_template_error", error))
         }
         tokens => tokens.map_err(|error| ApiError::bad(param, "invalid_value", error)),
     }

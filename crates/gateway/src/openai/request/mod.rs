@@ -6,7 +6,7 @@ mod steering;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
-use tollgate_catalog::Message;
+use tollgate_catalog::{Conversation, Date, Message};
 use tollgate_protocol::Token;
 use tollgate_steering::Preferences;
 
@@ -26,7 +26,7 @@ pub enum Endpoint {
 /// What the model is to continue.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Prompt {
-    Messages(Vec<Message>),
+    Messages(Conversation),
     Text(String),
     Tokens(Vec<Token>),
 }
@@ -132,7 +132,17 @@ fn messages(fields: &mut Fields) -> Result<Prompt, ApiError> {
         return Err(fields.invalid("messages", "a list of at least one message"));
     }
     let read = |(index, value)| message(Fields::of(&format!("messages[{index}]"), value)?);
-    messages.into_iter().enumerate().map(read).collect::<Result<_, _>>().map(Prompt::Messages)
+    let messages = messages.into_iter().enumerate().map(read).collect::<Result<_, _>>()?;
+    Ok(Prompt::Messages(Conversation { date: date(fields)?, ..Conversation::new(messages) }))
+}
+
+/// Never the gateway's own date, or a retry after midnight would be another purchase.
+fn date(fields: &mut Fields) -> Result<Date, ApiError> {
+    const EXPECTED: &str = "a date such as 2027-01-31";
+    let Some(date) = fields.take::<String>("date", EXPECTED)? else {
+        return Ok(Conversation::DEFAULT_DATE);
+    };
+    date.parse().map_err(|_| fields.invalid("date", EXPECTED))
 }
 
 fn message(mut fields: Fields) -> Result<Message, ApiError> {

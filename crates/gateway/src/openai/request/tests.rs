@@ -38,6 +38,7 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
         (json!({"max_tokens": 0}), "max_tokens"),
         (json!({"max_tokens": 1, "max_completion_tokens": 2}), "max_tokens"),
         (json!({"provider": {"sort": "price"}}), "provider.sort"),
+        (json!({"date": "2027-02-30"}), "date"),
         (json!({"messages": []}), "messages"),
         (json!({"messages": [{"role": "tool", "content": ""}]}), "messages[0].role"),
         (json!({"messages": image}), "messages[0].content"),
@@ -45,6 +46,16 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
         let error = chat(&extra).and_then(|request| request.steering(288)).unwrap_err();
         assert_eq!((error.status.as_u16(), error.param.as_deref()), (400, Some(param)));
     }
+}
+
+#[test]
+fn a_chats_date_comes_from_its_request_alone() {
+    let date = |extra| match chat(&extra).unwrap().prompt {
+        Prompt::Messages(conversation) => conversation.date.to_string(),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(date(json!({})), "2026-01-01");
+    assert_eq!(date(json!({"date": "2031-12-31"})), "2031-12-31");
 }
 
 #[test]

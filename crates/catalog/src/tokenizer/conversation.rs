@@ -1,0 +1,93 @@
+//! Everything that a chat template is told.
+
+pub use jiff::civil::Date;
+use minijinja::{Value, context};
+
+use super::Json;
+
+/// All that decides a chat's prompt. No clock is read, so a retry has the same prompt on any day and
+/// at any gateway, and is therefore the same purchase.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conversation {
+    /// The turns so far.
+    pub messages: Vec<Message>,
+    /// What the assistant may call, each as `{"type": "function", "function": {"name": ...}}`.
+    pub tools: Vec<Json>,
+    /// What a template that asks for today's date is told.
+    pub date: Date,
+}
+
+/// One turn of a conversation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// Who speaks: usually `system`, `user`, `assistant` or `tool`.
+    pub role: String,
+    /// What is said.
+    pub content: String,
+    /// The calls that an assistant makes.
+    pub tool_calls: Vec<ToolCall>,
+    /// The call that a tool answers.
+    pub tool_call_id: Option<String>,
+}
+
+/// An assistant's call of a function.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ToolCall {
+    /// What the tool's answer names it by.
+    pub id: String,
+    /// The function's name.
+    pub name: String,
+    /// An object, and not the string that OpenAI's API wraps it in.
+    pub arguments: Json,
+}
+
+impl Conversation {
+    /// The date of a conversation that is given none.
+    pub const DEFAULT_DATE: Date = Date::constant(2026, 1, 1);
+
+    /// These turns, with no tools, on the default date.
+    pub fn new(messages: Vec<Message>) -> Self {
+        Self { messages, tools: Vec::new(), date: Self::DEFAULT_DATE }
+    }
+
+    /// The variables that `transformers` gives a template.
+    pub(super) fn variables(&self) -> Value {
+        let messages: Vec<_> = (0..self.messages.len()).map(|turn| self.message(turn)).collect();
+        let tools: Vec<_> = self.tools.iter().map(|tool| tool.0.clone()).collect();
+        let tools = if tools.is_empty() { Value::from(()) } else { tools.into() };
+        context!(messages, tools, documents => (), add_generation_prompt => true)
+    }
+
+    /// Templates ask whether a key is there, so one with nothing to say is left out.
+    fn message(&self, turn: usize) -> Value {
+        let Message { role, content, tool_calls, tool_call_id } = &self.messages[turn];
+        let mut fields = vec![("role", role.clone().into()), ("content", content.clone().into())];
+        if !tool_calls.is_empty() {
+            let calls: Vec<_> = tool_calls.iter().map(ToolCall::value).collect();
+            fields.push(("tool_calls", Value::from(calls)));
+        }
+        if let Some(id) = tool_call_id {
+            fields.push(("tool_call_id", id.clone().into()));
+            // Some templates name the function that answers, which OpenAI's API leaves unsaid.
+            let asker = self.messages[..turn].iter().rfind(|it| it.tool_call_id.is_none());
+            let call = asker.and_then(|it| it.tool_calls.iter().find(|call| call.id == *id));
+            fields.extend(call.map(|call| ("name", call.name.clone().into())));
+        }
+        Value::from_pairs(fields)
+    }
+}
+
+impl Message {
+    /// What `role` says.
+    pub fn new(role: impl Into<String>, content: impl Into<String>) -> Self {
+        let (role, content) = (role.into(), content.into());
+        Self { role, content, tool_calls: Vec::new(), tool_call_id: None }
+    }
+}
+
+impl ToolCall {
+    fn value(&self) -> Value {
+        let function = context!(name => self.name.clone(), arguments => self.arguments.0.clone());
+        context!(id => self.id.clone(), type => "function", function)
+    }
+}

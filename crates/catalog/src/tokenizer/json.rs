@@ -1,0 +1,129 @@
+//! JSON as Python writes it. A model was trained on those very spaces, in that order of keys.
+
+use std::fmt::Write;
+
+use minijinja::value::{Kwargs, ValueKind};
+use minijinja::{Error, ErrorKind, Value};
+
+use super::chat::MAX_PROMPT_BYTES;
+
+/// As deep as `serde_json` reads. A template can build deeper values, and even circles.
+const MAX_DEPTH: usize = 128;
+const MAX_INDENT: usize = 64;
+
+/// A JSON value whose objects keep their keys in the order in which they were written.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize)]
+#[serde(transparent)]
+pub struct Json(pub(super) Value);
+
+/// The filter `tojson` of `transformers`, which is Python's `json.dumps`.
+pub(super) fn to_json(value: &Value, options: Kwargs) -> Result<String, Error> {
+    let indent = options.get::<Option<usize>>("indent")?.map(|it| it.min(MAX_INDENT));
+    let (comma, colon) = match options.get::<Option<Vec<String>>>("separators")?.as_deref() {
+        Some([comma, colon]) => (comma.clone(), colon.clone()),
+        Some(_) => return Err(failure("tojson takes two separators")),
+        None => (if indent.is_some() { "," } else { ", " }.into(), ": ".into()),
+    };
+    let is_set = |name| options.get::<Option<bool>>(name).map(Option::unwrap_or_default);
+    let (ascii_only, sorts_keys) = (is_set("ensure_ascii")?, is_set("sort_keys")?);
+    options.assert_all_used()?;
+    let mut writer = Writer { text: String::new(), indent, comma, colon, ascii_only, sorts_keys };
+    writer.value(value, 0).map(|()| writer.text)
+}
+
+struct Writer {
+    text: String,
+    indent: Option<usize>,
+    comma: String,
+    colon: String,
+    ascii_only: bool,
+    sorts_keys: bool,
+}
+
+impl Writer {
+    fn value(&mut self, value: &Value, depth: usize) -> Result<(), Error> {
+        if depth > MAX_DEPTH || self.text.len() > MAX_PROMPT_BYTES {
+            return Err(failure("the value is too large for tojson"));
+        }
+        match value.kind() {
+            ValueKind::None => self.text += "null",
+            ValueKind::Bool => self.text += if value.is_true() { "true" } else { "false" },
+            ValueKind::Number if value.is_integer() => write!(self.text, "{value}")?,
+            ValueKind::Number => self.text += &fraction(value)?,
+            ValueKind::String => self.string(&value.to_string())?,
+            ValueKind::Seq | ValueKind::Iterable => {
+                let item = |writer: &mut Self, item| writer.value(&item, depth + 1);
+                self.list(['[', ']'], value.try_iter()?, depth, item)?;
+            }
+            ValueKind::Map => {
+                let mut keys: Vec<_> = value.try_iter()?.collect();
+                if self.sorts_keys {
+                    keys.sort();
+                }
+                self.list(['{', '}'], keys.into_iter(), depth, |writer, key| {
+                    writer.string(&key.to_string())?;
+                    writer.text += &writer.colon;
+                    writer.value(&value.get_item(&key)?, depth + 1)
+                })?;
+            }
+            kind => return Err(failure(format!("tojson cannot write {kind}"))),
+        }
+        Ok(())
+    }
+
+    fn list(
+        &mut self,
+        [open, close]: [char; 2],
+        items: impl Iterator<Item = Value>,
+        depth: usize,
+        write: impl Fn(&mut Self, Value) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.text.push(open);
+        let mut is_empty = true;
+        for item in items {
+            if !std::mem::take(&mut is_empty) {
+                self.text += &self.comma;
+            }
+            self.new_line(depth + 1);
+            write(self, item)?;
+        }
+        if !is_empty {
+            self.new_line(depth);
+        }
+        self.text.push(close);
+        Ok(())
+    }
+
+    fn new_line(&mut self, depth: usize) {
+        if let Some(indent) = self.indent {
+            self.text.push('\n');
+            self.text.extend(std::iter::repeat_n(' ', indent * depth));
+        }
+    }
+
+    fn string(&mut self, text: &str) -> std::fmt::Result {
+        for character in serde_json::Value::from(text).to_string().chars() {
+            if !self.ascii_only || character <= '~' {
+                self.text.push(character);
+                continue;
+            }
+            for unit in character.encode_utf16(&mut [0; 2]) {
+                write!(self.text, "\\u{unit:04x}")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Python gives an exponent where Rust does, but with a sign and at least two digits.
+#[expect(clippy::disallowed_types, reason = "it is only printed, and decides no root")]
+fn fraction(value: &Value) -> Result<String, Error> {
+    let shortest = format!("{:?}", f64::try_from(value.clone())?);
+    let Some((digits, exponent)) = shortest.split_once('e') else { return Ok(shortest) };
+    let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |it| ('-', it));
+    Ok(format!("{digits}e{sign}{exponent:0>2}"))
+}
+
+fn failure(why: impl Into<String>) -> Error {
+    Error::new(ErrorKind::InvalidOperation, why.into())
+}

@@ -1,0 +1,101 @@
+use std::collections::BTreeMap;
+use std::fs;
+
+use serde::Deserialize;
+
+use super::packages::llama_cpp_models;
+use super::{cases, digest, recorded};
+use crate::tokenizer::chat::ChatTemplate;
+use crate::{Conversation, Json, Message, TextError, ToolCall};
+
+/// They print a number without `tojson`, and Python writes `1e-07` where minijinja does not.
+const PRINT_NUMBERS: [&str; 6] = [
+    "ByteDance-Seed-OSS.jinja",
+    "LFM2.5-8B-A1B.jinja",
+    "LFM2.5-VL.jinja",
+    "MiniMax-M3.jinja",
+    "google-gemma-4-31B-it.jinja",
+    "openbmb-MiniCPM5-1B.jinja",
+];
+/// It adds a tool's description to a `safe` string, and Python then escapes it as HTML.
+const ESCAPES_TOOLS: &str = "meetkai-functionary-medium-v3.1.jinja";
+
+#[derive(Deserialize)]
+struct Cases {
+    date: String,
+    conversations: BTreeMap<String, Case>,
+    tools: Vec<Json>,
+}
+
+#[derive(Deserialize)]
+struct Case {
+    #[serde(default)]
+    has_tools: bool,
+    messages: Vec<Turn>,
+}
+
+#[derive(Clone, Deserialize)]
+struct Turn {
+    role: String,
+    content: String,
+    #[serde(default)]
+    tool_calls: Vec<Call>,
+    tool_call_id: Option<String>,
+}
+
+#[derive(Clone, Deserialize)]
+struct Call {
+    id: String,
+    function: Function,
+}
+
+#[derive(Clone, Deserialize)]
+struct Function {
+    name: String,
+    arguments: Json,
+}
+
+fn conversation(cases: &Cases, case: &Case) -> Conversation {
+    let call =
+        |Call { id, function: Function { name, arguments } }| ToolCall { id, name, arguments };
+    let message = |Turn { role, content, tool_calls, tool_call_id }| {
+        let tool_calls = tool_calls.into_iter().map(call).collect();
+        Message { role, content, tool_calls, tool_call_id }
+    };
+    Conversation {
+        messages: case.messages.iter().cloned().map(message).collect(),
+        tools: if case.has_tools { cases.tools.clone() } else { Vec::new() },
+        date: cases.date.parse().unwrap(),
+    }
+}
+
+#[test]
+fn real_templates_render_and_refuse_as_they_do_in_transformers() {
+    let Some(folder) = llama_cpp_models() else { return };
+    let cases: Cases = cases();
+    let paths = fs::read_dir(folder.join("templates")).unwrap().map(|entry| entry.unwrap().path());
+    let mut differing = Vec::new();
+    for path in paths.filter(|path| path.extension().is_some_and(|end| end == "jinja")) {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        let source = fs::read_to_string(&path).unwrap();
+        let template = ChatTemplate::new(&source, "<s>", "</s>").map_err(TextError::NoTemplate);
+        for ((title, case), expected) in cases.conversations.iter().zip(recorded(name).unwrap()) {
+            let rendered = template.as_ref().map(|it| it.render(&conversation(&cases, case)));
+            let outcome = match &rendered {
+                // Python trips over more, such as a loop over `None`. Then there is nothing to compare.
+                Ok(Ok(_)) if expected == "failed" => continue,
+                Ok(Ok(prompt)) => digest(prompt),
+                Ok(Err(TextError::Refused(_))) => "refused".into(),
+                // Here `transformers` drops the tools without a word.
+                Ok(Err(TextError::NoTools)) => continue,
+                _ => "failed".into(),
+            };
+            let is_known_to_differ = title == "exponents" && PRINT_NUMBERS.contains(&name)
+                || case.has_tools && name == ESCAPES_TOOLS;
+            if (outcome != expected) != is_known_to_differ {
+                differing.push(format!("{name}, {title}: recorded {expected}, got {rendered:?}"));
+            }
+        }
+    }
+    assert!(differing.is_empty(), "{}", differing.join("\n"));
+}

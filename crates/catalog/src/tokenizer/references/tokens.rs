@@ -1,0 +1,139 @@
+use std::collections::{BTreeSet, HashMap};
+use std::fs;
+use std::path::Path;
+
+use base64::prelude::*;
+use serde::Deserialize;
+use tollgate_vm::Token;
+
+use super::packages::{TEKKEN, downloaded, llama_cpp_models};
+use super::{cases, digest, recorded};
+use crate::download::{GEMMA3, SMOLLM2};
+use crate::gguf::{Gguf, GgufError};
+use crate::tokenizer::Tokenizer;
+use crate::tokenizer::scheme::{Algorithm, PRE_TOKENIZERS, PreTokenizer};
+use crate::tokenizer::trained::TrainedEncoder;
+use crate::tokenizer::vocabulary::{Kind, Vocabulary, byte_characters};
+
+const SEPARATOR: &str = "\n__ggml_vocab_test__\n";
+
+/// One that adds no start token, as the references do not.
+fn open(path: &Path) -> Result<Tokenizer, GgufError> {
+    Ok(Tokenizer { start: None, ..Tokenizer::from_gguf(&Gguf::open(path)?, 0)? })
+}
+
+#[test]
+fn every_tokenizer_is_refused_or_matches_llama_cpps_vectors() {
+    let Some(folder) = llama_cpp_models() else { return };
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut matched = BTreeSet::new();
+    for inputs in paths.filter(|path| path.extension().is_some_and(|end| end == "inp")) {
+        let file = inputs.with_extension("");
+        let name = file.file_stem().unwrap().to_str().unwrap().replace("ggml-vocab-", "");
+        let tokenizer = match open(&file) {
+            Err(GgufError::Unsupported { .. }) => continue,
+            tokenizer => tokenizer.unwrap(),
+        };
+        let outputs = fs::read_to_string(inputs.with_extension("out")).unwrap();
+        let texts = fs::read_to_string(&inputs).unwrap();
+        let (texts, outputs) = (texts.split_terminator(SEPARATOR), outputs.lines());
+        assert_eq!(texts.clone().count(), outputs.clone().count(), "{name}");
+        for (text, line) in texts.zip(outputs) {
+            let expected: Vec<Token> =
+                line.split_whitespace().map(|token| token.parse().unwrap()).collect();
+            assert_eq!(tokenizer.encode(text).unwrap(), expected, "{name}: {text:?}");
+        }
+        matched.insert(name);
+    }
+    assert!(matched.contains("llama-spm"));
+    // llama.cpp has no vectors for tekken, which is held against Mistral's own program.
+    for pre in PRE_TOKENIZERS.iter().filter(|pre| !pre.names.contains(&"tekken")) {
+        assert!(pre.names.iter().any(|&name| matched.contains(name)), "{:?}", pre.names);
+    }
+}
+
+/// Tries every string of three fragments.
+fn assert_as_recorded(name: &str, encode: impl Fn(&str) -> Vec<Token>) {
+    #[derive(Deserialize)]
+    struct Cases {
+        fragments: Vec<String>,
+    }
+    let Cases { fragments } = cases();
+    let mut lines = String::new();
+    for first in &fragments {
+        for second in &fragments {
+            for third in &fragments {
+                lines += &format!("{:?}\n", encode(&format!("{first}{second}{third}")));
+            }
+        }
+    }
+    assert_eq!(recorded(name).unwrap(), [digest(&lines)], "{name}");
+}
+
+#[test]
+fn awkward_text_gets_the_recorded_tokens() {
+    let folder = llama_cpp_models();
+    let vocabulary = |name| folder.as_ref().map(|it| it.join(format!("ggml-vocab-{name}.gguf")));
+    let files = ["llama-bpe", "llama-spm", "qwen2"].map(|name| (name, vocabulary(name)));
+    let models = [("smollm", downloaded(&SMOLLM2)), ("gemma3", downloaded(&GEMMA3))];
+    for (name, path) in files.into_iter().chain(models) {
+        let Some(path) = path else { continue };
+        let tokenizer = open(&path).unwrap();
+        assert_as_recorded(name, |text| tokenizer.encode(text).unwrap());
+    }
+}
+
+/// Mistral ranks tokens, and a GGUF file has every pair that spells one, in that order.
+fn tekken_as_converted(path: &Path) -> Vocabulary {
+    const CONTROL_TOKENS: usize = 1_000;
+    const TOKENS: usize = 131_072;
+    #[derive(Deserialize)]
+    struct File {
+        vocab: Vec<Entry>,
+    }
+    #[derive(Deserialize)]
+    struct Entry {
+        token_bytes: String,
+    }
+    let File { vocab } = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    let characters = byte_characters();
+    let spell = |entry: &Entry| {
+        let bytes = BASE64_STANDARD.decode(&entry.token_bytes).unwrap();
+        bytes.into_iter().map(|byte| characters[usize::from(byte)]).collect::<String>()
+    };
+    let control = (0..CONTROL_TOKENS).map(|token| format!("<SPECIAL_{token}>"));
+    let texts: Vec<_> = control.chain(vocab.iter().map(spell)).take(TOKENS).collect();
+    let ranks: HashMap<&str, u32> = texts.iter().map(String::as_str).zip(0..).collect();
+    let mut merges = Vec::new();
+    for text in &texts[CONTROL_TOKENS..] {
+        let halves = text.char_indices().map(|(place, _)| text.split_at(place));
+        let rank = |(left, right)| Some((ranks.get(left)?, ranks.get(right)?, left, right));
+        let pairs: BTreeSet<_> = halves.filter_map(rank).collect();
+        merges.extend(pairs.into_iter().map(|(_, _, left, right)| format!("{left} {right}")));
+    }
+    let mut kinds = vec![Kind::Control; CONTROL_TOKENS];
+    kinds.resize(TOKENS, Kind::Normal);
+    Vocabulary { texts, kinds, scores: Vec::new(), merges }
+}
+
+#[test]
+fn awkward_text_gets_the_tokens_that_mistrals_program_gives() {
+    let Some(path) = downloaded(&TEKKEN) else { return };
+    let algorithm = Algorithm::BytePairs(PreTokenizer::named("tekken").unwrap());
+    let encoder = TrainedEncoder::new(&tekken_as_converted(&path), algorithm).unwrap();
+    assert_as_recorded("tekken", |text| encoder.encode(text).unwrap());
+}
+
+/// In quadratic time, any of these would take hours.
+#[test]
+fn a_megabyte_without_a_break_comes_back_whole() {
+    let Some(folder) = llama_cpp_models() else { return };
+    for (name, space) in [("llama-bpe", ""), ("llama-spm", " ")] {
+        let tokenizer = open(&folder.join(format!("ggml-vocab-{name}.gguf"))).unwrap();
+        for unit in [" ", "a", " \n", "7", "\u{301}"] {
+            let text = unit.repeat((1 << 20) / unit.len());
+            let decoded = tokenizer.decode(&tokenizer.encode(&text).unwrap()).unwrap();
+            assert!(decoded.strip_prefix(space) == Some(&text), "{name}: {unit:?}");
+        }
+    }
+}
