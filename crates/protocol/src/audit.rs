@@ -112,7 +112,8 @@ pub struct SeatView {
     pub version: u64,
     /// Whether new audits may be drawn for it.
     pub is_taken: bool,
-    /// What it has locked. A seat that has been left keeps its bond until its audits are over.
+    /// What it has locked. A seat that has been left keeps its bond until its audits are over, and one
+    /// that is barred until its games are.
     pub bond: Credits,
     /// The audits that it owes or has challenged.
     pub audits: u64,
@@ -124,7 +125,8 @@ pub struct Permit {
     /// Higher than that of the party's last permit.
     pub version: u64,
     /// If so, the party may take seats beyond the [ration](crate::Terms::seat_ration). If not, it may take
-    /// none, and is put out of those that it has: its bonds go back, and its audits are drawn again.
+    /// none, and is put out of those that it has: its audits are drawn again, and its bonds go back
+    /// unless it loses a game that it has started as an auditor.
     pub is_granted: bool,
 }
 

@@ -114,6 +114,9 @@ impl Court {
         let challenger = game.challenger;
         let Wager { bond, reserve, .. } = dispute.wager(game);
         self.ledger.unlock(challenger, bond + reserve);
+        if game.is_backed_by_seat {
+            self.win_seat_game(challenger, dispute.answer.model);
+        }
         self.ledger[challenger].record.challenges_won += 1;
         self.ledger[challenger].obligations.close(Side::Challenger, &dispute.answer);
         let (fees, total) = (dispute.fees_of(game), dispute.fees_advanced);

@@ -68,11 +68,14 @@ impl Court {
         self.ledger.burn(challenger, burned);
         self.ledger.award(challenger, server, lost - burned);
         self.ledger.unlock(challenger, bond + reserve - lost);
+        // The server is owed, once, what any other lost game would have brought it.
+        let listed = dispute.listed_wager(game).bond - bond;
+        let mut damages = listed - listed.percent(self.head.terms.burn_percent);
         if self.auditor_of(&dispute.answer) == Some(challenger) {
-            // The server is owed what any other lost game would have brought it.
-            let listed = dispute.listed_wager(game).bond - bond;
-            let damages = listed - listed.percent(self.head.terms.burn_percent);
-            self.forfeit_seat(challenger, &dispute.answer, damages);
+            self.forfeit_seat(challenger, &dispute.answer, std::mem::take(&mut damages));
+        }
+        if game.is_backed_by_seat {
+            self.lose_seat_game(challenger, &dispute.answer, damages);
         }
         let fees = dispute.fees_of(game);
         self.ledger[challenger].write_off_fees(fees);

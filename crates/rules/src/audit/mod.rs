@@ -222,6 +222,7 @@ impl Court {
     pub fn audit_is_challenged(&mut self, answer: &mut Answer, auditor: AccountNo, debt: Debt) {
         let tenure = self.tenure_of(auditor, answer.model).expect("an auditor has a seat");
         self.spend_allowance(auditor, debt);
+        self.start_seat_game(auditor, answer.model);
         self.advance_audit(answer, Stage::Challenged { tenure });
     }
 

@@ -5,6 +5,9 @@
 //!
 //! A seat that is left is drawn no more, but must finish the audits that it has. A seat that is lost ends
 //! at a stroke: its audits name its *tenure*, which then no longer exists. Ticks have them drawn again.
+//!
+//! A seat that the operator bars ends the same way. Its bond is *withheld* until its games are over, or to
+//! be barred would make false challenges free.
 
 use std::collections::BTreeMap;
 
@@ -37,6 +40,10 @@ pub(crate) struct Auditor {
 struct Seat {
     version: u64,
     tenure: Option<Tenure>,
+    /// The open games that it has started as an auditor, under any tenure.
+    games: u64,
+    /// The bonds of barred tenures. They stay locked while it has such games.
+    withheld: Credits,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -65,7 +72,7 @@ impl Auditor {
             model: root_of(model),
             version: seat.version,
             is_taken: seat.is_taken(),
-            bond: seat.tenure.map_or(Credits::ZERO, |tenure| tenure.bond),
+            bond: seat.tenure.map_or(Credits::ZERO, |tenure| tenure.bond) + seat.withheld,
             audits: seat.tenure.map_or(0, |tenure| tenure.audits),
         };
         self.seats.iter().map(view).collect()
@@ -130,7 +137,7 @@ impl Court {
             seat.tenure = Some(Tenure { no, bond, audits: 0, is_leaving: false });
         }
         let tenure = seat.tenure.map(|tenure| Tenure { is_leaving: !is_taken, ..tenure });
-        self.set_seat(party, model, Seat { version, tenure });
+        self.set_seat(party, model, Seat { version, tenure, ..seat });
         Ok(())
     }
 
@@ -177,16 +184,56 @@ impl Court {
             for model in Vec::from_iter(auditor.seats.keys().copied()) {
                 charge(Unit::Step, 1);
                 let bond = self.end_tenure(party, model);
-                self.ledger.unlock(party, bond);
+                self.seat_mut(party, model).withheld += bond;
+                self.release_withheld(party, model);
             }
         }
         Ok(())
     }
 
-    /// The auditor of `answer` has lost its game or missed its audit. The server gets `damages` out of
-    /// the bond, and the rest is burned: a greater prize would pay for attacks on auditors.
+    /// The auditor of `answer` has lost its game or missed its audit.
     pub fn forfeit_seat(&mut self, auditor: AccountNo, answer: &Answer, damages: Credits) {
         let bond = self.end_tenure(auditor, answer.model);
+        self.forfeit_bond(auditor, answer, bond, damages);
+    }
+
+    /// A game that `auditor` started for an audit is lost, and takes any withheld bond with it.
+    pub fn lose_seat_game(&mut self, auditor: AccountNo, answer: &Answer, damages: Credits) {
+        let seat = self.seat_mut(auditor, answer.model);
+        seat.games -= 1;
+        let bond = std::mem::take(&mut seat.withheld);
+        if bond > Credits::ZERO {
+            self.forfeit_bond(auditor, answer, bond, damages);
+        }
+    }
+
+    /// Such a game has ended with its answer's fall.
+    pub fn win_seat_game(&mut self, auditor: AccountNo, model: ModelNo) {
+        self.seat_mut(auditor, model).games -= 1;
+        self.release_withheld(auditor, model);
+    }
+
+    pub(super) fn start_seat_game(&mut self, auditor: AccountNo, model: ModelNo) {
+        self.seat_mut(auditor, model).games += 1;
+    }
+
+    fn release_withheld(&mut self, party: AccountNo, model: ModelNo) {
+        let seat = self.seat_mut(party, model);
+        if seat.games == 0 {
+            let bond = std::mem::take(&mut seat.withheld);
+            self.ledger.unlock(party, bond);
+        }
+    }
+
+    /// The server gets `damages` out of the bond, and the rest is burned: a greater prize would pay for
+    /// attacks on auditors.
+    fn forfeit_bond(
+        &mut self,
+        auditor: AccountNo,
+        answer: &Answer,
+        bond: Credits,
+        damages: Credits,
+    ) {
         let damages = damages.min(bond - bond.percent(self.head.terms.burn_percent));
         self.ledger.award(auditor, answer.server, damages);
         self.ledger.burn(auditor, bond - damages);
@@ -247,8 +294,12 @@ impl Court {
         self.ledger[party].auditor.get_or_insert_default().seats.insert(model, seat);
     }
 
-    fn tenure_mut(&mut self, party: AccountNo, model: ModelNo) -> &mut Tenure {
+    fn seat_mut(&mut self, party: AccountNo, model: ModelNo) -> &mut Seat {
         let seat = self.ledger[party].auditor.as_mut().and_then(|it| it.seats.get_mut(&model));
-        seat.and_then(|seat| seat.tenure.as_mut()).expect("only a seat that is held has audits")
+        seat.expect("a seat that has been taken is never forgotten")
+    }
+
+    fn tenure_mut(&mut self, party: AccountNo, model: ModelNo) -> &mut Tenure {
+        self.seat_mut(party, model).tenure.as_mut().expect("only a seat that is held has audits")
     }
 }

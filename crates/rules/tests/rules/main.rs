@@ -32,6 +32,7 @@ mod pruning;
 mod reference;
 mod refunds;
 mod rows;
+mod seat_abuse;
 mod seats;
 mod speeds;
 mod standbys;

@@ -15,7 +15,8 @@ pub struct Args {
     #[arg(value_name = "KEY")]
     to: PartyKey,
 
-    /// Put it out of its seats and keep it out. Its bonds go back, and its audits are drawn again
+    /// Put it out of its seats and keep it out. Its audits are drawn again. Its bonds go back, unless it loses an
+    /// audit's game that is still open
     #[arg(long)]
     deny: bool,
 }
