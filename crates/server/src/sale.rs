@@ -95,6 +95,9 @@ impl Sale {
             cost.unpaid_tokens = SPENT_NONCE_TOKENS;
             return Err(Refusal::Superseded { by }.into());
         }
+        if self.order.body.audit {
+            self.check_staffing().await?;
+        }
         let load = |lengths| self.shared.config.manifest.worst_move(Side::Server, lengths);
         let reservation = timeout(JUDGE_PATIENCE, self.provider().capacity.reserve(load(longest)));
         let reservation = reservation.await.map_err(|_| BUSY)?.map_err(|_| TOO_MUCH_PENDING)?;
@@ -117,6 +120,16 @@ impl Sale {
             return Err(Decline::Expiring { needed_ms });
         }
         Ok(())
+    }
+
+    /// With no seat, an ordered audit would hold the collateral for a week and cost its buyer nothing.
+    async fn check_staffing(&self) -> Result<(), Decline> {
+        let staffing = self.shared.config.client.staffing();
+        let staffing = ask(&self.shared.customer_queries, staffing).await?;
+        if staffing.iter().any(|it| it.model == self.order.body.model && it.seats > 0) {
+            return Ok(());
+        }
+        Err(Refusal::malformed("this model has no auditor; order it without an audit").into())
     }
 
     /// Sets aside the most that the claim can take from the user, asking the judge only if in doubt.

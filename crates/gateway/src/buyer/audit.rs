@@ -10,9 +10,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 use tokio::task::AbortHandle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News};
-use tollgate_protocol::{AnswerNo, AnswerRef, AuditStatus, Identity, Status, Topics, encode};
+use tollgate_protocol::{
+    AnswerNo, AnswerRef, AnswerView, AuditStatus, Identity, Status, Topics, encode,
+};
 
 use super::buying::Buying;
 use super::{Bought, Buyer, Failure, Purchase, Route};
@@ -21,6 +23,8 @@ use super::{Bought, Buyer, Failure, Purchase, Route};
 const MOST_ANSWERS: usize = 16;
 /// A purchase that falls further behind the feed than this reads its answer again.
 const UNREAD_CHANGES: usize = 1024;
+/// The feed of audits does not say when a game ends.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
 
 /// The feed of audits, which runs only while some purchase listens.
 #[derive(Default)]
@@ -111,6 +115,15 @@ impl Buyer {
                 return Err(Failure::Challenged { id });
             }
             match view.audit.ok_or(Failure::Unaudited { id })?.status {
+                // The auditor may be the server's accomplice. With a refund the answer can be bought
+                // again for nothing, and without one the game decides.
+                AuditStatus::Passed if has_open_game(&view) => match view.refunded_by {
+                    Some(_) => return Err(Failure::Challenged { id }),
+                    None => {
+                        sleep(BETWEEN_LOOKS).await;
+                        continue;
+                    }
+                },
                 AuditStatus::Passed => return Ok(Bought { audit: view.audit, ..bought }),
                 AuditStatus::Challenged | AuditStatus::Failed => {
                     return Err(Failure::Challenged { id });
@@ -125,6 +138,11 @@ impl Buyer {
             while matches!(changes.recv().await, Ok(Some(other)) if other != answer) {}
         }
     }
+}
+
+/// A crowd that fills more than a page is taken to have one.
+fn has_open_game(AnswerView { games, .. }: &AnswerView) -> bool {
+    games.next.is_some() || games.items.iter().any(|game| game.verdict.is_none())
 }
 
 impl<R> Purchase<R> {

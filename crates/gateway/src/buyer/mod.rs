@@ -110,7 +110,7 @@ pub enum Failure {
     /// The model has no seat, so an audit could only wait. Nothing has been ordered.
     #[error("this model has no auditor; ask the operator for one, or buy without an audit")]
     NoAuditor,
-    /// Its auditor has challenged it, or it has been overturned.
+    /// Its auditor has challenged it, a watcher has challenged and refunded it, or it has been overturned.
     #[error("it has failed its audit; discard it. You are refunded now, or when it is overturned")]
     Challenged {
         /// The answer.

@@ -1,6 +1,7 @@
 //! Buyers and servers, honest and not, before a real judge.
 
 mod api;
+mod audits;
 mod buying;
 mod capacity;
 mod dawdling;
