@@ -72,5 +72,5 @@ pub use position::{Boot, Position};
 pub use proto::{Request, Response};
 pub use replica::{Replica, Role, Status};
 pub use solo::Solo;
-pub use state::TABLES;
+pub use state::{STRETCH_BYTES, TABLES};
 use tollgate_wire::ReplicaId;

@@ -2,6 +2,7 @@
 //!
 //! The signatures come first, and fix the hash of the next stretch. Its entries can then come from
 //! anybody. A source that sends others, or none, costs a few seconds and is left for the next.
+//! So is one that is slower than the log, since the replicas purge what a mirror is too late for.
 
 use std::collections::VecDeque;
 use std::io;
@@ -9,7 +10,9 @@ use std::time::Duration;
 
 use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep};
+use tollgate_judge::STRETCH_BYTES;
 use tollgate_protocol::Head;
+use tollgate_rules::FORMAT;
 use tollgate_wire::{LogPart, LogRequest, Record};
 
 use crate::log::Signatures;
@@ -18,6 +21,8 @@ use crate::snapshots;
 use crate::sources::{Patience, Source, Sources};
 
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How far a source may fall behind twice the pace of log time.
+const MOST_LAG: Duration = Duration::from_secs(3);
 /// What a source earns with each stretch, which is a second of an idle log, and with each entry.
 const TIME_PER_STRETCH: Duration = Duration::from_millis(500);
 const TIME_PER_ENTRY: Duration = Duration::from_millis(1);
@@ -40,6 +45,7 @@ enum Miss {
     Silent,
     Compacted,
     Wrong,
+    Slow,
 }
 
 /// Returns only if the disk fails.
@@ -91,12 +97,19 @@ async fn follow(
             stream: source.read(LogRequest::Entries { after: tip.index }),
             records: VecDeque::new(),
             patience: Patience::new(PATIENCE),
+            lag: Duration::ZERO,
         });
         if let Err(miss) = reader.fetch(parts, &tip, &target).await? {
             return parts.log.cut_after(tip.index).map(|()| Some(miss));
         }
         parts.host.log.sync().await?;
         parts.tip.send_replace(target[0].body);
+        // It is left only between stretches, so a mirror whose sources are all slow still gets on.
+        let log_time = Duration::from_millis(target[0].body.now.since(tip.now));
+        reader.lag = reader.lag.saturating_sub(TIME_PER_STRETCH.min(log_time / 2));
+        if reader.lag > MOST_LAG {
+            return Ok(Some(Miss::Slow));
+        }
     }
     Ok(None)
 }
@@ -116,6 +129,8 @@ struct Reader {
     /// Those that have come ahead of their signatures.
     records: VecDeque<Record>,
     patience: Patience,
+    /// How long it has been waited for, less half of the log time that it has brought.
+    lag: Duration,
 }
 
 impl Reader {
@@ -128,6 +143,9 @@ impl Reader {
     ) -> io::Result<Result<(), Miss>> {
         let (end, mut log) = (target[0].body, tip.log);
         let (mut bytes, mut flushed_bytes) = (0, 0);
+        let per_head = STRETCH_BYTES as usize + MAX_ENTRY_BYTES;
+        let heads = (end.number - tip.number) as usize;
+        let most_bytes = MAX_STRETCH_BYTES.min(per_head.saturating_mul(heads));
         self.patience.add(TIME_PER_STRETCH);
         for index in tip.index + 1..=end.index {
             let record = match self.next().await {
@@ -135,9 +153,9 @@ impl Reader {
                 Err(miss) => return Ok(Err(miss)),
             };
             bytes += size_of::<Record>() + record.commands.len();
-            log = Head::link(log, record.term, record.index, &record.commands);
+            log = Head::link(FORMAT, log, record.term, record.index, &record.commands);
             let is_last = index == end.index;
-            let fits = record.commands.len() <= MAX_ENTRY_BYTES && bytes <= MAX_STRETCH_BYTES;
+            let fits = record.commands.len() <= MAX_ENTRY_BYTES && bytes <= most_bytes;
             if record.index != index || !fits || (is_last && log != end.log) {
                 return Ok(Err(Miss::Wrong));
             }
@@ -152,7 +170,10 @@ impl Reader {
 
     async fn next(&mut self) -> Result<Record, Miss> {
         if self.records.is_empty() {
-            match self.patience.next(&mut self.stream).await.ok_or(Miss::Silent)? {
+            let began = Instant::now();
+            let part = self.patience.next(&mut self.stream).await;
+            self.lag += began.elapsed();
+            match part.ok_or(Miss::Silent)? {
                 LogPart::Entries(records) => self.records = records.into(),
                 LogPart::Compacted => return Err(Miss::Compacted),
                 _ => return Err(Miss::Wrong),

@@ -37,17 +37,17 @@ impl Signable for Head {
 }
 
 impl Head {
-    /// The chain before its first entry. It names the version of the rules, so that a reader with
-    /// another version finds no log that it can follow, and accuses nobody.
+    /// The chain before its first entry.
     pub fn first(genesis: &Genesis, rules_format: u32) -> Self {
         let start = hash("tollgate 1 genesis", &(genesis, rules_format)).into();
         Self { number: 0, term: 0, index: 0, now: LogTime(0), log: start, results: start }
     }
 
-    /// The hash of the log that is `log` and then one more entry.
-    pub fn link(log: Root, term: u64, index: u64, commands: &[u8]) -> Root {
+    /// The hash of the log that is `log` and then one more entry. Every link names the version of the
+    /// rules, so a reader with another version can follow no part of the log, and accuses nobody.
+    pub fn link(rules_format: u32, log: Root, term: u64, index: u64, commands: &[u8]) -> Root {
         let commands = blake3::hash(commands);
-        hash("tollgate 1 log", &(log, term, index, commands.as_bytes())).into()
+        hash("tollgate 1 log", &(rules_format, log, term, index, commands.as_bytes())).into()
     }
 
     /// Adds `results` to their hash.

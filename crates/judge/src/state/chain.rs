@@ -16,8 +16,8 @@ use crate::host::LogEntry;
 
 /// A head closes each such period of log time.
 pub const HEAD_PERIOD_MS: u64 = 1000;
-/// One also follows this much log, since log time may stand still while entries come.
-const STRETCH_BYTES: u64 = 4 << 20;
+/// A head also follows this much log, since log time may stand still while entries come.
+pub const STRETCH_BYTES: u64 = 4 << 20;
 /// Over two hours of them. A later head vouches for all the entries before it, but only these tell
 /// a reader that is catching up at which second something went wrong.
 const KEPT_HEADS: u64 = 8192;
@@ -55,7 +55,7 @@ impl Chain {
         end.term = entry.position.term;
         end.index = entry.position.index;
         end.now = rules.now();
-        end.log = Head::link(end.log, end.term, end.index, &entry.commands);
+        end.log = Head::link(FORMAT, end.log, end.term, end.index, &entry.commands);
         end.absorb(&results);
         self.stretch_bytes += (entry.commands.len() + ENTRY_OVERHEAD_BYTES) as u64;
         if !(is_wanted || has_ticked_over || self.stretch_bytes >= STRETCH_BYTES) {

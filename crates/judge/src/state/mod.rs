@@ -26,6 +26,7 @@ use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
 pub use self::buffer::Buffer;
 pub(crate) use self::chain::HEAD_PERIOD_MS;
+pub use self::chain::STRETCH_BYTES;
 use self::chain::{Chain, Heads};
 pub(crate) use self::checkpoint::Checkpoint;
 use self::hashing::Hashes;

@@ -60,7 +60,7 @@ pub struct Finding {
     pub kind: Kind,
     /// It was done at this entry or before it.
     pub entry: u64,
-    /// The replicas that have signed it.
+    /// The replicas that have signed it. They may all be honest if it is a [forged entry](Kind::ForgedEntry).
     pub at_fault: BTreeSet<usize>,
     /// If the proof rests on the word of a quorum, those replicas. Either all of them are at fault, or
     /// all of `at_fault` are.
@@ -166,7 +166,13 @@ impl fmt::Display for Finding {
             Kind::WrongResult => "A signed verdict, outcome or balance is not what the rules give",
             Kind::WrongState => "A signed snapshot is not the state that the rules give",
         };
-        write!(f, "{what}, by entry {}. At fault: {}", self.entry, names(&self.at_fault))?;
+        let (entry, signers) = (self.entry, names(&self.at_fault));
+        // Only the replica that a batch is sent to checks it. The others take its word.
+        if self.kind == Kind::ForgedEntry {
+            let doubt = "Any one replica may have put it there";
+            return write!(f, "{what}, by entry {entry}. Signed by {signers}. {doubt}.");
+        }
+        write!(f, "{what}, by entry {entry}. At fault: {signers}")?;
         match self.unless.is_empty() {
             true => write!(f, "."),
             false => write!(f, ", unless {} have all lied.", names(&self.unless)),

@@ -57,7 +57,9 @@ fn check_hashes(genesis: &Genesis, charge: &Charge, file: &mut dyn Read) -> Resu
         (_, Some(_)) => return Err(Rejection::Unsound("its rows are not those that were signed")),
     };
     while let Some(records) = frames::read_records(file)? {
-        log = records.iter().fold(log, |log, it| Head::link(log, it.term, it.index, &it.commands));
+        log = records
+            .iter()
+            .fold(log, |log, it| Head::link(FORMAT, log, it.term, it.index, &it.commands));
     }
     match log == end.log {
         true => Ok(()),

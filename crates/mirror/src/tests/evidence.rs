@@ -122,6 +122,32 @@ async fn what_honest_replicas_sign_is_no_evidence_of_anything() {
 }
 
 #[tokio::test]
+async fn a_snapshot_is_no_evidence_against_its_own_head() {
+    let case = Case::new().await;
+    let base = || signed(0..3, case.base);
+    for charge in [
+        Charge::Results { base: base(), heads: signed(0..5, case.base.head) },
+        Charge::Rows { base: base(), snapshots: signed(0..5, case.base) },
+    ] {
+        let mut file = file(&charge, &case.rows, &[]);
+        frames::write_records(&mut file, &[]).unwrap();
+        assert_eq!(case.rejection(&file).await, Rejection::Innocent.to_string());
+    }
+}
+
+/// A file names its version itself, and another version's commands may be none of this one's.
+#[tokio::test]
+async fn the_log_of_another_version_of_the_rules_is_no_forgery() {
+    let case = Case::new().await;
+    let record = Record { term: 1, index: 1, commands: vec![200].into() };
+    let first = Head::first(&case.judge.genesis, FORMAT + 1);
+    let head =
+        Head { log: Head::link(FORMAT + 1, first.log, 1, 1, &record.commands), ..case.right };
+    let charge = Charge::Forgery { log: first.log, heads: signed(0..5, head) };
+    assert!(case.rejection(&file(&charge, &[], &[record])).await.contains("entries are not those"));
+}
+
+#[tokio::test]
 async fn too_few_signatures_prove_nothing() {
     let case = Case::new().await;
     let wrong = || signed(4..5, case.wrong);

@@ -34,6 +34,12 @@ fn issue_signed_by(signer: u8, total: u64) -> Vec<u8> {
     encode(&(RULES, Entry::Acts { batch, skipped: vec![] }))
 }
 
+/// Commands of about this size that change nothing.
+pub fn filler(bytes: usize) -> Vec<u8> {
+    let tick = encode(&(RULES, Entry::Tick { step_ms: 0 }));
+    tick.repeat(bytes / tick.len())
+}
+
 pub fn issue(total: u64) -> Vec<u8> {
     issue_signed_by(OPERATOR, total)
 }
@@ -146,14 +152,14 @@ impl Scripted {
         snapshot
     }
 
-    async fn commit(&mut self, logged: Vec<u8>, run: [Vec<u8>; 2]) {
+    pub async fn commit(&mut self, logged: Vec<u8>, run: [Vec<u8>; 2]) {
         let (term, index) = (self.term, self.last_index() + 1);
         let record = |commands: Vec<u8>| Record { term, index, commands: commands.into() };
         for (machine, commands) in self.machines.iter().zip(run) {
             let entry = CheckedEntry::new(&self.genesis, record(commands)).unwrap();
             machine.learner.apply(vec![entry]).await.unwrap();
         }
-        self.log = Head::link(self.log, term, index, &logged);
+        self.log = Head::link(FORMAT, self.log, term, index, &logged);
         self.edit(|script| script.records.push(record(logged)));
     }
 

@@ -4,6 +4,7 @@ mod deviations;
 mod evidence;
 mod following;
 mod judge;
+mod stalling;
 
 use std::fs;
 use std::io::Cursor;

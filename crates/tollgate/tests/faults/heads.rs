@@ -99,7 +99,7 @@ async fn a_stranger_gets_a_signed_snapshot_and_the_entries_that_lead_from_it_to_
         };
         for record in records.iter().filter(|record| record.index <= later.index) {
             index = record.index;
-            log = Head::link(log, record.term, index, &record.commands);
+            log = Head::link(tollgate_rules::FORMAT, log, record.term, index, &record.commands);
         }
     }
     assert_eq!(log, later.log);

@@ -64,7 +64,7 @@ async fn all_five_sign_the_same_head_each_second_and_it_covers_the_entries_that_
     }
     let mut log = Head::first(&genesis(), tollgate_rules::FORMAT).log;
     let logs = Vec::from_iter(records.await.unwrap().into_iter().map(|record| {
-        log = Head::link(log, record.term, record.index, &record.commands);
+        log = Head::link(tollgate_rules::FORMAT, log, record.term, record.index, &record.commands);
         log
     }));
     assert!(heads.iter().all(|head| logs[head.index as usize - 1] == head.log));

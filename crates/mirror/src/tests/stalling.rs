@@ -1,0 +1,109 @@
+//! An upstream that is never silent, and yet would keep a mirror behind until the judge has purged its log.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use tokio::time::sleep;
+use tollgate_protocol::{Query, Reply, Topics};
+use tollgate_wire::{
+    Ack, Bulletin, Cursor, Dial, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
+};
+
+use super::Running;
+use super::judge::{Scripted, filler, issue};
+
+const PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+enum Trick {
+    /// Sends the true entries, at a little over the megabyte a second that a mirror asks for.
+    Drip,
+    /// Sends two megabytes of junk for each entry.
+    Bloat,
+}
+
+struct Staller {
+    replica: Arc<dyn Judge>,
+    trick: Trick,
+    entries_sent: Arc<AtomicU64>,
+}
+
+impl Judge for Staller {
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        let (trick, entries_sent) = (self.trick, self.entries_sent.clone());
+        let alter = move |mut part| {
+            let entries_sent = entries_sent.clone();
+            async move {
+                let LogPart::Entries(records) = &mut part else { return part };
+                for record in records {
+                    let bytes = record.commands.len() as u64;
+                    match trick {
+                        Trick::Drip => sleep(Duration::from_nanos(900 * bytes)).await,
+                        Trick::Bloat => record.commands = vec![0; 2 << 20].into(),
+                    }
+                    entries_sent.fetch_add(1, Ordering::Relaxed);
+                }
+                part
+            }
+        };
+        let parts = self.replica.log(request);
+        match request {
+            // One head, again and again, keeps its connection from being given up.
+            LogRequest::Heads { .. } => {
+                let again = |head| stream::repeat(head).then(|it| sleep(PAUSE).map(|()| it));
+                parts.take(1).flat_map(again).boxed()
+            }
+            _ => parts.then(alter).boxed(),
+        }
+    }
+
+    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+        stream::pending().boxed()
+    }
+
+    fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        self.replica.submit(submissions)
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        self.replica.query(query)
+    }
+
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+        self.replica.feed(after, topics)
+    }
+}
+
+/// How many entries a mirror takes from such an upstream before it is level with the judge.
+async fn entries_taken(judge: &Scripted, trick: Trick) -> u64 {
+    let (replica, entries_sent) = (judge.network().dial(0).await.unwrap(), Arc::default());
+    let upstream = Arc::new(Staller { replica, trick, entries_sent: Arc::clone(&entries_sent) });
+    let mirror = Running::start_in(tempfile::tempdir().unwrap(), judge, Some(upstream)).await;
+    let status = mirror.until_level_with(judge).await;
+    assert_eq!((status.skipped, status.deviation), (0, None));
+    entries_sent.load(Ordering::Relaxed)
+}
+
+#[tokio::test]
+async fn an_upstream_that_is_slower_than_the_log_is_left() {
+    let mut judge = Scripted::new().await;
+    for _ in 0..6 {
+        judge.second(filler(2 << 20)).await;
+    }
+    assert!(entries_taken(&judge, Trick::Drip).await < judge.last_index());
+}
+
+#[tokio::test]
+async fn an_upstream_that_sends_more_than_lies_between_two_heads_is_left_at_once() {
+    let mut judge = Scripted::new().await;
+    for _ in 0..40 {
+        judge.commit(vec![], [vec![], vec![]]).await;
+    }
+    judge.second(issue(1)).await;
+    let taken = entries_taken(&judge, Trick::Bloat).await;
+    assert!(taken <= 4, "{taken}");
+}
