@@ -118,6 +118,7 @@ and [rejoining](rejoining.md).
 | [attacks-repeated](attacks-repeated.md) | The outside attacks run again, with memory, pace and latency under them |
 | [attacks-on-the-new-rules](attacks-on-the-new-rules.md) | Followers, the schedule, standbys and seats, attacked independently; and the tests that changed with them |
 | [replica-faults](replica-faults.md) | Five real replicas under faults |
+| [attacks-on-audits](attacks-on-audits.md) | Audits, the signed log, mirrors and pruning, attacked by a reader who wrote none of them |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md) and [eighth](eighth-check.md) checks | Recorded histories held against each promise, independently |
 
