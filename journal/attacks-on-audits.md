@@ -27,7 +27,7 @@ dropped as silent. One head, repeated, was enough to stay. A slow source is left
 
 | Attack | What the test saw | Why it stays |
 |---|---|---|
-| Take 63 open seats just before the draw, pass, and leave | Over 190 of 200 ordered audits passed a lie. Every bond came back, and the model showed one seat again | A waiting time for seats would show the attack, and not stop it. A ration of 0 stops it, but then no watcher audits until the operator names it |
+| Take 63 open seats just before the draw, pass, and leave | Over 190 of 200 ordered audits passed a lie. Every bond came back, and the model showed one seat again | A waiting time for seats would show the attack, and not stop it. A ration of 0 stops it, so `operator init` now sets that, and no watcher audits until the operator names it. It stays open wherever seats are |
 | Accomplices challenge all of their server's answers, and throw their seats away in turn | Three seat bonds had the server owe three moves on each answer, and over two horizons | Fees on a seat's games would let stalled lies drain an honest auditor. Buyers are refunded at the challenge, so the delay is worth little |
 
 ## Reasoned, and true
@@ -35,7 +35,7 @@ dropped as silent. One head, repeated, was enough to stay. A slow source is left
 - **One replica can forge an act, and have all five sign it.** Only the replica that is sent a batch checks it. `verify` used to call the signers "at fault", and now says that any one replica may have done it.
   To prevent it, every replica would have to check every signature.
 - **An auditor can challenge after the window**, for free, and win against a server that has gone. A stopping server was told only when its last window closes. It is now told of audits too.
-- **Burying an auditor** takes more than a week of its real work, since its deadlines count everything up to that. The attacker pays for each replay. Far less makes other buyers' audits time out.
+- **Burying an auditor** takes more than a week of its real work, since its deadlines count everything up to that. The attacker pays for each replay. Half as much makes a watcher leave its seat, and far less makes other buyers' audits time out.
 - **A false challenge by an auditor** makes an audited purchase pay twice, if it comes with no refund.
 - **A lying upstream can keep a new mirror from starting**, by a snapshot with no end. A snapshot's size is not signed.
 - A watcher that is killed, and started again with another model, keeps its old seat and loses the bond at the next audit.

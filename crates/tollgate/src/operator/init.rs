@@ -70,7 +70,8 @@ struct Replica {
 pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
     let cluster_file = Founding::cluster_path(dir);
     ensure!(!cluster_file.exists(), "{} holds a cluster already; use another --dir", dir.display());
-    let terms = Terms { audit_share_ppm: args.audit_share, ..Terms::default() };
+    // A cheater with many accounts could take nearly all open seats, and pass its own lies.
+    let terms = Terms { audit_share_ppm: args.audit_share, seat_ration: 0, ..Terms::default() };
     let window_ms = args.challenge_window.map(|it| it.as_millis().try_into()).transpose()?;
     let challenge_window_ms = window_ms.unwrap_or(terms.usual_challenge_window_ms());
     let horizon_ms = args.horizon.map(|horizon| horizon.as_millis().try_into()).transpose()?;
@@ -103,6 +104,7 @@ impl fmt::Display for Report {
         writeln!(f, "Founded cluster {:.16}.", self.cluster)?;
         writeln!(f, "{cluster_file} is public: every replica and every party needs it.")?;
         writeln!(f, "{} issues credits: keep it to yourself.", self.operator_key.display())?;
+        writeln!(f, "Only watchers that you name can audit: see `tollgate operator permit`.")?;
         write!(f, "Give each host its own key, and start all five:")?;
         for Replica { address, key } in &self.replicas {
             let key = key.display();

@@ -26,6 +26,7 @@ fn a_founded_cluster_comes_up_and_takes_the_operators_acts_only_with_the_operato
     let cluster_path = Founding::cluster_path(dir);
     let cluster = Cluster::read(&cluster_path).unwrap();
     assert_eq!(cluster.genesis.settings.retention_ms, 90_000);
+    assert_eq!(cluster.genesis.terms.seat_ration, 0);
     for (replica, at) in cluster.replicas.iter().enumerate() {
         let (argv, data) = (vec![PROGRAM.into(), "judge".into()], dir.join(name(replica)));
         let http = format!("http://{}", at.http);
