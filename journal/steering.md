@@ -68,6 +68,12 @@ vocabulary, and the floor allows 70. A GPU hands the logits of steered slots to 
 
 A shortcut stopped the native walk at the trie's first zero entry. But the byte 0 at depth 0, with no token, is such an entry. The comparison with the VM under hostile values failed on its next run.
 
+## Log-probabilities are unchecked
+
+To bind them, each position's row of the cache would hold its 21 numbers, and the user would get an opening of each against the claim. Every watcher would then rank the logits, and with `echo`
+work out the prompt's logits too. That was not built. The wish for them travels beside the order, so the log and the judge never see it, and the response says `"unchecked": true`.
+The server copies the logits that it has anyway, so nothing is run twice. For `echo` it must make the prompt's logits, which the floor, and so the price, counts already.
+
 ## Known limits
 
 - The sum of squares that an [auditor](audits.md) must know is of the steered logits. Where an order bans most tokens, an auditor could skip their rows of the output matrix, though not the layers.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::Zeroable;
 use tollgate_model::Shape;
-use tollgate_model::backend::{DeviceError, Sampler, Slot, Steered};
+use tollgate_model::backend::{DeviceError, Sampler, Slot};
 use tollgate_model::spec::layout::MatrixLayout;
 use tollgate_model::spec::ops::{Op, Target};
 use tollgate_model::spec::sampling::{RATE_AT_UNIT_TEMPERATURE, Sample, random};
@@ -31,8 +31,8 @@ pub struct Pass<'a> {
     /// Those that sample.
     sampling: Live,
     samplers: Address,
-    /// For each slot that samples.
-    steered: Vec<Option<Steered<'a>>>,
+    /// The same, as the host has them.
+    host_samplers: Vec<Sampler<'a>>,
     pub input: Input,
     /// What the last projection into the product left.
     pub product: Activations,
@@ -89,7 +89,7 @@ impl<'a> Pass<'a> {
             live,
             sampling,
             samplers: description + samplers_at,
-            steered: samplers.iter().map(|sampler| sampler.steered).collect(),
+            host_samplers: samplers.to_vec(),
             input: workspace.input(slots.len()),
             product: Activations::zeroed(),
             change: Activations::zeroed(),
@@ -299,15 +299,16 @@ impl<'a> Pass<'a> {
         launch!(self.stream, Kernel::NARROW_MEANS, grid, means, width as u32, self.input, self.copy)
     }
 
-    /// The host does this, so only a batch with a steered slot waits here.
+    /// The host does this, so only a batch with a slot that is steered or scored waits here.
     fn steer_and_truncate(&self) -> Result<(), DeviceError> {
         let stride = self.shape.padded_vocabulary() * size_of::<i32>();
-        for (slot, steered) in self.steered.iter().enumerate() {
-            let Some(steered) = steered else { continue };
+        for (slot, sampler) in
+            self.host_samplers.iter().enumerate().filter(|(_, it)| it.needs_host())
+        {
             let place = self.workspace.logits.address + (slot * stride) as Address;
             let mut logits = vec![0; self.shape.vocabulary];
             self.stream.download(&mut logits, place)?;
-            steered.apply(&mut logits);
+            sampler.prepare(&mut logits);
             self.stream.upload(place, &logits)?;
         }
         Ok(())

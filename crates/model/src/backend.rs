@@ -12,6 +12,7 @@
 
 use std::any::Any;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use tollgate_merkle::Root;
 use tollgate_vm::{Sampling, Token};
@@ -111,6 +112,21 @@ pub struct Sampler<'a> {
     pub index: usize,
     /// What is first done to the logits, if anything.
     pub steered: Option<Steered<'a>>,
+    /// Where to leave a copy of the logits from before that, if anywhere.
+    pub copy: Option<&'a OnceLock<Vec<i32>>>,
+}
+
+impl Sampler<'_> {
+    /// Whether the host must [prepare](Self::prepare) the logits before the draw.
+    pub fn needs_host(&self) -> bool {
+        self.steered.is_some() || self.copy.is_some()
+    }
+
+    /// Copies and steers a logit for each token.
+    pub fn prepare(&self, logits: &mut [i32]) {
+        self.copy.inspect(|copy| _ = copy.set(logits.to_vec()));
+        self.steered.inspect(|steered| steered.apply(logits));
+    }
 }
 
 /// An order's steering at one position. It is done on the host, whichever backend made the logits.

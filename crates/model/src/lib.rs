@@ -16,7 +16,7 @@ mod routines;
 pub mod spec;
 mod weights;
 
-pub use engine::{BackendError, Boundary, Commitment, Engine, Run, TaskError};
+pub use engine::{BackendError, Boundary, Commitment, Engine, Run, Score, TaskError};
 pub use fitting::FITTING_VERSION;
 pub use model::Model;
 pub use processor::{Format, Processor, Saturation, Tally};

@@ -52,7 +52,7 @@ pub use query::{
     AccountView, AnswerRef, AnswerView, Counts, Duty, Funds, GameView, Obligation, Overview, Page,
     PurchaseView, Query, RecentSales, Record, Reply, Scope, Story, StoryRound, Turn,
 };
-pub use sale::{CROWDING, Decline, Delivery};
+pub use sale::{CROWDING, Decline, Delivery, Logprob, WantedLogprobs};
 pub use settings::{Genesis, REPLICAS, Settings, Terms};
 pub use signed::{Identity, Signable, Signed};
 pub use signed_batch::{LoggedBatch, SignedBatch};

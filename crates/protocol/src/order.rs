@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::signed::{digest, verify};
 use crate::{
     AnswerId, ClusterId, Credits, Identity, Lengths, LogTime, PartyKey, Refusal, Root, Signable,
-    Signed, Task, encode,
+    Signed, Task, WantedLogprobs, encode,
 };
 
 /// A user's signed request for one run. It fixes everything that decides the output, the seed
@@ -52,6 +52,8 @@ pub struct PlacedOrder {
     pub order: Signed<Order>,
     /// The user's, over the same order for another purpose.
     pub signature: [u8; 64],
+    /// What the user would like besides the answer.
+    pub logprobs: Option<WantedLogprobs>,
 }
 
 const PLACING: &str = "tollgate 1 placing";
@@ -60,7 +62,7 @@ impl Identity {
     /// Signs `order`, for sending to its server.
     pub fn place(&self, cluster: ClusterId, order: Order) -> PlacedOrder {
         let signature = self.sign_bytes(&digest(PLACING, cluster, self.key(), &order));
-        PlacedOrder { order: self.sign(cluster, order), signature }
+        PlacedOrder { order: self.sign(cluster, order), signature, logprobs: None }
     }
 }
 

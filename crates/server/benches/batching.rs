@@ -69,6 +69,7 @@ async fn buy_until(runner: &Batcher, prompt_len: u32, max_tokens: u32, end: Inst
     while Instant::now() < end {
         let (progress, mut reports) = mpsc::unbounded_channel();
         let job = Job {
+            logprobs: None,
             id: AnswerId([0; 32]),
             order: order.clone(),
             prompt: prompt.clone(),

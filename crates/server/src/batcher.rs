@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use tollgate_model::{Engine, Replay, Run};
-use tollgate_protocol::{FloorSpeed, Lengths, Side};
+use tollgate_model::fixed::ACTIVATION_BITS;
+use tollgate_model::{Engine, Replay, Run, Score};
+use tollgate_protocol::{FloorSpeed, Lengths, Logprob, Side, WantedLogprobs};
 
 use crate::{Finished, Job, Progress, Runner};
 
@@ -115,7 +116,10 @@ fn work(engine: &Engine, defence: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, l
         let first = if slots.is_empty() { inbox.recv().ok() } else { None };
         for (job, reading_us) in first.into_iter().chain(inbox.try_iter()) {
             let run = Run::new(engine.model(), job.order.task.clone(), job.prompt.to_vec());
-            let run = run.expect("the manifest admits only what the model can run");
+            let mut run = run.expect("the manifest admits only what the model can run");
+            if let Some(WantedLogprobs { rivals, with_prompt }) = job.logprobs {
+                run.keep_scores(rivals.min(WantedLogprobs::MAX_RIVALS) as usize, with_prompt);
+            }
             slots.push(Slot {
                 run,
                 job,
@@ -162,16 +166,30 @@ impl Slot<'_> {
     }
 
     fn leave(self, engine: &Engine, defence: &Engine) {
-        let Self { run, job, load, reading_us, reported, .. } = self;
+        let Self { mut run, job, load, reading_us, reported, .. } = self;
         load.runs.fetch_sub(1, Ordering::Relaxed);
         load.backlog_us.fetch_sub(reading_us, Ordering::Relaxed);
         if run.is_finished() {
+            let scores = run.take_scores();
             let mut trace = Box::new(Replay::of_run(engine, run));
             let (output, cache_root) = (trace.output().to_vec(), trace.cache_root());
             // A defence shares no thread with sales.
             trace.move_to(defence);
             let _ = job.progress.send(Progress::Tokens(output[reported..].to_vec()));
+            if !scores.is_empty() {
+                let _ =
+                    job.progress.send(Progress::Logprobs(scores.iter().map(logprobs).collect()));
+            }
             let _ = job.progress.send(Progress::Finished(Finished { output, cache_root, trace }));
         }
     }
+}
+
+fn logprobs(Score { behind, mass, best_weight }: &Score) -> Vec<Logprob> {
+    let of_best = (*mass as f64 / *best_weight as f64).ln();
+    let logprob = |&(token, behind): &(_, u32)| {
+        let surprise = of_best + f64::from(behind) / f64::from(1 << ACTIVATION_BITS);
+        Logprob { token, surprise_q16: (surprise * 65_536.0).round() as u32 }
+    };
+    behind.iter().map(logprob).collect()
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use tokio::sync::mpsc;
 use tollgate_player::Trace;
-use tollgate_protocol::{AnswerId, Order, Root, Token};
+use tollgate_protocol::{AnswerId, Logprob, Order, Root, Token, WantedLogprobs};
 
 /// Runs orders.
 pub trait Runner: Send + Sync {
@@ -21,6 +21,8 @@ pub struct Job {
     pub order: Order,
     /// The tokens under the order's prompt root.
     pub prompt: Arc<[Token]>,
+    /// What the user would like besides the answer.
+    pub logprobs: Option<WantedLogprobs>,
     /// Once this is closed, nobody needs the run.
     pub progress: mpsc::UnboundedSender<Progress>,
     /// While this is set, the server's defence needs the processors.
@@ -31,6 +33,8 @@ pub struct Job {
 pub enum Progress {
     /// The next tokens for the user.
     Tokens(Vec<Token>),
+    /// All the log-probabilities that were wanted.
+    Logprobs(Vec<Vec<Logprob>>),
     /// The run is over, and all its tokens have been reported.
     Finished(Finished),
 }

@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, CHUNK_TOKENS, CROWDING, Claim, Credits, Decline, Delivery, Excerpt, Fund, Lengths,
-    Order, PurchaseView, Receipt, Refusal, Side, Signed, Token, Transcript,
+    Order, PurchaseView, Receipt, Refusal, Side, Signed, Token, Transcript, WantedLogprobs,
 };
 use tollgate_rules::{Quote, audit_price};
 
@@ -39,11 +39,15 @@ const SPENT_NONCE_TOKENS: u64 = 512;
 /// How many times over a run counts if its user made the claim fail. A failover does not do that.
 const BAD_FAITH: u64 = 16;
 
+/// With all their rivals, so many tokens' log-probabilities fit a delivery of 4 KiB.
+const LOGPROBS_A_DELIVERY: usize = 16;
+
 pub struct Sale {
     pub shared: Arc<Shared>,
     pub id: AnswerId,
     pub order: Signed<Order>,
     pub prompt: Arc<[Token]>,
+    pub logprobs: Option<WantedLogprobs>,
     pub sender: watch::Sender<Vec<Delivery>>,
 }
 
@@ -215,7 +219,14 @@ impl Sale {
         let (progress, mut reports) = mpsc::unbounded_channel();
         let (order, prompt) = (self.order.body.clone(), self.prompt.clone());
         let is_paused = Arc::<AtomicBool>::default();
-        let job = Job { id: self.id, order, prompt, progress, is_paused: is_paused.clone() };
+        let job = Job {
+            id: self.id,
+            order,
+            prompt,
+            logprobs: self.logprobs,
+            progress,
+            is_paused: is_paused.clone(),
+        };
         if !self.shared.config.runner.start(job) {
             return Err(BUSY);
         }
@@ -226,10 +237,11 @@ impl Sale {
             count = reports.recv_many(&mut ready, usize::MAX) => count > 0,
             never = &mut pausing => match never {},
         } {
-            let (mut tokens, mut finished) = (vec![], None);
+            let (mut tokens, mut logprobs, mut finished) = (vec![], vec![], None);
             for report in ready.drain(..) {
                 match report {
                     Progress::Tokens(more) => tokens.extend(more),
+                    Progress::Logprobs(more) => logprobs.extend(more),
                     Progress::Finished(run) => finished = Some(run),
                 }
             }
@@ -243,6 +255,9 @@ impl Sale {
                     self.provider().identity.sign(self.shared.config.client.cluster(), excerpt);
                 self.sender.send_modify(|deliveries| deliveries.push(Delivery::Excerpt(signed)));
                 streamed += tokens.len() as u32;
+            }
+            for lists in logprobs.chunks(LOGPROBS_A_DELIVERY) {
+                self.sender.send_modify(|all| all.push(Delivery::Logprobs(lists.to_vec())));
             }
             if let Some(finished) = finished {
                 return Ok(finished);

@@ -190,7 +190,7 @@ impl Server {
     ) -> Result<Sent, Decline> {
         let shared = &self.0;
         shared.check(&placed, &prompt)?;
-        let order = placed.order;
+        let PlacedOrder { order, logprobs, .. } = placed;
         let (id, key) = (order.id(shared.config.client.cluster()), SaleKey::of(&order));
         let mut found = Err(BUSY);
         shared.sales.send_if_modified(|sales| {
@@ -200,8 +200,14 @@ impl Server {
             } else if sales.len() < shared.config.limits.sales {
                 let (sender, deliveries) = watch::channel(vec![]);
                 sales.insert(key, (id, deliveries.clone()));
-                let sale =
-                    Sale { shared: shared.clone(), id, order, prompt: prompt.into(), sender };
+                let sale = Sale {
+                    shared: shared.clone(),
+                    id,
+                    order,
+                    prompt: prompt.into(),
+                    logprobs,
+                    sender,
+                };
                 tokio::spawn(sale.make(funded));
                 found = Ok(deliveries);
             }

@@ -160,7 +160,8 @@ impl Tokenizer {
         &self.pieces
     }
 
-    fn piece(&self, token: Token) -> Result<&[u8], TextError> {
+    /// The bytes that `token` stands for. They need not be whole characters.
+    pub fn piece(&self, token: Token) -> Result<&[u8], TextError> {
         let unknown = TextError::UnknownToken { token, vocabulary: self.vocabulary() };
         self.pieces.get(token as usize).map(AsRef::as_ref).ok_or(unknown)
     }

@@ -42,7 +42,12 @@ fn agree(recipe: Recipe, orders: &[Order], steps: &[usize], is_second: bool) {
         let index = |slot: &Slot| (slot.position + 1).checked_sub(orders[slot.run].0);
         slots.sort_by_key(|slot| index(slot).is_none());
         let sampler = |slot| {
-            Some(Sampler { index: index(slot)?, sampling: orders[slot.run].2, steered: None })
+            Some(Sampler {
+                index: index(slot)?,
+                sampling: orders[slot.run].2,
+                steered: None,
+                copy: None,
+            })
         };
         let samplers: Vec<_> = slots.iter().map_while(sampler).collect();
         let right = |slot: &Slot| expected[slot.run].samples[slot.position];

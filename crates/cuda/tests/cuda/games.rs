@@ -50,10 +50,12 @@ proptest! {
                 let (task, input) = steered(task(&prompt, sampling, 4), &prompt, steering);
                 Run::new(&model, task, input).unwrap()
             });
+            runs[1].keep_scores(2, true);
+            runs[2].keep_scores(2, false);
             while !runs.iter().all(Run::is_finished) {
                 engine.advance(&mut runs.each_mut(), 16);
             }
-            runs.map(|run| engine.commit(&run))
+            runs.map(|mut run| (engine.commit(&run), run.take_scores()))
         });
         prop_assert_eq!(on_gpu, on_processor);
         prop_assert_eq!(gpu.device_failure(), None);

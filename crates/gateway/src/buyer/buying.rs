@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, Credits, Decline, Delivery, Fund, Lengths,
-    LogTime, Order, Receipt, Refusal, Side, Signed, Task, Token,
+    LogTime, Logprob, Order, PlacedOrder, Receipt, Refusal, Side, Signed, Task, Token,
 };
 
 use super::evidence::Evidence;
@@ -37,7 +37,7 @@ pub struct Buying<'a, R> {
 
 /// How an order to one server ended.
 enum Attempt {
-    Confirmed(Box<Signed<Receipt>>, Vec<Token>),
+    Confirmed(Box<Signed<Receipt>>, Vec<Token>, Vec<Vec<Logprob>>),
     Declined(Decline),
     /// It hung up, fell silent or sent something unsound.
     Broken,
@@ -128,9 +128,16 @@ impl<'a, R: Route> Buying<'a, R> {
     /// Believes nothing that the server says without the judge.
     async fn order_and_verify(&mut self, listing: &Listing) -> Result<Bought, Failure> {
         Err(match self.order_from(listing).await? {
-            Attempt::Confirmed(signed, output) if output.starts_with(&self.streamed) => {
+            Attempt::Confirmed(signed, output, logprobs) if output.starts_with(&self.streamed) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
-                return Ok(Bought { server, output, receipt, signed: Some(*signed), audit: None });
+                return Ok(Bought {
+                    server,
+                    output,
+                    logprobs,
+                    receipt,
+                    signed: Some(*signed),
+                    audit: None,
+                });
             }
             Attempt::Confirmed(..) => Failure::Diverged,
             Attempt::Declined(Decline::Refused(Refusal::Superseded { by })) => {
@@ -181,6 +188,7 @@ impl<'a, R: Route> Buying<'a, R> {
         Ok(Some(Bought {
             server: view.server,
             output,
+            logprobs: Vec::new(),
             receipt: view.receipt,
             signed: None,
             audit: None,
@@ -193,6 +201,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
         let placed = self.purchase.user.place(client.cluster(), order.clone());
+        let placed = PlacedOrder { logprobs: self.purchase.logprobs, ..placed };
         let mut deliveries = sellers.at(&listing.endpoint).sell(placed, self.purchase.input());
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
         loop {
@@ -202,8 +211,11 @@ impl<'a, R: Route> Buying<'a, R> {
                     self.stream(&received.output);
                 }
                 Some(Delivery::Receipt(receipt)) if received.is_confirmed_by(&receipt) => {
-                    return Ok(Attempt::Confirmed(receipt.into(), received.output));
+                    let logprobs =
+                        received.take_logprobs(self.purchase.logprobs, &self.purchase.prompt);
+                    return Ok(Attempt::Confirmed(receipt.into(), received.output, logprobs));
                 }
+                Some(Delivery::Logprobs(lists)) if received.accept_logprobs(&lists) => {}
                 Some(Delivery::Declined(decline)) => return Ok(Attempt::Declined(decline)),
                 _ => return Ok(Attempt::Broken),
             }

@@ -17,8 +17,8 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    AnswerId, AuditView, Decline, Identity, Manifest, PartyKey, Receipt, Sampling, Signed, Task,
-    Token,
+    AnswerId, AuditView, Decline, Identity, Logprob, Manifest, PartyKey, Receipt, Sampling, Signed,
+    Task, Token, WantedLogprobs,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::market::Sellers;
@@ -53,6 +53,8 @@ pub struct Purchase<R = Vec<Listing>> {
     pub stop: Vec<Token>,
     /// The length at which it ends in any case.
     pub max_tokens: u32,
+    /// What to ask of the server besides the answer.
+    pub logprobs: Option<WantedLogprobs>,
     /// The servers to try: a [`Route`].
     pub servers: R,
     /// How long to go round them again while they are busy or away.
@@ -71,6 +73,9 @@ pub struct Bought {
     pub server: PartyKey,
     /// The whole output.
     pub output: Vec<Token>,
+    /// For each token that was wanted, its own and then its rivals'. They are only the server's word. It is empty
+    /// if the server did not send them all, or the answer was read from the judge.
+    pub logprobs: Vec<Vec<Logprob>>,
     /// The judge's word for it.
     pub receipt: Receipt,
     /// The same under the judge's signature, unless the server failed to pass that on and the

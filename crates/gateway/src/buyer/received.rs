@@ -1,6 +1,8 @@
 //! Checking what one server sends for one order.
 
-use tollgate_protocol::{AnswerId, Excerpt, Genesis, Manifest, Order, Receipt, Signed, Token};
+use tollgate_protocol::{
+    AnswerId, Excerpt, Genesis, Logprob, Manifest, Order, Receipt, Signed, Token, WantedLogprobs,
+};
 use tollgate_vm::tokens_root;
 
 /// The tokens that a server has signed so far, from the first on.
@@ -10,6 +12,7 @@ pub struct Received<'a> {
     order: &'a Order,
     id: AnswerId,
     pub output: Vec<Token>,
+    logprobs: Vec<Vec<Logprob>>,
 }
 
 impl<'a> Received<'a> {
@@ -19,7 +22,7 @@ impl<'a> Received<'a> {
         order: &'a Order,
         id: AnswerId,
     ) -> Self {
-        Self { genesis, manifest, order, id, output: vec![] }
+        Self { genesis, manifest, order, id, output: vec![], logprobs: vec![] }
     }
 
     /// Takes the tokens if they come next and the judge would hold them against this server. A
@@ -37,6 +40,36 @@ impl<'a> Received<'a> {
             self.output.extend(&excerpt.tokens);
         }
         is_sound
+    }
+
+    /// Takes log-probabilities if they are well formed, and no more than there are tokens.
+    pub fn accept_logprobs(&mut self, lists: &[Vec<Logprob>]) -> bool {
+        let is_sound = |list: &Vec<Logprob>| {
+            (1..=1 + WantedLogprobs::MAX_RIVALS as usize).contains(&list.len())
+                && list.iter().all(|it| it.token < self.manifest.vocabulary)
+        };
+        let room = self.order.task.prompt_len as usize + self.output.len() - self.logprobs.len();
+        let is_sound = (1..=room).contains(&lists.len()) && lists.iter().all(is_sound);
+        if is_sound {
+            self.logprobs.extend_from_slice(lists);
+        }
+        is_sound
+    }
+
+    /// The log-probabilities, if they are of exactly the tokens that were `wanted`.
+    pub fn take_logprobs(
+        &mut self,
+        wanted: Option<WantedLogprobs>,
+        prompt: &[Token],
+    ) -> Vec<Vec<Logprob>> {
+        let Some(wanted) = wanted else { return Vec::new() };
+        let mut lists = std::mem::take(&mut self.logprobs);
+        let prompt = if wanted.with_prompt { &prompt[1..] } else { &[] };
+        if !lists.iter().map(|list| &list[0].token).eq(prompt.iter().chain(&self.output)) {
+            return Vec::new();
+        }
+        lists.iter_mut().for_each(|list| list.truncate(1 + wanted.rivals as usize));
+        lists
     }
 
     /// Whether this is the judge's receipt for exactly the tokens heard.

@@ -14,12 +14,12 @@ use tollgate_catalog::Decoder;
 use tollgate_protocol::{Identity, Lengths, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
-use super::Gateway;
 use super::error::ApiError;
 use super::nonces::Ticket;
 use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::Stopper;
+use super::{Gateway, logprobs};
 use crate::buyer::{Bought, Failure, Purchase};
 use crate::directory::Lottery;
 
@@ -48,6 +48,8 @@ pub struct Completion {
     decoder: Decoder,
     stopper: Stopper,
     has_spoken: bool,
+    /// With `echo`, the prompt's text until it has been sent, and its first token.
+    echo: Option<(String, Token)>,
 }
 
 /// Some of a stream's events, and the completion if more are to come.
@@ -68,6 +70,8 @@ impl Completion {
         let lengths = Lengths { steering: steering.len() as u32, ..lengths };
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
         let Request { temperature_q16, top_p_q16, seed, .. } = request;
+        let echo = (request.echo)
+            .then(|| (gateway.tokenizer.decode(&prompt).unwrap_or_default(), prompt[0]));
         let purchase = Purchase {
             nonce: ticket.nonce,
             prompt,
@@ -79,6 +83,7 @@ impl Completion {
             },
             stop: stop_tokens(&gateway, &request),
             max_tokens: lengths.output,
+            logprobs: request.logprobs,
             servers: gateway.directory.route(request.only.as_deref(), lengths)?,
             retry_for: RETRY_FOR,
             stream: sender,
@@ -99,6 +104,7 @@ impl Completion {
             decoder: Decoder::default(),
             stopper: Stopper::new(request.stop),
             has_spoken: false,
+            echo,
             gateway,
             ticket,
             heading,
@@ -164,7 +170,8 @@ impl Completion {
     fn text(&mut self, tokens: &[Token]) -> String {
         let tokenizer = &self.gateway.tokenizer;
         let decode = |&token| self.decoder.push(tokenizer, token).unwrap_or_default();
-        self.stopper.push(&tokens.iter().map(decode).collect::<String>())
+        let text = self.stopper.push(&tokens.iter().map(decode).collect::<String>());
+        self.echo.as_mut().map(|(prompt, _)| std::mem::take(prompt)).unwrap_or_default() + &text
     }
 
     /// The text that was held back, and how the completion ended.
@@ -174,7 +181,14 @@ impl Completion {
             || bought.output.last().is_some_and(|last| self.stop_tokens.contains(last));
         let finish_reason = if has_stopped { "stop" } else { "length" };
         let provider = self.gateway.directory.name(bought.server);
-        (rest + &self.stopper.flush(), Ending { finish_reason, provider, bought })
+        let (tokenizer, scored) = (&self.gateway.tokenizer, &bought.logprobs);
+        let logprobs = (!scored.is_empty()).then(|| match self.heading.endpoint {
+            Endpoint::Chat => logprobs::of_chat(tokenizer, scored),
+            Endpoint::Text => {
+                logprobs::of_text(tokenizer, self.echo.as_ref().map(|it| it.1), scored)
+            }
+        });
+        (rest + &self.stopper.flush(), Ending { finish_reason, provider, logprobs, bought })
     }
 }
 

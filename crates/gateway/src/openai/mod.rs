@@ -3,6 +3,7 @@
 mod account;
 mod completion;
 mod error;
+mod logprobs;
 mod nonces;
 mod reply;
 mod request;

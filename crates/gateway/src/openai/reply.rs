@@ -23,6 +23,8 @@ pub struct Ending {
     pub finish_reason: &'static str,
     /// The name of the server that claimed it.
     pub provider: String,
+    /// Those of the whole completion, if they were asked for and the server gave them.
+    pub logprobs: Option<Value>,
     pub bought: Bought,
 }
 
@@ -67,7 +69,8 @@ impl Heading {
         let (field, said) =
             if self.endpoint == Endpoint::Chat { chat } else { ("text", text.into()) };
         let finish_reason = ending.map(|ending| ending.finish_reason);
-        json!([{"index": 0, field: said, "logprobs": null, "finish_reason": finish_reason}])
+        let logprobs = ending.map(|ending| &ending.logprobs);
+        json!([{"index": 0, field: said, "logprobs": logprobs, "finish_reason": finish_reason}])
     }
 
     /// Counts what was paid for, which can run past a stop string.
@@ -78,7 +81,7 @@ impl Heading {
 }
 
 fn with_receipt(mut body: Value, ending: &Ending) -> Value {
-    let Bought { receipt, signed, server, output, audit } = &ending.bought;
+    let Bought { receipt, signed, server, output, audit, .. } = &ending.bought;
     body["provider"] = ending.provider.as_str().into();
     if let Some(audit) = audit {
         body["audit"] = json!({

@@ -164,3 +164,28 @@ async fn a_constrained_answer_fits_and_its_steering_is_paid_for() {
     let plain = TARIFF.price(Lengths::plain(PROMPT.len() as u32, 7));
     assert!(body["receipt"]["price"].as_u64().unwrap() > plain.0, "{body}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_probabilities_cover_the_prompt_and_the_output_and_say_that_they_are_unchecked() {
+    let square = Square::open().await;
+    square.server("honest", |_| {}).await;
+    let gateway = gateway(&square, &square.party(PLENTY).await).await;
+    let extra = json!({"prompt": "abc", "max_tokens": 40, "temperature": 0, "ignore_eos": true});
+    let plain = post(gateway.clone(), None, extra.clone()).await.parts.remove(0);
+    assert_eq!(plain["choices"][0]["logprobs"], Value::Null);
+
+    let mut extra = extra;
+    (extra["logprobs"], extra["echo"]) = (20.into(), true.into());
+    let body = post(gateway, None, extra).await.parts.remove(0);
+    let (choice, logprobs) = (&body["choices"][0], &body["choices"][0]["logprobs"]);
+    assert_eq!(body["receipt"]["root"], plain["receipt"]["root"]);
+    assert_eq!(choice["text"], format!("abc{}", plain["choices"][0]["text"].as_str().unwrap()));
+    assert_eq!((&logprobs["unchecked"], &logprobs["tokens"][2]), (&json!(true), &json!("c")));
+    let own = logprobs["token_logprobs"].as_array().unwrap();
+    assert!(own.len() == 43 && own[0].is_null());
+    for (own, rivals) in own.iter().zip(logprobs["top_logprobs"].as_array().unwrap()).skip(3) {
+        let rivals = rivals.as_object().unwrap().values().map(|it| it.as_f64().unwrap());
+        assert_eq!(rivals.clone().reduce(f64::max), own.as_f64(), "the draw is greedy");
+        assert!((0.1..1.0).contains(&rivals.map(f64::exp).sum::<f64>()));
+    }
+}

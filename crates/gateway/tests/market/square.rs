@@ -201,6 +201,7 @@ pub fn purchase(user: &Identity, servers: &[&Listing]) -> Purchase {
         nonce: random(),
         prompt: PROMPT.to_vec(),
         steering: Vec::new(),
+        logprobs: None,
         sampling: task().sampling,
         stop: vec![],
         max_tokens: OUTPUT_LEN,

@@ -176,7 +176,7 @@ impl Gateway {
             }
         };
         anyhow::ensure!(receipt.id == id, "it has the receipt of another answer");
-        Ok(Bought { server, output: tokens, receipt, signed, audit: None })
+        Ok(Bought { server, output: tokens, logprobs: vec![], receipt, signed, audit: None })
     }
 }
 

@@ -174,6 +174,7 @@ impl Users {
             user,
             prompt: wish.prompt.clone(),
             steering: Vec::new(),
+            logprobs: None,
             sampling: wish.task.sampling,
             stop: wish.task.stop.clone(),
             max_tokens: wish.task.max_tokens,

@@ -3,9 +3,12 @@
 //! Reading a prompt, checking a claimed output, decoding, and making a lost cache again are all the
 //! same work: writing the next rows of a cache from tokens that are known or expected.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering;
 
-use super::{Engine, Run};
+use tollgate_vm::Sampling;
+
+use super::{Engine, Run, Score};
 use crate::backend::{Batch, DeviceError, Sampler, Slot, Steered};
 use crate::spec::steering::Steering;
 
@@ -86,7 +89,9 @@ impl Engine {
     fn plan(&self, run: &mut Run, rows: usize, most: usize) -> Result<Vec<Slot>, DeviceError> {
         let placed = self.place(run);
         // A run that a full device has just turned out must not go back there.
-        if placed.rows == 0 && placed.device.is_some() == self.is_on_device() {
+        let may_reuse = placed.rows == 0 && placed.device.is_some() == self.is_on_device();
+        // Another run's rows come without their logits.
+        if may_reuse && !run.scores(0) {
             self.reuse_prefix(run);
         }
         run.restore_given_rows(self.model().cache_layout())?;
@@ -104,6 +109,9 @@ impl Engine {
     /// No run changes if it fails.
     fn forward(&self, shares: &mut [Share]) -> Result<(), DeviceError> {
         let (mut slots, mut others, mut samplers) = (Vec::new(), Vec::new(), Vec::new());
+        let scored = shares.iter().filter(|share| share.run.scoring.is_some());
+        let copies = vec![OnceLock::new(); scored.map(|share| share.slots.len()).sum()];
+        let mut copies = copies.iter();
         let histories: Vec<_> =
             shares.iter_mut().map(|share| share.run.history(self.model(), &share.slots)).collect();
         let steerings: Vec<_> =
@@ -116,13 +124,24 @@ impl Engine {
             });
             for slot in &share.slots {
                 let is_new = slot.position >= share.run.position();
-                let sampler = share.run.sampler(slot.position).filter(|_| is_new);
+                let copy =
+                    (is_new && share.run.scores(slot.position)).then(|| copies.next()).flatten();
+                let sampler = match share.run.sampler(slot.position).filter(|_| is_new) {
+                    Some(sampler) => {
+                        let steered = steered.find(|it| it.context.output.len() == sampler.index);
+                        Some(Sampler { steered, copy, ..sampler })
+                    }
+                    // A position of the prompt that is scored draws a token for nothing.
+                    None => copy.map(|_| Sampler {
+                        sampling: Sampling::GREEDY,
+                        index: 0,
+                        steered: None,
+                        copy,
+                    }),
+                };
                 let list = if sampler.is_some() { &mut slots } else { &mut others };
                 list.push(Slot { run: index, ..*slot });
-                samplers.extend(sampler.map(|sampler| Sampler {
-                    steered: steered.find(|it| it.context.output.len() == sampler.index),
-                    ..sampler
-                }));
+                samplers.extend(sampler);
             }
         }
         slots.append(&mut others);
@@ -141,12 +160,18 @@ impl Engine {
         for slot in &slots[samplers.len()..] {
             shares[slot.run].run.finish_position(slot.position, None);
         }
-        for (slot, sample) in slots.iter().zip(samples) {
+        for ((slot, sample), sampler) in slots.iter().zip(samples).zip(&samplers) {
             let run = &mut shares[slot.run].run;
             // After a wrong guess, or the end, the run's remaining slots were work for nothing.
             let is_next = run.position() == slot.position && !run.is_finished();
             if is_next && run.token(slot.position) == slot.token {
-                run.finish_position(slot.position, Some(sample));
+                run.finish_position(slot.position, run.sampler(slot.position).map(|_| sample));
+                let token = run.token(slot.position + 1);
+                if let Some((scoring, logits)) =
+                    run.scoring.as_mut().zip(sampler.copy.and_then(OnceLock::get))
+                {
+                    scoring.scores.push(Score::new(logits, token, scoring.rivals));
+                }
             }
         }
         Ok(())

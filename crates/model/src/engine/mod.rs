@@ -14,6 +14,7 @@ mod merging;
 mod placement;
 mod prefixes;
 mod run;
+mod scoring;
 mod self_test;
 
 use std::borrow::Cow;
@@ -29,6 +30,7 @@ use self::crews::Crews;
 use self::placement::Device;
 use self::prefixes::Prefixes;
 pub use self::run::{Run, TaskError};
+pub use self::scoring::Score;
 pub use self::self_test::BackendError;
 use crate::backend::Backend;
 use crate::model::Model;

@@ -8,6 +8,7 @@ use tollgate_vm::{MAX_STEERING, MAX_STOP_TOKENS, Task, Token};
 
 use super::history::History;
 use super::placement::Placed;
+use super::scoring::{Score, Scoring};
 use crate::backend::{DeviceError, Sampler, Slot};
 use crate::model::Model;
 use crate::spec::automaton::START;
@@ -73,6 +74,7 @@ pub struct Run {
     /// One for each position done that samples. They depend on the task, so they stay out of the cache,
     /// which other runs may take over.
     samples: Vec<Sample>,
+    pub(super) scoring: Option<Box<Scoring>>,
     finished: bool,
     position: usize,
     /// What someone says that the output is.
@@ -117,13 +119,14 @@ impl Run {
     pub(super) fn start(task: Task, mut tokens: Vec<Token>) -> Self {
         let steering = tokens.split_off(task.prompt_in(&tokens).len());
         let steering = (!steering.is_empty()).then(|| steering.into());
-        let (samples, claimed, cache, given, known_state) = Default::default();
+        let (samples, claimed, cache, given, known_state, scoring) = Default::default();
         let (finished, position, positions_run) = (false, 0, 0);
         Self {
             task,
             tokens,
             steering,
             known_state,
+            scoring,
             samples,
             finished,
             position,
@@ -230,6 +233,23 @@ impl Run {
         self.claimed = Some(claimed);
     }
 
+    /// Has a run that has not begun score each token of its output against so many `rivals`. `with_prompt`, it
+    /// scores the prompt's too, from the second. This changes no result.
+    pub fn keep_scores(&mut self, rivals: usize, with_prompt: bool) {
+        let first = if with_prompt { 0 } else { self.prompt().len() - 1 };
+        self.scoring = Some(Box::new(Scoring { rivals, first, scores: Vec::new() }));
+    }
+
+    /// The scores that it has [kept](Self::keep_scores). It keeps no more.
+    pub fn take_scores(&mut self) -> Vec<Score> {
+        self.scoring.take().map_or_else(Vec::new, |scoring| scoring.scores)
+    }
+
+    /// Whether it wants the logits of `position`.
+    pub(super) fn scores(&self, position: usize) -> bool {
+        self.scoring.as_ref().is_some_and(|scoring| position >= scoring.first)
+    }
+
     /// Whether it has sampled a token that is not the one [expected](Self::expect).
     pub fn has_left_expectation(&self) -> bool {
         self.claimed.as_ref().is_some_and(|claimed| !claimed.starts_with(self.output()))
@@ -272,7 +292,7 @@ impl Run {
     /// How `position` draws its token from steered logits, if it samples one.
     pub(super) fn sampler(&self, position: usize) -> Option<Sampler<'static>> {
         let index = (position + 1).checked_sub(self.task.prompt_len as usize)?;
-        Some(Sampler { sampling: self.task.sampling, index, steered: None })
+        Some(Sampler { sampling: self.task.sampling, index, steered: None, copy: None })
     }
 
     /// Counts the row of `position` as written. If the position is a new one, it ends with `sampled`.

@@ -194,8 +194,8 @@ fn own(cache: &mut dyn backend::Cache) -> &mut Cache {
 impl Sampler<'_> {
     pub(crate) fn sample(&self, isa: Isa, logits: &[i32]) -> Sample {
         let (tables, mut logits) = (Tables::get(), Cow::Borrowed(logits));
-        if let Some(steered) = self.steered {
-            steered.apply(logits.to_mut());
+        if self.needs_host() {
+            self.prepare(logits.to_mut());
         }
         vectorised!(isa, sampling::sample(tables, &logits, &self.sampling, self.index))
     }

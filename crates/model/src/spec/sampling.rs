@@ -62,10 +62,8 @@ pub fn sample(tables: &Tables, logits: &[i32], sampling: &Sampling, index: usize
     }
     let rate = RATE_AT_UNIT_TEMPERATURE / u64::from(sampling.temperature_q16);
     let mut weights = vec![0; logits.len()];
-    for (weight, &logit) in weights.iter_mut().zip(logits) {
-        let behind = u64::from(best.wrapping_sub(logit) as u32);
-        let exponent = behind.wrapping_mul(rate) >> (2 * ACTIVATION_BITS - EXPONENT_BITS);
-        *weight = exp2_minus(tables, exponent.min((1 << CUTOFF_BITS) - 1) as u32);
+    for (place, &logit) in weights.iter_mut().zip(logits) {
+        *place = weight(tables, best.wrapping_sub(logit) as u32, rate);
     }
 
     let least = least_weight_in_nucleus(tables, &weights, sampling.top_p_q16);
@@ -78,6 +76,13 @@ pub fn sample(tables: &Tables, logits: &[i32], sampling: &Sampling, index: usize
     };
     let token = weights.iter().take_while(falls_short).count() as Token;
     Sample { draw, mass, squares, token, padding: 0 }
+}
+
+/// The softmax weight of a token whose logit is so far `behind` the best. `rate` is log2(e) over the temperature.
+#[inline(always)]
+pub(crate) fn weight(tables: &Tables, behind: u32, rate: u64) -> i32 {
+    let exponent = u64::from(behind).wrapping_mul(rate) >> (2 * ACTIVATION_BITS - EXPONENT_BITS);
+    exp2_minus(tables, exponent.min((1 << CUTOFF_BITS) - 1) as u32)
 }
 
 /// The sum of the weights that are at least `least`.

@@ -15,6 +15,7 @@ mod replay;
 mod routines;
 mod runs;
 mod sampling;
+mod scoring;
 mod seeded;
 mod steering;
 mod threads;

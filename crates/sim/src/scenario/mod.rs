@@ -278,6 +278,7 @@ impl Scenario {
             nonce: luck.bytes(),
             prompt: tokens(if is_long { LONGEST.prompt.into() } else { short }),
             steering: Vec::new(),
+            logprobs: None,
             sampling,
             stop: tokens(luck.within(0..=3)),
             max_tokens: luck.within(1..=LONGEST.output.into()) as u32,

@@ -15,6 +15,7 @@ impl Convert<proto::Delivery> for Delivery {
         let kind = match self {
             Self::Excerpt(excerpt) => delivery::Kind::Excerpt(encode(excerpt).into()),
             Self::Receipt(receipt) => delivery::Kind::Receipt(encode(receipt).into()),
+            Self::Logprobs(lists) => delivery::Kind::Logprobs(encode(lists).into()),
             Self::Declined(decline) => delivery::Kind::Declined(decline.to_proto()),
         };
         proto::Delivery { kind: Some(kind) }
@@ -24,6 +25,8 @@ impl Convert<proto::Delivery> for Delivery {
         match delivery.kind.ok_or(UNKNOWN_CASE)? {
             delivery::Kind::Excerpt(bytes) => signed(&bytes).map(Self::Excerpt),
             delivery::Kind::Receipt(bytes) => signed(&bytes).map(Self::Receipt),
+            delivery::Kind::Logprobs(bytes) => (borsh::from_slice(&bytes).map(Self::Logprobs))
+                .map_err(|_| BadMessage("log-probabilities are not in Borsh")),
             delivery::Kind::Declined(decline) => get(decline).map(Self::Declined),
         }
     }

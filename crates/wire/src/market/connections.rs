@@ -115,7 +115,9 @@ impl Seller for Remote {
     fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
         let client = self.0.clone();
         let placing = order.signature.to_vec().into();
-        let request = SellRequest { order: encode(&order.order).into(), prompt, placing };
+        let logprobs = (order.logprobs)
+            .map(|it| proto::WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
+        let request = SellRequest { order: encode(&order.order).into(), prompt, placing, logprobs };
         let call = async move {
             let response = client?.sell(request).await;
             response.inspect_err(|error| tracing::debug!(%error, "an order was not taken")).ok()
@@ -132,7 +134,7 @@ type Messages = Option<Streaming<proto::Delivery>>;
 async fn next(messages: Messages) -> Option<(Delivery, Messages)> {
     let mut messages = messages?;
     let delivery = Delivery::from_proto(messages.message().await.ok()??).ok()?;
-    if let Delivery::Excerpt(_) = delivery {
+    if let Delivery::Excerpt(_) | Delivery::Logprobs(_) = delivery {
         return Some((delivery, Some(messages)));
     }
     // A stream dropped before its end is reset, and HTTP/2 takes thousands of resets for an attack.

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use tokio::time::timeout;
 use tollgate_listener::{FairSemaphore, Listener, Owner, Tab, http2};
-use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Token};
+use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Token, WantedLogprobs};
 use tonic::{Request, Response, Status};
 
 use crate::convert::Convert;
@@ -70,7 +70,9 @@ impl seller_server::Seller for Edge {
         request: Request<SellRequest>,
     ) -> Result<Response<Self::SellStream>, Status> {
         let tab = Tab::of(request.extensions()).clone();
-        let SellRequest { order, prompt, placing } = request.into_inner();
+        let SellRequest { order, prompt, placing, logprobs } = request.into_inner();
+        let logprobs =
+            logprobs.map(|it| WantedLogprobs { rivals: it.rivals, with_prompt: it.with_prompt });
         let order: Signed<Order> = borsh::from_slice(&order)
             .map_err(|_| Status::invalid_argument("`order` is not a signed order in Borsh"))?;
         let signature = placing[..].try_into();
@@ -84,7 +86,7 @@ impl seller_server::Seller for Edge {
             Ok(place) => {
                 let user = Owner::Party(order.signer);
                 let TakenOrder { is_funded, deliveries } =
-                    self.server.take(PlacedOrder { order, signature }, prompt);
+                    self.server.take(PlacedOrder { order, signature, logprobs }, prompt);
                 // The checks go on if the caller hangs up, so they keep their place.
                 tokio::spawn(async move {
                     if is_funded.await {

@@ -84,7 +84,7 @@ fn changes_nothing(name: &str, value: &Value) -> bool {
             "user" | "metadata" | "safety_identifier" | "prompt_cache_key" => true,
             "parallel_tool_calls" => true,
             "n" | "best_of" => value == 1,
-            "logprobs" | "echo" | "store" | "include_obfuscation" => value == false,
+            "echo" | "store" | "include_obfuscation" => value == false,
             "suffix" => value == "",
             "tool_choice" | "function_call" => value == "none" || value == "auto",
             "service_tier" => value == "auto" || value == "default",

@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::Value;
 use tollgate_catalog::{Conversation, Date, Message};
-use tollgate_protocol::Token;
+use tollgate_protocol::{Token, WantedLogprobs};
 use tollgate_steering::Preferences;
 
 use self::fields::Fields;
@@ -45,6 +45,9 @@ pub struct Request {
     pub stop: Vec<String>,
     /// Whether the output goes on past the model's own stop tokens.
     pub ignore_eos: bool,
+    pub logprobs: Option<WantedLogprobs>,
+    /// Whether the text starts with the prompt.
+    pub echo: bool,
     pub stream: bool,
     pub include_usage: bool,
     /// Whether the response ends only once an audit has passed.
@@ -83,6 +86,8 @@ impl Request {
             ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
         })?;
         let mut fields = Fields::of("", body)?;
+        let echo =
+            endpoint == Endpoint::Text && fields.take("echo", "true or false")? == Some(true);
         let request = Self {
             endpoint,
             model: fields.require("model", "a string")?,
@@ -97,6 +102,9 @@ impl Request {
             preferences: steering::preferences(&mut fields)?,
             stop: stop(&mut fields)?,
             ignore_eos: fields.take("ignore_eos", "true or false")?.unwrap_or(false),
+            logprobs: rivals(&mut fields, endpoint)?
+                .map(|rivals| WantedLogprobs { rivals, with_prompt: echo }),
+            echo,
             stream: fields.take("stream", "true or false")?.unwrap_or(false),
             include_usage: fields.inner("stream_options", "include_usage", "true or false")?
                 == Some(true),
@@ -194,6 +202,27 @@ fn fraction_q16(fields: &mut Fields, name: &str, most: f64) -> Result<u32, ApiEr
     match fields.take(name, &expected)?.unwrap_or(1.0) {
         value if (0.0..=most).contains(&value) => Ok((value * 65_536.0).round() as u32),
         _ => Err(fields.invalid(name, &expected)),
+    }
+}
+
+/// How many of the likeliest tokens to give with each token's log-probability, if that is wanted.
+fn rivals(fields: &mut Fields, endpoint: Endpoint) -> Result<Option<u32>, ApiError> {
+    let expected = format!("a whole number from 0 to {}", WantedLogprobs::MAX_RIVALS);
+    let name = if endpoint == Endpoint::Chat { "top_logprobs" } else { "logprobs" };
+    let count = match fields.take::<Value>(name, &expected)? {
+        None | Some(Value::Bool(false)) => None,
+        Some(count) => match count.as_u64() {
+            Some(count) if count <= WantedLogprobs::MAX_RIVALS.into() => Some(count as u32),
+            _ => return Err(fields.invalid(name, &expected)),
+        },
+    };
+    match endpoint {
+        Endpoint::Text => Ok(count),
+        Endpoint::Chat if fields.take("logprobs", "true or false")? == Some(true) => {
+            Ok(count.or(Some(0)))
+        }
+        Endpoint::Chat if count.unwrap_or(0) == 0 => Ok(None),
+        Endpoint::Chat => Err(fields.invalid("logprobs", "true if top_logprobs is given")),
     }
 }
 
