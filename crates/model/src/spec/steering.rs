@@ -106,18 +106,7 @@ impl<'a> Steering<'a> {
             *logit = logit.saturating_add(bias.get(1).map_or(0, |&it| it.cast_signed()));
         }
 
-        // Each token's count in the output, doubled, and one more if it is in the prompt.
-        let mut marks = vec![0_u32; logits.len()];
-        context.prompt.iter().for_each(|&token| marks[place(token)] = 1);
-        context.output.iter().for_each(|&token| marks[place(token)] += 2);
-        for &token in context.prompt.iter().chain(context.output) {
-            let (mark, logit) =
-                (std::mem::take(&mut marks[place(token)]), &mut logits[place(token)]);
-            if mark != 0 {
-                *logit = self.penalised(*logit, mark / 2);
-            }
-        }
-
+        self.penalise(context, logits);
         if let Some(automaton) = &self.automaton {
             let allowed = allowed(automaton, context);
             let stop = &context.stop[..context.stop.len().min(MAX_STOP_TOKENS)];
@@ -128,6 +117,26 @@ impl<'a> Steering<'a> {
                 *logit = if is_allowed { *logit } else { BANNED };
             }
             stop.iter().zip(stop_logits).for_each(|(&token, logit)| logits[place(token)] = logit);
+        }
+    }
+
+    fn penalise(&self, context: &Context, logits: &mut [i32]) {
+        let Settings { repetition_q16, presence, frequency, .. } = self.settings;
+        if (repetition_q16, presence, frequency) == (0, 0, 0) {
+            return;
+        }
+        let last = logits.len() - 1;
+        let place = |token: Token| (token as usize).min(last);
+        // Each token's count in the output, doubled, and one more if it is in the prompt.
+        let mut marks = vec![0_u32; logits.len()];
+        context.prompt.iter().for_each(|&token| marks[place(token)] = 1);
+        context.output.iter().for_each(|&token| marks[place(token)] += 2);
+        for &token in context.prompt.iter().chain(context.output) {
+            let (mark, logit) =
+                (std::mem::take(&mut marks[place(token)]), &mut logits[place(token)]);
+            if mark != 0 {
+                *logit = self.penalised(*logit, mark / 2);
+            }
         }
     }
 
@@ -145,6 +154,9 @@ impl<'a> Steering<'a> {
     /// Bans the tokens that `top_k` and `reach` leave out.
     pub fn truncate(&self, logits: &mut [i32]) {
         let Settings { top_k, reach, .. } = self.settings;
+        if (top_k, reach) == (0, 0) {
+            return;
+        }
         let best = logits.iter().fold(i32::MIN, |best, &logit| best.max(logit));
         let behind = |logit: i32| best.abs_diff(logit);
         let mut limit = reach.wrapping_sub(1);

@@ -212,7 +212,8 @@ pub fn steerings() -> impl Strategy<Value = Vec<u32>> {
         let entries = (0..).zip(states).map(|(place, next): (u32, _)| next << 16 | (place % 5));
         classes.iter().map(|four| four & 0x0101_0101 | four >> 31).chain(entries).collect()
     });
-    let parts = (vec(word(), 5), biases, prop::option::weighted(0.8, automaton), word());
+    let settings = prop_oneof![4 => vec(word(), 5), 1 => vec(0_u32..2, 5)];
+    let parts = (settings, biases, prop::option::weighted(0.8, automaton), word());
     let laid_out = parts.prop_map(
         |(mut words, biases, automaton, excess): (_, Vec<_>, Option<Vec<u32>>, _)| {
             words.push(if biases.len() == 300 { excess.max(300) } else { biases.len() as u32 });
