@@ -61,8 +61,25 @@ At first `steer` went over the whole vocabulary to penalise, and took 5.7 millio
 a search bit by bit would not fit. A position of `tiny` has 25 nodes in place of 23, so one dissection of a game has two more roots. Its cache root is unchanged.
 The time for one batch that any deadline allows grows by 96 steered tokens, which is 2 ms on `tiny`.
 
-A steered draw with top-p took 430 to 614 us on smollm2, against 294 us plain, and 2.6 to 3.6 ms against 1.6 on gemma3. That is at most 8 ns more for each token of the
+A steered draw with top-p took 430 to 614 us on smollm2, against 294 us plain, and 2.6 to 3.6 ms against 1.6 on gemma3. That was before the passes that are turned off were skipped, and is at most 8 ns more for each token of the
 vocabulary, and the floor allows 70. A GPU hands the logits of steered slots to the host, one slot at a time. That has run only on the emulator, and will be slow for large batches.
+
+## On a running market
+
+`bench/steering/constrained.py` buys from `tollgate up --model smollm2`, eight answers at a time, under five schemas. Python's `jsonschema` checks each. After every hundred it buys
+plain answers with the same prompts and lengths, and it compares the server's processor time. These are dev builds on a Xeon of 32 cores, with a load average of 80 to 125.
+
+| Run | Finished, and all fit | Speed against plain | Rounds of a hundred |
+|---|---|---|---|
+| Two threads and the default horizon; stopped early | 196 of 200 | 0.70 | 0.61, 0.83 |
+| One thread, `--horizon 20m` | 1,076 of 1,100 | 0.82 | 0.55 to 1.07 |
+| The same, once passes that are turned off were skipped | 1,076 of 1,100 | 0.88 | 0.77 to 1.00 |
+
+The rest reached the limit of 128 tokens. The rounds vary so much that the last step may be noise. In the first run the server met its cap and declined 54 orders. Steering hastens that,
+since 128 bytes count as a whole position, which is far more than a large model needs for them. One rate for price and work was the simpler rule.
+
+`tollgate cheater --lie input` runs an order without its steering. Asked for JSON it sold "The capital of France is Paris.", and the watcher had that overturned at the run's first step.
+With steering, the largest proof of any instruction of smollm2 at its full context was 2,656 bytes, and the slowest check 9 us.
 
 ## What the tests found
 
