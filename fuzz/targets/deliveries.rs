@@ -12,7 +12,8 @@ use libfuzzer_sys::fuzz_target;
 use tollgate_fuzz::courtroom::*;
 use tollgate_fuzz::toy::{OUTPUT, Run, TOY, task};
 use tollgate_protocol::{
-    Contradiction, Decline, Delivery, Excerpt, Genesis, Order, Receipt, Refusal, encode,
+    Contradiction, Decline, Delivery, Excerpt, Genesis, Logprob, Order, Receipt, Refusal,
+    WantedLogprobs, encode,
 };
 use tollgate_wire::fuzzing::Message;
 
@@ -40,6 +41,12 @@ fn hear(mut stream: &[u8]) {
             }
             Some(Message::Delivery(Delivery::Receipt(signed))) => {
                 assert!(!received.is_confirmed_by(&signed) || received.output == OUTPUT);
+                let wanted = WantedLogprobs { rivals: 1, with_prompt: false };
+                let lists = received.take_logprobs(Some(wanted), &[0]);
+                assert!(lists.is_empty() || lists.len() == received.output.len());
+            }
+            Some(Message::Delivery(Delivery::Logprobs(lists))) => {
+                _ = received.accept_logprobs(&lists);
             }
             Some(Message::Delivery(Delivery::Declined(decline))) => {
                 _ = (decline.to_string(), decline.retry_after());
@@ -58,6 +65,7 @@ fn seed() -> Vec<u8> {
     let deliveries = [
         excerpt(0, &OUTPUT[..1]),
         excerpt(1, &OUTPUT[1..]),
+        Delivery::Logprobs(OUTPUT.map(|token| vec![Logprob { token, surprise_q16: 1 }]).to_vec()),
         Delivery::Receipt(OPERATOR.identity().sign(CLUSTER, receipt.clone())),
         Delivery::Declined(Decline::Refused(Refusal::malformed("no"))),
     ];
