@@ -12,6 +12,10 @@ use super::{Engine, Run, Score};
 use crate::backend::{Batch, DeviceError, Sampler, Slot, Steered};
 use crate::spec::steering::Steering;
 
+/// The most further positions in a batch whose logits are copied to be scored. A device's batch is large,
+/// and would otherwise hold gibibytes of the host's memory, and keep all its runs waiting for one thread.
+const SCORED_POSITIONS: usize = 128;
+
 /// A run, and how many rows its cache should come to have.
 pub(super) type Goal<'a> = (&'a mut Run, usize);
 
@@ -59,12 +63,16 @@ impl Engine {
 
     fn run_batch(&self, goals: Vec<Goal>, max_positions: usize) {
         let mut spare = max_positions.saturating_sub(goals.len());
+        let mut spare_scored = SCORED_POSITIONS;
         let (mut on_device, mut on_processor) = (Vec::new(), Vec::new());
         for (run, rows) in goals {
-            match self.plan(run, rows, spare.saturating_add(1)) {
+            let is_scored = run.scores(run.position());
+            let most = if is_scored { spare.min(spare_scored) } else { spare };
+            match self.plan(run, rows, most.saturating_add(1)) {
                 Ok(slots) if slots.is_empty() => {}
                 Ok(slots) => {
                     spare -= slots.len() - 1;
+                    spare_scored -= if is_scored { slots.len() - 1 } else { 0 };
                     let shares =
                         if run.is_on_device() { &mut on_device } else { &mut on_processor };
                     shares.push(Share { run, slots });

@@ -41,3 +41,23 @@ fn scores_are_those_of_the_logits_before_steering_and_change_no_root() {
         }
     }
 }
+
+#[test]
+fn a_batch_copies_the_logits_of_few_prompt_positions_however_large_it_may_be() {
+    let model = Arc::new(Model::tiny());
+    let engine = Engine::single_threaded(model.clone());
+    let tokens = prompt(1, 400, 256);
+    let new = || Run::new(&model, task(&tokens, Sampling::GREEDY, 2), tokens.clone()).unwrap();
+    let [mut first, mut second, mut plain] = [new(), new(), new()];
+    first.keep_scores(20, true);
+    second.keep_scores(20, true);
+
+    engine.advance(&mut [&mut first, &mut second, &mut plain], 2048);
+    assert_eq!([first.position(), second.position(), plain.position()], [129, 1, 400]);
+
+    while !second.is_finished() {
+        engine.advance(&mut [&mut first, &mut second, &mut plain], 2048);
+    }
+    assert_eq!(engine.commit(&second).root, engine.commit(&plain).root);
+    assert_eq!(first.take_scores(), second.take_scores());
+}
