@@ -3,7 +3,7 @@
 use tollgate_model::{Activation, Architecture, Windows};
 
 use crate::hostile::assert_refused;
-use crate::specimen::{Q8_0, Specimen, Tensor, count, float, text};
+use crate::specimen::{Q8_0, Specimen, Tensor, array, count, float, text};
 
 /// The small Llama under another family's name, with some more vectors in its layer.
 fn of_family(family: &str, vectors: &[(&str, u64)]) -> Specimen {
@@ -88,4 +88,14 @@ fn the_context_ends_where_a_temperature_would_begin() {
     .on_disk();
     assert_eq!(file.model().unwrap().shape().context, 48);
     assert_eq!(file.tokenizer().unwrap().context(), 48);
+}
+
+#[test]
+fn a_mistral_file_with_its_own_tokenizer_imports() {
+    let file = (of_family("mistral3", &[]).with("tokenizer.ggml.model", text("gpt2")))
+        .with("tokenizer.ggml.merges", array([text("▁h i")]))
+        .with("tokenizer.ggml.pre", text("tekken"))
+        .on_disk();
+    file.model().unwrap();
+    file.tokenizer().unwrap();
 }

@@ -14,9 +14,10 @@ use tollgate_advocate::{Advocate, Setup, Workers};
 use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_protocol::{
     Act, Credits, Decline, Delivery, Fund, Order, PlacedOrder, Refusal, Root, Terms, Token,
+    WantedLogprobs,
 };
 use tollgate_server::{Config, Job, Provider, Runner, Server};
-use tollgate_vm::tokens_root;
+use tollgate_vm::{MAX_STEERING, tokens_root};
 use tollgate_wire::market::Seller;
 use tollgate_wire::new_identity;
 
@@ -99,6 +100,26 @@ async fn answers_that_share_batches_are_those_of_runs_alone() {
         );
     };
     join_all((1..=32).map(buy)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn steering_that_no_gateway_would_write_is_sold_and_read_back_whole() {
+    let square = Square::open().await;
+    let (user, server) = (square.party(PLENTY).await, square.server("server", |_| {}).await);
+    // The prompt ends before, at and after a chunk's edge, and the words are far outside the vocabulary.
+    for (prompt_len, words) in [(1, 1), (255, 1), (256, 7), (257, 255), (1, MAX_STEERING)] {
+        for word in [0, 0x0002_0002, u32::MAX] {
+            let (prompt, steering) = (vec![5; prompt_len], vec![word; words]);
+            let input = [&prompt[..], &steering].concat();
+            let logprobs = Some(WantedLogprobs { rivals: u32::MAX, with_prompt: true });
+            let purchase = Purchase { prompt, steering, logprobs, ..purchase(&user, &[&server]) };
+            let receipt = square.buyer.buy(purchase).await.unwrap().receipt;
+            let transcript = square.client.transcripts_of(vec![receipt.answer]).await.remove(0);
+            assert_eq!(transcript.prompt, input);
+            let (engine, alone) = run(&square.model, &transcript.task, &input);
+            assert_eq!(receipt.root, engine.commit(&alone).root);
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
