@@ -91,6 +91,34 @@ To bind them, each position's row of the cache would hold its 21 numbers, and th
 work out the prompt's logits too. That was not built. The wish for them travels beside the order, so the log and the judge never see it, and the response says `"unchecked": true`.
 The server copies the logits that it has anyway, so nothing is run twice. For `echo` it must make the prompt's logits, which the floor, and so the price, counts already.
 
+## Attacks by a buyer
+
+A reviewer who had written none of this looked for an order that makes an honest party lose, crash or be late. No order made one lose or crash.
+
+| Tried | Found |
+|---|---|
+| Native code against the VM, at its bound of steps, under seven hostile steerings of up to 64 KiB | All 28 nodes agreed, on each of `tiny`, smollm2, gemma3, and `tiny` with 32,000 and 262,208 tokens. 7B's own weights were not run |
+| 560 proofs of `steer` on each, at an early position | At most 1,636 bytes |
+| Words outside the vocabulary, at the edges of chunks, through a server and a judge | Sold, and read back whole |
+| 24 purchases under a schema near the limit, with 256 biases and `echo`, from `tollgate up` with a cheater and audits | The one lie was overturned, the 23 honest answers became final, 8 of them audited, and no node panicked |
+| A prefix from a run with other steering | By reading: only keys and values are taken over, and the position that first samples is always run |
+| `echo` in a device's batch of 2,048 positions | It would copy 2 GiB of gemma3's logits, and score them on one thread while every run waits. **Fixed:** a batch takes 128 such positions beyond one for each run |
+
+The floor covers the work, but a *declared* speed may not. These are multiples of the floor speed on one thread, by processor time, in the dev profile with a load average near 100.
+Each is one measurement with top-p, of 96 tokens of output, or of the whole context for `tiny`. The automaton is a random table of 64 KiB, whose length adds to the floor's time.
+
+| | The trial that sets the speed | A plain replay | With one word of steering | With the automaton | A prompt of 96 tokens | With `echo` |
+|---|--:|--:|--:|--:|--:|--:|
+| `tiny` | 13.3 | 7.4 | 6.2 | 5.9 | 14.3 | 5.0 |
+| smollm2 | 6.4 | 8.9 | 11.7 | 41.0 | 13.1 | 8.2 |
+| gemma3 | 5.8 | 5.9 | 13.3 | 27.1 | 24.7 | 5.8 |
+| `tiny` with 32,000 tokens | 10.9 | 4.0 | 15.2 | 15.8 | 54.7 | 2.6 |
+
+A party declares at most half of its trial's figure. The real models have room to spare on a processor. `tiny` falls a tenth short, and the last row falls short with no steering at all.
+
+A GPU is the open case. The automaton added up to 1.7 ms to a token of gemma3, whose floor allows 40 ms for a steered token. One thread does that for the whole device, so no such party passes about 25 times the floor speed.
+Its trial steers nothing and runs on every core. The cure is to steer on the device, or to measure on the worst mixture of work. Neither was built, and no GPU was at hand to try the attack.
+
 ## Known limits
 
 - The sum of squares that an [auditor](audits.md) must know is of the steered logits. Where an order bans most tokens, an auditor could skip their rows of the output matrix, though not the layers.
