@@ -53,6 +53,18 @@ fn games_against_a_lying_server_go_as_written() {
     }
 }
 
+/// The round in which a server falls silent is drawn from the answer's id, so it moves with every root.
+#[test]
+fn a_game_whose_server_falls_silent_inside_a_node_goes_as_written() {
+    let mut table = Table::new(32);
+    let mut games = (0..100).map(|seed| {
+        let (mut sale, _) = table.cheat(seed, Plot { lie: Lie::Last, play: Play::Silent }).unwrap();
+        table.watch(&mut sale)
+    });
+    let game = games.find(|game| game.rounds.len() >= 3).expect("some server lasts three rounds");
+    compare("server-falls-silent-late", &game);
+}
+
 #[test]
 fn a_game_against_a_false_challenger_goes_as_written() {
     let mut table = Table::new(32);

@@ -147,9 +147,16 @@ fn compare_position(engine: &Engine, run: &mut Run, mut census: Option<&mut Cens
 /// Compares the last position of a prompt that fills the context, and proves its instructions. The
 /// earlier positions' cache is noise: nothing but the time to make it depends on that.
 fn compare_and_prove_at_full_context(model: Model) {
-    let (shape, model) = (*model.shape(), Arc::new(model));
+    let model = Arc::new(model);
+    for steering in [Vec::new(), every_steering()] {
+        compare_and_prove_last_position(&model, &steering);
+    }
+}
+
+fn compare_and_prove_last_position(model: &Arc<Model>, steering: &[u32]) {
+    let shape = *model.shape();
     let (tokens, position) = (prompt(1, shape.context - 1, shape.vocabulary), shape.context - 2);
-    let (task, input) = steered(task(&tokens, NUCLEUS, 1), &tokens, &every_steering());
+    let (task, input) = steered(task(&tokens, NUCLEUS, 1), &tokens, steering);
     let mut memory = Memory::start(&shape, task, input);
     memory.task.stop = vec![0, 1];
     let row = |row: usize| {
