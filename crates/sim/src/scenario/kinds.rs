@@ -118,10 +118,6 @@ impl Scenario {
             settings.allowance_ms = luck.choose(&[0, 0, 1000]);
         }
 
-        // A deadline counts one key's work, and a scheme can give one key far more of it than another.
-        let second = self.identities.iter().rposition(|(host, _)| *host == Node::WATCHERS[1]);
-        self.identities.remove(second.expect("that watcher has two keys"));
-
         let scheme = Scheme::draw(luck);
         let check_ms = |lengths| SLOW_FLOOR.work(Side::Challenger, lengths, 0).ms();
         settings.challenge_window_ms += scheme.answers().map(check_ms).sum::<u64>();
@@ -140,6 +136,14 @@ impl Scenario {
         let luck = Luck::new(self.seed, "speeds");
         if luck.one_in(2) {
             self.declare_speeds(&luck);
+        }
+
+        // A deadline counts one key's work, so two keys stay only on a machine with the speed for each.
+        let has_speed_for_two =
+            |it: PartyMachine| !it.declares && it.cores.get() as u64 * 100 >= 2 * it.percent;
+        if !self.party_machine.is_some_and(has_speed_for_two) {
+            let second = self.identities.iter().rposition(|(host, _)| *host == Node::WATCHERS[1]);
+            self.identities.remove(second.expect("that watcher has two keys"));
         }
     }
 
