@@ -14,15 +14,18 @@ Every request was computed again with `tollgate run`. The operator pruned every 
 For 150 to 170 s, faults struck all roles at once. Each was killed, paused or stopped, and all but the gateway and the first mirror were also wiped or given an old disk.
 All five replicas were killed together, also with two disks emptied or put back. All watchers were down together for 24 s.
 
-| Run | Purchases a second | Window | What else | Answers | In the repeat |
-|---|--:|--:|---|--:|--:|
-| 1 | 50 | 20 s | Watchers check everything | 7,852 | 7,859 |
-| 2 | 50 | 10 s | Watchers do only audits | 7,566 | Not run |
-| 3 | 100 | 64 s | All watchers read a mirror, and some get SIGTERM | 15,062 | 14,997 |
-| 4 | 120 | 10 s | Only audits. Replicas keep 1 MiB of log and both mirrors are wiped, so they take snapshots | 15,697 | 17,681 |
-| 5 | 15 | 10 s | Only audits. All auditors are down for 125 s, and an audit waits 15 s for a seat | 2,687 | 2,659 |
+| Run | Purchases a second | Window | What else | Answers | In the repeat | In the last repeat |
+|---|--:|--:|---|--:|--:|--:|
+| 1 | 50 | 20 s | Watchers check everything | 7,852 | 7,859 | 7,870 |
+| 2 | 50 | 10 s | Watchers do only audits | 7,566 | Not run | Not run |
+| 3 | 100 | 64 s | All watchers read a mirror, and some get SIGTERM | 15,062 | 14,997 | 15,073 |
+| 4 | 120 | 10 s | Only audits. Replicas keep 1 MiB of log and both mirrors are wiped, so they take snapshots | 15,697 | 17,681 | 17,979 |
+| 5 | 15 | 10 s | Only audits. All auditors are down for 125 s, and an audit waits 15 s for a seat | 2,687 | 2,659 | 2,654 |
 
 Runs 1 to 3 were at `9c48508`, and 4 and 5 at `f5a66b9`. The repeat used the same seeds, at `fca4509` with the first fixes from the attacks on audits and mirrors. **Every check passed in the repeat.**
+
+The last repeat was at `00a63d8`, with steering, the new tokenizers and the rest of those fixes. Someone else, who also wrote none of the system, ran it once with the same client, checker and seeds, at a load average of about 70.
+**Every check passed again, with 43,576 answers and 398 faults.** It is not in the totals above or below. In its run 1, 28 undrawn lies stood, all sold while every watcher was down for longer than the window.
 
 ## What was checked
 
@@ -56,6 +59,6 @@ The mirror's and the watcher's guides were followed by hand, and worked.
 
 ## Not covered
 
-Partitions, power cuts, real models, floods and the 1 ms. Lying replicas and mirrors, dishonest auditors, and false challengers. Signatures were not checked.
+Partitions, power cuts, real models, floods and the 1 ms. Lying replicas and mirrors, dishonest auditors, and false challengers. Signatures were not checked. No purchase was steered, or asked for log-probabilities.
 The judge does not publish its burns over HTTP, so the total of credits was only bounded: between half and all of the lost collateral was gone.
 Nothing checked that an undrawn lie falls. In the repeat of run 1, 33 stood: all were sold in an outage of the watchers that was longer than the window.

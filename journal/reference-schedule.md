@@ -95,7 +95,7 @@ That is evidence and no proof. A deadline allows for the work that one crash los
 
 Three lots of 3,000 runs of the default mix had one failure, at seed 760001285, which `857e098` has too. A watcher that was never cut off forfeited. It was one process with two keys, on one core little faster than the floor.
 One key led on six answers that the other only followed, and those moves went before the other's own. [A process needs the speed for each of its keys](declared-speed.md#what-is-left), and this one lacked it.
-`tollgate watcher` has one key. So [has a watcher in `deadlines` now](review-of-replaced-tests.md#two-keys-on-one-core).
+`tollgate watcher` has one key. So [has a watcher in `deadlines` now, unless it has the speed for two](review-of-replaced-tests.md#two-keys-on-one-core).
 
 ## Warm pricing
 

@@ -141,5 +141,23 @@ The second key's deadlines counted only its own two. The process took all eight 
 The test was wrong, since no deadline promises that. So was the remedy in security.md, a speed for each key: twice the speed would be late behind twenty picks in the same way (*reasoned*).
 It now says that a process which challenges must have one key. Servers and standbys work by deadline, so for them the sum of the speeds stands.
 
-In `deadlines` a watcher now has one key, on the same machine. The five bugs that are planted for that kind are still caught, in runs 2 to 225. Sieges keep two keys at the speed of one, which asks more than is promised.
-The reader who made this change has not had it checked.
+In `deadlines` a watcher was given one key, on the same machine. The five bugs that are planted for that kind were still caught, in runs 2 to 225. Sieges keep two keys at the speed of one, which asks more than is promised.
+
+A fourth reader checked this, and replayed the seed. **It was outside the promise as written then:** two keys had one core at 1.1 times the floor speed, where security.md asked for that speed for each.
+But the change also took the second key from machines that had the speed for both, about a quarter of them (*calculated*). Those runs had broken no rule, so they have it back. 1,200 runs of `deadlines` pass, and the five bugs are caught in runs 2 to 102.
+Like sieges, they now ask more than is promised, for the promise was narrowed by reasoning and not by a failure. `load` also plays many challengers' keys in one process.
+
+## Steering and tokenizers
+
+The fourth reader also went through the tests that were changed from `fca4509` to `00a63d8`. Two had become weaker. Both are restored, and neither had been hiding a fault.
+
+| Test | Finding |
+|---|---|
+| Proofs of every instruction at full context | Weaker: it ran only with steering, and a plain order takes other branches. It now runs both ways |
+| The transcript `server-falls-silent` | Weaker by chance: new roots moved the silence from the fourth round to the second. A second transcript now looks for a server that lasts three |
+| llama.cpp's tokenizer vectors | Stricter. They were ignored, and now run in CI. Every accepted pre-tokenizer must be among them, except `tekken`, which is held to Mistral's program |
+| Refused pre-tokenizers; refused settings of a request | What is now supported left these lists, and values out of range took its place |
+| The GPU's test of each node | It skips the two new nodes, which run on the host. A new test holds steered batches to the processor's |
+| Golden roots, the other transcripts, the legend | A position has two more nodes. The engine is still held to the reference and to the VM |
+
+`sim` makes no steered order.
