@@ -273,3 +273,18 @@ fn after_a_restart_a_pick_that_two_games_owe_has_the_earlier_number_whichever_is
         assert_eq!(numbers.last(), owed[0][0].sequence);
     }
 }
+
+#[test]
+fn a_game_that_is_found_on_the_clock_does_not_wait_for_its_challenge_to_be_repeated() {
+    let mut world = World::new(0, 1, 0);
+    in_play(&mut world);
+    dissect(&mut world, 0);
+    world.tick();
+
+    // It finds the lie again before it hears of its game, and that challenge is stuck in a queue.
+    let mut restarted = watchers(&mut world, 1);
+    restarted.challenge(&world.transcripts);
+    assert!(restarted.docket.poll_acts().is_some());
+    (0..3).for_each(|_| restarted.step(&mut world, &[]));
+    assert_eq!(world.view(0).games.items[0].rounds, 1);
+}

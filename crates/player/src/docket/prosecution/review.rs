@@ -69,13 +69,15 @@ impl Prosecution {
         let challenger = (party, self.keys[party.index()]);
         let is_new = planner.admit(dispute, challenger, interval, round, GameState::Astray);
         let Ok(index) = dispute.game_of(party) else { return };
-        dispute.games[index].is_pressed |= is_new && deadline.is_some();
+        // A challenge from before a restart has got through. Its repeat may be far back in the queue.
+        let is_found = is_new || dispute.games[index].state == GameState::Challenging;
+        dispute.games[index].is_pressed |= is_found && deadline.is_some();
         let game = dispute.games[index];
         let line = dispute[game.place].line;
 
         // The reply may be older than what acknowledgements have told us since.
         let has_moved = game.state == GameState::Waiting && dispute[game.place].round < round;
-        if game.state == GameState::Astray || has_moved {
+        if is_found || game.state == GameState::Astray || has_moved {
             let place = planner.reach(dispute, line, interval, round);
             // The judge does not say who was first, so our own games line up in order.
             dispute.is_catching_up = false;
