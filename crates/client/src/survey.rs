@@ -69,8 +69,15 @@ impl Survey {
         self.replicas[replica as usize] = None;
     }
 
+    /// A follower that is cut off together with its leader may go on naming it, and does not lag. So it
+    /// is in doubt too once that leader has said that it no longer leads.
     pub(crate) fn is_in_doubt(&self, replica: ReplicaId) -> bool {
-        self.replicas[replica as usize].is_some_and(|heard| heard.is_in_doubt)
+        let leader = self.leader.and_then(|leader| *self.replicas.get(leader as usize)?);
+        let has_resigned =
+            leader.is_some_and(|it| it.pulse.term >= self.term && it.pulse.leader.is_none());
+        self.replicas[replica as usize].is_some_and(|Heard { pulse, is_in_doubt }| {
+            is_in_doubt || (has_resigned && pulse.leader.is_some())
+        })
     }
 
     pub(crate) fn is_good(&self, replica: ReplicaId) -> bool {
@@ -123,6 +130,16 @@ mod tests {
         assert!(!survey.is_good(1));
         survey.handle_pulse(1, pulse(5000, 0), true);
         assert!(survey.is_good(1));
+    }
+
+    #[test]
+    fn a_follower_is_in_doubt_while_the_leader_that_it_names_says_that_it_does_not_lead() {
+        let mut survey = Survey::new(2, Settings::default());
+        survey.handle_pulse(0, Pulse { leader: None, ..pulse(0, 0) }, true);
+        survey.handle_pulse(1, pulse(0, 0), true);
+        assert!(survey.is_good(1) && survey.is_in_doubt(1));
+        survey.handle_pulse(0, pulse(0, 0), true);
+        assert!(!survey.is_in_doubt(1));
     }
 
     #[test]
