@@ -121,6 +121,7 @@ and [rejoining](rejoining.md).
 | [attacks-on-audits](attacks-on-audits.md) | Audits, the signed log, mirrors and pruning, attacked by a reader who wrote none of them |
 | [audit-of-the-machine](audit-of-the-machine.md), [audit-of-the-rules](audit-of-the-rules.md) | Independent attempts at a wrong verdict |
 | The [second](second-check.md), [third](third-check.md), [fourth](fourth-check.md), [fifth](fifth-check.md), [sixth](sixth-check.md), [seventh](seventh-check.md) and [eighth](eighth-check.md) checks | Recorded histories held against each promise, independently |
+| [fault-runs-with-mirrors](fault-runs-with-mirrors.md) | Every fault workload on three builds, and why a starved watcher forfeited |
 
 ## Decisions without a file of their own
 
