@@ -55,4 +55,5 @@ The leader soon said that it no longer led. The follower went on naming it most 
 
 A client now doubts a follower whose leader has said that it does not lead, and so dials the others. That seed and 850 fresh ones then passed. The sets were not repeated with this fix.
 
-**Still open:** a client that has no line to the leader learns nothing of this. The follower itself should stop naming such a leader.
+A client with no line to the leader would have learned nothing from that. So a leader with no quorum now says so when a follower pings it, and the follower reports the time since then as lag.
+To name no leader would not have done: Raft's probes make the follower name it again and again.

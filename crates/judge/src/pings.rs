@@ -5,7 +5,8 @@
 //!   looks well to parties. But it can pass on no batch and answer no read, and their windows run
 //!   while they wait for it. So it names no leader in its pulse while its ping is unanswered.
 //! - **How far a follower lags.** It finds that out once for all its parties, so that none of them
-//!   need compare it with other replicas.
+//!   need compare it with other replicas. A leader that has lost its quorum may have been replaced, so
+//!   the time since then counts as lag.
 //! - **Whether the leader is gone,** as opposed to busy or waiting for its disk.
 //! - **How far away a quorum is,** apart from the time that disks take.
 
@@ -45,6 +46,8 @@ pub(crate) struct Pings {
     /// When the leader was asked, and what it had applied, if this replica may not have got as far.
     /// The last has no index until it is answered.
     ahead: Mutex<VecDeque<(Instant, Option<u64>)>>,
+    /// When a leader said that it had no quorum, if none has since said that it has.
+    stranded_since: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -61,6 +64,7 @@ impl Pings {
             asking_leader_since: Mutex::default(),
             is_leader_overdue: watch::Sender::default(),
             ahead: Mutex::default(),
+            stranded_since: Mutex::default(),
         })
     }
 
@@ -75,7 +79,9 @@ impl Pings {
         let applied = self.machine.applied().index;
         let mut ahead = self.ahead.lock();
         ahead.retain(|(_, index)| index.is_none_or(|index| index > applied));
-        ahead.front().map_or(Duration::ZERO, |(asked_at, _)| asked_at.elapsed())
+        let asked_at = ahead.front().map(|(asked_at, _)| *asked_at);
+        let since = asked_at.into_iter().chain(*self.stranded_since.lock()).min();
+        since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
     /// Whether the leader is taking far longer to answer than it has lately.
@@ -106,6 +112,7 @@ impl Pings {
                 match leader {
                     Some(leader) if leader != id => self.ping_leader(&peers, leader).await,
                     Some(_) => {
+                        *self.stranded_since.lock() = None;
                         join_all(others(id).map(|peer| self.ping_follower(&peers, peer))).await;
                     }
                     None => pending().await,
@@ -142,24 +149,28 @@ impl Pings {
         }
     }
 
-    fn handle_leader_s_answer(&self, index: u64) {
+    fn handle_leader_s_answer(&self, index: Option<u64>) {
         self.handle_wait_over();
+        let mut stranded_since = self.stranded_since.lock();
+        *stranded_since = index.is_none().then(|| stranded_since.unwrap_or_else(Instant::now));
+        drop(stranded_since);
         let mut ahead = self.ahead.lock();
         let asked_at = ahead.pop_back().map(|(asked_at, _)| asked_at);
+        let Some(index) = index else { return };
         // The oldest tells the lag, and the newest when that is over.
         let asked_at =
             if ahead.len() < SAMPLES { asked_at } else { ahead.pop_back().map(|it| it.0) };
         ahead.extend(asked_at.map(|asked_at| (asked_at, Some(index))));
     }
 
-    /// Ends once `peer` has said what it has applied.
-    async fn ping(&self, peers: &Peers, peer: ReplicaId) -> u64 {
+    /// Ends once `peer` has answered. Gives what it has applied, if it leads a quorum.
+    async fn ping(&self, peers: &Peers, peer: ReplicaId) -> Option<u64> {
         loop {
             let sent_at = Instant::now();
-            let applied = peers.applied(peer).await.ok();
+            let applied = peers.ping(peer).await.ok();
             self.records.lock()[peer as usize].note(applied.map(|_| sent_at.elapsed()));
             if let Some(applied) = applied {
-                return applied.index;
+                return applied.map(|position| position.index);
             }
             sleep(PAUSE).await;
         }

@@ -71,7 +71,12 @@ impl Replica {
                 let report = self.rejoin.vouch(&borsh::from_slice(&vouch)?).await?;
                 Answer::Report(encode(&report).into())
             }
-            Asked::Progress(_) => Answer::Committed(raft::log_id(self.machine.applied()).encode()),
+            Asked::Ping(_) if self.leadership.borrow().leader != Some(self.id) => {
+                Answer::Done(Nothing {})
+            }
+            Asked::Progress(_) | Asked::Ping(_) => {
+                Answer::Committed(raft::log_id(self.machine.applied()).encode())
+            }
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
                 self.commit(Commands(encode(&Command::HashState).into())).await?

@@ -79,6 +79,14 @@ impl Peers {
         position(self.ask(replica, request::Kind::Progress(Nothing {})).await?)
     }
 
+    /// What `replica` has applied, if it leads a quorum.
+    pub(crate) async fn ping(&self, replica: ReplicaId) -> io::Result<Option<Position>> {
+        match self.ask(replica, request::Kind::Ping(Nothing {})).await? {
+            response::Kind::Done(_) => Ok(None),
+            answer => position(answer).map(Some),
+        }
+    }
+
     pub(crate) async fn doubt(
         &self,
         peer: ReplicaId,

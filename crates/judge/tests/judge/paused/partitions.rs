@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 
 use tollgate_client::Standing;
 use tollgate_protocol::{Query, Topics};
+use tollgate_wire::Pace;
 
 use super::*;
 
@@ -42,4 +43,17 @@ async fn a_leader_that_is_cut_off_answers_no_read_and_its_feed_falls_silent() {
     assert!(deposed.replica.query(Query::Overview).await.is_err());
     let _ = timeout(MOMENT, feed.next()).await;
     assert!(timeout(10 * SECOND, feed.next()).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_is_cut_off_together_with_its_leader_says_that_it_lags() {
+    let bench = Bench::new().await;
+    let leader = bench.roles()[0].replica.status().leader.unwrap();
+    let follower = &bench.nodes[(leader as usize + 1) % 5];
+    (2..5).for_each(|offset| bench.unplug((leader + offset) % 5));
+    sleep(4 * SECOND).await;
+
+    let tolerated_ms = genesis().settings.tolerated_lag_ms();
+    let pulses: Vec<_> = follower.replica.pulses(Pace::Quick).take(100).collect().await;
+    assert!(pulses.iter().all(|pulse| pulse.lag_ms > tolerated_ms), "{pulses:?}");
 }
