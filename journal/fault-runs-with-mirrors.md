@@ -57,3 +57,6 @@ A client now doubts a follower whose leader has said that it does not lead, and 
 
 A client with no line to the leader would have learned nothing from that. So a leader with no quorum now says so when a follower pings it, and the follower reports the time since then as lag.
 To name no leader would not have done: Raft's probes make the follower name it again and again.
+
+With both changes (`bed68ed`), 3,200 fresh runs of `sim` passed, and ten workloads were run once more: `failover`, `peak-faults`, `every-fault`, `every-fault-in-play`, `storm-faults`, `amnesia`, `audited-faults`,
+`flood-transfers`, `accomplices` and `siege`. Nine passed. `peak-faults` failed the rule on clock readings and nothing else, with 6 readings over 1 ms in 46 s against the control's 2 in 31 s. It was not run again.
