@@ -14,7 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tonic::body::Body;
 use tower::{Service, ServiceExt};
 
-use crate::grpc::{CALL_BYTES, charge_messages, charge_response};
+use crate::grpc::{CALL_BYTES, Requests, charge_response};
 use crate::listener::Stopping;
 use crate::{Connection, Executor, Listener, charge_tables, in_one_task};
 
@@ -31,7 +31,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(30);
 pub async fn serve<S>(
     listener: Listener,
     service: S,
-    max_message_bytes: usize,
+    requests: Requests,
     stop: impl Future<Output = ()>,
 ) where
     S: Service<Request<Body>, Response = Response<Body>, Error = Infallible, Future: Send>,
@@ -43,9 +43,10 @@ pub async fn serve<S>(
         let call = move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(tab.clone());
             let decoder = Arc::new(tab.charge(CALL_BYTES));
+            let uri = request.uri().clone();
             let request = request.map(|body| {
                 let frames = Body::new(body).into_data_stream();
-                let frames = charge_messages(frames, decoder.clone(), max_message_bytes);
+                let frames = requests.charge(uri.path(), frames, decoder.clone());
                 Body::new(axum::body::Body::from_stream(frames))
             });
             let (tab, call) = (tab.clone(), open_calls.add());

@@ -85,6 +85,11 @@ impl Charge {
         self.tab.adjust(self.bytes.swap(bytes, Ordering::Relaxed), bytes);
     }
 
+    /// Whether its connection has neither ended nor been evicted.
+    pub(crate) fn is_open(&self) -> bool {
+        self.tab.owner().is_some()
+    }
+
     /// For a buffer, which grows and never shrinks.
     pub fn raise(&self, bytes: usize) {
         self.set(bytes.max(self.bytes.load(Ordering::Relaxed)));

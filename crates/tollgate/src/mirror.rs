@@ -14,7 +14,7 @@ use tokio::task::block_in_place;
 use tollgate_judge::{LocalHost, describe_footprint};
 use tollgate_mirror::{Config, History, Mirror, Status};
 use tollgate_node::{Probes, in_bulkhead};
-use tollgate_wire::{Directory, Encodings, Judge, MAX_REQUEST_BYTES, MirrorUrl};
+use tollgate_wire::{Directory, Encodings, Judge, MirrorUrl, REQUESTS};
 
 use crate::link;
 
@@ -99,7 +99,7 @@ fn relay(
                 tollgate_wire::service(mirror.clone(), directory.clone(), Encodings::default());
             let serving = async move {
                 let (port, never) = (tollgate_node::listen(address)?, std::future::pending());
-                tollgate_listener::http2::serve(port, service, MAX_REQUEST_BYTES, never).await;
+                tollgate_listener::http2::serve(port, service, REQUESTS, never).await;
                 Ok(())
             };
             if let Err(error) = in_bulkhead("relay", threads, serving).await {

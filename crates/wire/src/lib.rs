@@ -10,6 +10,7 @@ mod convert;
 mod directory;
 mod encoded;
 mod file;
+mod footprint;
 mod founding;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -39,7 +40,7 @@ pub use mirror::MirrorUrl;
 pub use relocation::Relocation;
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};
-pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, http2_server, server, service};
+pub use service::{MAX_QUERIES, MAX_REQUEST_BYTES, REQUESTS, http2_server, server, service};
 pub use socket::peer_channel;
 pub use ticket::{Opening, Ticket, TicketKey, WAIT_ALERT};
 pub use tollgate_protocol::REPLICAS;

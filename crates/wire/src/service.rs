@@ -8,11 +8,13 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use hyper::server::conn::http2;
 use hyper_util::rt::TokioTimer;
+use tollgate_listener::grpc::Requests;
 use tollgate_protocol::Topics;
 use tonic::transport::Server;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::convert::{BadMessage, Convert};
+use crate::footprint::list_bytes;
 use crate::proto::judge_server::{self, JudgeServer};
 use crate::{Cursor, Directory, Encodings, Judge, Pace, Pulse, STREAM_WINDOW_BYTES, proto};
 
@@ -21,6 +23,18 @@ use crate::{Cursor, Directory, Encodings, Judge, Pace, Pulse, STREAM_WINDOW_BYTE
 /// Room for a feed request that names 30,000 servers. A batch that is merely oversized is well
 /// under it, and so gets a typed refusal.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+
+/// What a listener must know of the requests to a [`service`].
+pub const REQUESTS: Requests = Requests {
+    max_bytes: MAX_REQUEST_BYTES,
+    list_bytes: |path, message| match path.rsplit('/').next() {
+        Some("Ask") => list_bytes::<proto::Query>(message),
+        Some("Feed") => list_bytes::<proto::FeedRequest>(message),
+        Some("Log") => list_bytes::<proto::LogRequest>(message),
+        Some("Pulses") => list_bytes::<proto::PulsesRequest>(message),
+        _ => list_bytes::<proto::Submission>(message),
+    },
+};
 
 /// The most queries that a client has under way. It may give up on them all at once, at a failover,
 /// and a replica must not take that for an attack and drop the connection, moves and all.

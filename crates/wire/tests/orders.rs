@@ -1,5 +1,7 @@
 //! A server's port under a flood of orders.
 
+mod unfinished;
+
 use std::future::{pending, ready};
 use std::sync::Arc;
 
@@ -16,6 +18,8 @@ use tollgate_wire::market::{
     Connections, MAX_CHECKS, OrderTaker, Reach, Sellers, TakenOrder, serve,
 };
 use tollgate_wire::new_identity;
+
+use self::unfinished::{unfinished_call, until};
 
 /// A server whose judge knows one customer, and never answers about anyone else.
 struct Doubter {
@@ -73,4 +77,25 @@ async fn strangers_orders_wait_for_each_other_and_a_customers_do_not_wait_for_th
     assert_eq!(declined.len(), 1000 - in_doubt);
     assert!(declined.iter().all(|it| matches!(it, Delivery::Declined(Decline::Busy { .. }))));
     assert_eq!(buy().await, Some(Delivery::Declined(Decline::NotOffered)));
+}
+
+#[tokio::test]
+async fn an_order_that_is_never_finished_is_charged_for_its_prompt_as_decoded() {
+    const TOKENS: usize = 1_000_000;
+    let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", socket.local_addr().unwrap());
+    let customer = new_identity();
+    let server = Arc::new(Doubter { customer: customer.key(), in_doubt: <_>::default() });
+    let listener = Listener::for_many(socket, 64 << 20);
+    let held_bytes = listener.held_bytes();
+    tokio::spawn(serve(listener, server, pending()));
+
+    let seller = Connections::new(Reach::anywhere()).at(&endpoint);
+    let delivery = seller.sell(order(&customer), vec![1; TOKENS]).next().await;
+    assert_eq!(delivery, Some(Delivery::Declined(Decline::NotOffered)));
+
+    let mut message = vec![];
+    prost::encoding::uint32::encode_packed(2, &vec![1; TOKENS], &mut message);
+    let _call = unfinished_call(&endpoint, "/tollgate.v1.Seller/Sell", &message).await;
+    until(|| held_bytes() > 2 * message.len() + TOKENS * size_of::<Token>()).await;
 }

@@ -15,8 +15,8 @@ use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_r
 use tollgate_listener::{OpenCalls, Tab};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, MAX_REQUEST_BYTES, Pace, Pulse, Submission,
-    Unavailable,
+    Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, MAX_REQUEST_BYTES, Pace, Pulse, REQUESTS,
+    Submission, Unavailable,
 };
 use tonic::Status;
 use tonic::body::Body;
@@ -45,14 +45,15 @@ pub(super) fn answer(
 ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
     let (tab, call) = (caller.tab.clone(), open_calls.add());
     let decoder = Arc::new(tab.charge(CALL_BYTES));
-    let is_streamed = request.uri().path().ends_with("/Submit");
+    let uri = request.uri().clone();
     let request = request.map(|body| {
         let frames = Body::new(body).into_data_stream();
-        let frames = match is_streamed {
-            true => drain(frames, tab.clone(), open_calls.clone()).boxed(),
-            false => frames.boxed(),
-        };
-        axum::body::Body::from_stream(charge_messages(frames, decoder.clone(), MAX_REQUEST_BYTES))
+        axum::body::Body::from_stream(if uri.path().ends_with("/Submit") {
+            let frames = drain(frames, tab.clone(), open_calls.clone());
+            charge_messages(frames, decoder.clone(), MAX_REQUEST_BYTES).boxed()
+        } else {
+            REQUESTS.charge(uri.path(), frames, decoder.clone()).boxed()
+        })
     });
     let directory = caller.door.directory.clone();
     let encodings = caller.door.encodings.clone();

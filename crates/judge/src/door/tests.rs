@@ -17,7 +17,8 @@ use tollgate_client::Client;
 use tollgate_listener::grpc::CALL_BYTES;
 use tollgate_listener::{CONNECTION_BYTES, Owner};
 use tollgate_protocol::{
-    Act, Batch, Credits, Identity, LogTime, PartyKey, Settings, Terms, Topics, encode,
+    Act, AnswerNo, Batch, Credits, Identity, LogTime, PartyKey, Query, Scope, Settings, Terms,
+    Topics, encode,
 };
 use tollgate_wire::{
     Cluster, Dial, Judge, Opening, Pace, Pulse, REPLICAS, ReplicaId, Response, Submission,
@@ -29,6 +30,7 @@ use tower::ServiceExt;
 use self::booth::{Booth, OUTPUT, PROMPT};
 use super::*;
 use crate::LocalJudge;
+use crate::intake::Session;
 
 const ROOM_BYTES: usize = 8 << 20;
 /// How a TLS hello begins.
@@ -211,6 +213,42 @@ async fn whoever_holds_too_much_is_hung_up_on_and_nobody_else() {
     hung_up([deaf.pulses(Pace::Quick)].into_iter()).await;
 
     assert_beating(&mut pulses).await;
+}
+
+#[tokio::test]
+async fn a_request_is_charged_for_what_it_becomes_and_not_for_its_length() {
+    let bench = Bench::new().await;
+    let follower = (bench.judge.ready().await + 1) % REPLICAS as ReplicaId;
+    let line = bench.cluster.dial(follower).await.unwrap();
+    let mut pulses = line.pulses(Pace::Quick);
+    pulses.next().await.unwrap();
+    let ask = |answers| line.query(Query::Transcripts(Scope::Only(vec![AnswerNo(0); answers])));
+    while ask(100_000).await.is_err() {}
+
+    // A megabyte on the wire, and as large as the whole room once it is decoded.
+    assert!(ask(1_048_000).await.is_err());
+    hung_up([pulses].into_iter()).await;
+}
+
+#[tokio::test]
+async fn a_batch_is_charged_for_what_its_acts_become() {
+    let bench = Bench::new().await;
+    let replica = bench.judge.replica(bench.judge.ready().await).unwrap();
+    let client = Client::connect(bench.judge.cluster());
+    Booth::open(&client, bench.judge.operator()).await;
+    let mut manifest = client.models().await.remove(0);
+    manifest.graph.stages = vec![tollgate_vm::Stage { repeat: 0, nodes: vec![] }; 450];
+    let acts = vec![Act::Register(Box::new(manifest)); 8];
+    let batch = new_identity().sign_batch(bench.cluster.genesis.cluster, Batch { acts });
+    let submission = Submission { id: 0, term: None, batch: encode(&batch).into() };
+
+    let submissions = stream::iter([submission]).boxed();
+    let session = Session::new(replica.intake.clone(), replica.intake.origin(), submissions);
+    let (held_bytes, mut acks) = (session.held_bytes(), session.acks().boxed());
+    assert!(acks.next().now_or_never().is_none());
+    assert!(held_bytes() > 8 * 450 * size_of::<tollgate_vm::Stage>());
+    acks.next().await.unwrap();
+    assert_eq!(held_bytes(), 0);
 }
 
 #[tokio::test]

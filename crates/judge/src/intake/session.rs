@@ -106,15 +106,15 @@ impl Session {
         }
         let (length, batch) = (batch.len(), Batch::decode(&batch).map_err(Response::Refused)?);
         // Its task, its acts as they came and as they go to the log, and a place and an outcome each.
-        let bytes =
-            2048 + 2 * length + 112 * batch.body.acts.iter().map(Act::checks).sum::<usize>();
+        let each = |act: &Act| 112 * act.checks() + list_bytes(act);
+        let bytes = 2048 + 2 * length + batch.body.acts.iter().map(each).sum::<usize>();
+        self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
         let charge = Charge { id, lane: batch.body.lane(), cost: batch.body.cost(), bytes };
         Ok(Job { batch, term, charge })
     }
 
     fn start(&mut self, Job { batch, term, charge }: Job) {
         self.credits[charge.lane as usize].handle_batch(charge.cost);
-        self.held_bytes.fetch_add(charge.bytes, Ordering::Relaxed);
         let (intake, origin, read_at) = (self.intake.clone(), self.origin.clone(), Instant::now());
         self.jobs.spawn(async move {
             let (response, trip) = intake.answer(batch, charge.cost, term, &origin).await;
@@ -133,5 +133,17 @@ impl Session {
         credit.handle_answer(charge.cost, waited);
         self.held_bytes.fetch_sub(charge.bytes, Ordering::Relaxed);
         Ack { id: charge.id, credit: Some(credit.granted()), response }
+    }
+}
+
+/// What the lists of `act` take whose items are larger in memory than on the wire.
+fn list_bytes(act: &Act) -> usize {
+    fn held<T>(list: &Vec<T>) -> usize {
+        list.capacity() * size_of::<T>()
+    }
+    match act {
+        Act::Claim(piece) => held(&piece.chunks),
+        Act::Register(manifest) => held(&manifest.graph.stages),
+        _ => 0,
     }
 }

@@ -6,7 +6,7 @@ use axum::http::{Request, Response};
 use http_body_util::BodyExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tollgate_listener::grpc::CALL_BYTES;
+use tollgate_listener::grpc::{CALL_BYTES, Requests};
 use tollgate_listener::{CONNECTION_BYTES, http2};
 use tonic::body::Body;
 
@@ -38,7 +38,8 @@ async fn start() -> (SocketAddr, impl Fn() -> usize) {
         let _ = request.into_body().collect().await;
         Ok::<_, Infallible>(Response::new(Body::empty()))
     });
-    tokio::spawn(http2::serve(listener, service, 1 << 20, pending()));
+    let requests = Requests { max_bytes: 1 << 20, list_bytes: |_, _| Some(0) };
+    tokio::spawn(http2::serve(listener, service, requests, pending()));
     (address, held_bytes)
 }
 

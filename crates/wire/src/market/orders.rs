@@ -11,16 +11,22 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use tokio::time::timeout;
+use tollgate_listener::grpc::Requests;
 use tollgate_listener::{FairSemaphore, Listener, Owner, Tab, http2};
 use tollgate_protocol::{Decline, Delivery, Order, PlacedOrder, Signed, Token, WantedLogprobs};
 use tonic::{Request, Response, Status};
 
 use crate::convert::Convert;
+use crate::footprint::list_bytes;
 use crate::proto::seller_server::{self, SellerServer};
 use crate::proto::{self, SellRequest};
 
 /// Room for the longest prompt.
 const MAX_REQUEST_BYTES: usize = 1 << 20;
+const REQUESTS: Requests = Requests {
+    max_bytes: MAX_REQUEST_BYTES,
+    list_bytes: |_, message| list_bytes::<SellRequest>(message),
+};
 /// The most orders that are being checked at once. Strangers have a third of these places.
 pub const MAX_CHECKS: usize = 384;
 /// The most of them for one user, or for one stranger's address.
@@ -52,7 +58,7 @@ pub async fn serve(
     let checks = FairSemaphore::new(CHECKS_PER_OWNER, MAX_CHECKS / 3, MAX_CHECKS / 3 * 2);
     let service =
         SellerServer::new(Edge { server, checks }).max_decoding_message_size(MAX_REQUEST_BYTES);
-    http2::serve(listener, service, MAX_REQUEST_BYTES, stop).await;
+    http2::serve(listener, service, REQUESTS, stop).await;
 }
 
 /// Translates between protobuf and an [`OrderTaker`].
@@ -78,7 +84,6 @@ impl seller_server::Seller for Edge {
         let signature = placing[..].try_into();
         let signature =
             signature.map_err(|_| Status::invalid_argument("`placing` is not 64 bytes"))?;
-        let _waiting = tab.charge(prompt.capacity() * size_of::<Token>());
         let owner = tab.owner().ok_or_else(|| Status::cancelled("the connection has ended"))?;
 
         let deliveries = match timeout(QUEUE_TIMEOUT, self.checks.take(owner)).await {
