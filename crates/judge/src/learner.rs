@@ -6,7 +6,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tokio::runtime::Handle;
@@ -54,10 +53,9 @@ pub struct CheckedEntry {
 impl CheckedEntry {
     /// An honest replica puts no entry in the log that is refused here.
     pub fn new(genesis: &Genesis, record: Record) -> Result<Self, Refusal> {
-        let (mut bytes, mut commands) = (&record.commands[..], vec![]);
-        while !bytes.is_empty() {
-            let command = Command::deserialize(&mut bytes);
-            let command = command.map_err(|_| Refusal::malformed("these bytes are no command"))?;
+        let mut commands = vec![];
+        for command in Command::all_in(&record.commands) {
+            let command = command?;
             if let Command::Rules(entry) = &command {
                 entry.check(genesis.cluster)?;
             }

@@ -7,6 +7,7 @@
 //! | `raft` | agreeing on the log |
 //! | `peer`, `serve`, `proto` | what replicas ask of each other, and how they answer |
 //! | `pings`, `takeover` | who can be reached, how far away they are, and replacing a leader that is gone |
+//! | `vetting` | what a follower checks before it takes a leader's entries |
 //! | `rejoin` | what a replica may do after it boots |
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; its hash chain; checkpoints and snapshots |
@@ -42,7 +43,8 @@ mod os;
 mod peer;
 mod pings;
 mod position;
-mod proto;
+#[doc(hidden)]
+pub mod proto;
 mod publisher;
 mod pulse;
 mod raft;
@@ -55,6 +57,7 @@ mod state;
 mod takeover;
 mod ticker;
 mod timing;
+mod vetting;
 
 pub use backup::restore;
 pub use config::Config;

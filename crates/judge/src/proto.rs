@@ -1,5 +1,5 @@
 //! The messages between replicas.
 
-#![expect(missing_docs, clippy::too_many_lines, reason = "generated from peer.proto")]
+#![expect(clippy::too_many_lines, reason = "generated from peer.proto")]
 
 tonic::include_proto!("tollgate.peer");

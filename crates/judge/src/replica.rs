@@ -26,6 +26,7 @@ use crate::reads::{Asker, Reads};
 use crate::rejoin::Rejoin;
 use crate::state::Machine;
 use crate::takeover::Takeover;
+use crate::vetting::Vetting;
 use crate::{Config, Host, Peers, Reading, ReplicaId};
 
 /// What a replica is doing.
@@ -87,6 +88,7 @@ pub struct Parts {
     pub(crate) takeover: Takeover,
     pub(crate) pings: Arc<Pings>,
     pub(crate) publisher: Arc<Publisher>,
+    pub(crate) vetting: Vetting,
     pulses: Pulses,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
@@ -159,6 +161,7 @@ impl Replica {
         let parts = Arc::new(Parts {
             id,
             identity: config.identity,
+            vetting: Vetting::new(machine.clone(), host.cpu.clone()),
             host,
             halt,
             raft,

@@ -9,18 +9,21 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::storage::{Snapshot, SnapshotMeta};
 use tollgate_protocol::encode;
 
-use crate::Replica;
-use crate::peer::{snapshot, unexpected};
+use crate::host::Caller;
+use crate::peer::{refuse, snapshot, unexpected};
 use crate::proto::request::Kind as Asked;
 use crate::proto::response::Kind as Answer;
 use crate::proto::snapshot_part::End;
-use crate::proto::{Campaign, Forward, Forwarded, Nothing, Request, Response, SnapshotPart};
+use crate::proto::{Campaign, Forward, Forwarded, Nothing, Request, Response, SnapshotPart, Vote};
 use crate::raft::{self, Commands, SnapshotData, Types, Wire};
 use crate::reads;
 use crate::state::Command;
+use crate::{Replica, ReplicaId};
 
 /// About half a second of a storm: more than a save makes a healthy follower fall behind.
 const UNAPPLIED_ENTRIES: u64 = 256;
+/// How many appends of one call have their signatures checked side by side.
+const CHECKED_AT_ONCE: usize = 8;
 
 type Answers = BoxStream<'static, io::Result<Answer>>;
 
@@ -33,17 +36,25 @@ macro_rules! only {
 }
 
 impl Replica {
-    /// Holds one conversation with a peer, or with the operator. The caller has authenticated them.
+    /// Holds one conversation with a peer, or with the operator. The transport has established which.
     pub fn exchange(
         &self,
+        caller: Caller,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
         let replica = self.clone();
-        let mut requests = requests.filter_map(|request| ready(request.kind)).boxed();
+        let mut requests = requests.filter_map(|request| ready(request.kind));
         let answers = async move {
             let first = requests.next().await;
             let answers = match first {
-                Some(first) => replica.converse(first, requests).await,
+                Some(first) if may_ask(caller, &first) => {
+                    let rest = requests.take_while(move |asked| ready(may_ask(caller, asked)));
+                    replica.converse(caller, first, rest.boxed()).await
+                }
+                Some(_) => Err(io::Error::new(
+                    io::ErrorKind::PermissionDenied,
+                    "only a replica can ask that, and only in its own name",
+                )),
                 None => Ok(stream::empty().boxed()),
             };
             answers.unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
@@ -51,12 +62,20 @@ impl Replica {
         answers.flatten_stream().map(|answer| Ok(Response { kind: Some(answer?) })).boxed()
     }
 
-    async fn converse(&self, first: Asked, rest: BoxStream<'static, Asked>) -> io::Result<Answers> {
+    async fn converse(
+        &self,
+        caller: Caller,
+        first: Asked,
+        rest: BoxStream<'static, Asked>,
+    ) -> io::Result<Answers> {
         self.halt.check()?;
         let all = |first| stream::iter([first]).chain(rest);
         let answer = match first {
             Asked::Append(_) => return self.follow(all(first)),
-            Asked::Forward(_) => return Ok(self.take_forwards(only!(Asked::Forward, all(first)))),
+            Asked::Forward(_) => {
+                let Caller::Replica(follower) = caller else { return Err(unexpected()) };
+                return Ok(self.take_forwards(follower, only!(Asked::Forward, all(first))));
+            }
             Asked::Snapshot(_) => self.install(only!(Asked::Snapshot, all(first))).await?,
             Asked::Export(_) => return self.export().await,
             Asked::HandOver(wish) => Answer::Leader(self.hand_over(wish.heir).await?),
@@ -100,6 +119,9 @@ impl Replica {
         self.admit_leader()?;
         let appends =
             only!(Asked::Append, requests).scan((), |(), append| ready(Wire::decode(append).ok()));
+        let vetting = self.vetting.clone();
+        let checked = appends.map(move |append| vetting.check(append)).buffered(CHECKED_AT_ONCE);
+        let appends = checked.scan((), |(), append| ready(append.ok()));
         let replica = self.clone();
         let results =
             self.raft.stream_append(appends.then(move |append| replica.clone().pace(append)));
@@ -164,17 +186,47 @@ impl Replica {
         reads.then(lead).boxed()
     }
 
-    fn take_forwards(&self, forwards: impl Stream<Item = Forward> + Send + 'static) -> Answers {
-        let sequencer = self.intake.sequencer.clone();
+    fn take_forwards(
+        &self,
+        follower: ReplicaId,
+        forwards: impl Stream<Item = Forward> + Send + 'static,
+    ) -> Answers {
+        let intake = self.intake.clone();
         let fates = forwards.map(move |Forward { id, batch }| {
-            let fate = borsh::from_slice(&batch).map(|batch| sequencer.admit(batch, None));
+            let fate = borsh::from_slice(&batch).map(|batch| intake.clone().take_forwarded(batch));
             async move {
-                let fate = encode(&fate.map_err(|_| unexpected())?.await).into();
+                let fate = fate.map_err(|why| refuse(follower, why))?.await;
+                let fate = encode(&fate.map_err(|why| refuse(follower, why))?).into();
                 Ok(Answer::Forwarded(Forwarded { id, fate }))
             }
         });
         // The follower bounds these.
         fates.buffer_unordered(usize::MAX).boxed()
+    }
+}
+
+/// The operator's calls put no act and no tick in the log. A replica leads and campaigns only as itself.
+fn may_ask(caller: Caller, asked: &Asked) -> bool {
+    let is_own = |vote: Option<Vote>| vote.is_some_and(|it| caller == Caller::Replica(it.replica));
+    match asked {
+        Asked::RollCall(_)
+        | Asked::Progress(_)
+        | Asked::Vouch(_)
+        | Asked::HashState(_)
+        | Asked::StateHash(_)
+        | Asked::HandOver(_)
+        | Asked::Export(_) => true,
+        Asked::Append(append) => is_own(append.vote),
+        Asked::Campaign(campaign) => is_own(campaign.vote),
+        Asked::Succession(succession) => is_own(succession.vote),
+        Asked::Snapshot(SnapshotPart { end: Some(end), .. }) => is_own(end.vote),
+        Asked::Snapshot(_)
+        | Asked::Forward(_)
+        | Asked::ReadIndex(_)
+        | Asked::Barrier(_)
+        | Asked::Ping(_)
+        | Asked::Doubt(_)
+        | Asked::WantSnapshot(_) => caller != Caller::Operator,
     }
 }
 

@@ -304,8 +304,8 @@ impl Act {
         }
     }
 
-    /// All the checks that need no state. One replica makes them, before the log; the rules take
-    /// them as made.
+    /// All the checks that need no state. Every replica makes them before it stores the act; the
+    /// rules take them as made.
     pub fn check(&self, cluster: ClusterId, signer: PartyKey) -> Result<(), Refusal> {
         match self {
             Self::Claim(piece) => piece.check(cluster, signer),

@@ -66,6 +66,11 @@ impl SignedBatch {
 }
 
 impl LoggedBatch {
+    /// Whether it was sent with `secret`. A reader of the log does not know that.
+    pub fn was_sent_with(&self, secret: [u8; SECRET_BYTES]) -> bool {
+        self.secret_hash == hash_of(secret)
+    }
+
     /// Checks that `signer` signed `body` for `cluster`.
     pub fn verify(&self, cluster: ClusterId) -> Result<(), Refusal> {
         let digest = digest(PURPOSE, cluster, self.signer, &self.body);

@@ -52,7 +52,7 @@ mod verdict;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Act, AnswerNo, ClusterId, Done, Entropy, Event, Insider, LogTime, LoggedBatch, PartyKey,
+    Act, AnswerNo, ClusterId, Done, Entropy, Event, Insider, Lane, LogTime, LoggedBatch, PartyKey,
     Refusal,
 };
 
@@ -93,10 +93,28 @@ pub enum Entry {
 impl Entry {
     /// Makes every check that needs no state. An honest replica puts nothing in the log that fails it.
     pub fn check(&self, cluster: ClusterId) -> Result<(), Refusal> {
+        self.check_observed(cluster, &mut ())
+    }
+
+    /// As [`check`](Self::check), and tells `observer` where each check ends.
+    pub fn check_observed(
+        &self,
+        cluster: ClusterId,
+        observer: &mut impl Observer,
+    ) -> Result<(), Refusal> {
         let Self::Acts { batch, skipped } = self else { return Ok(()) };
         batch.body.check_size()?;
         batch.verify(cluster)?;
-        batch.body.without(skipped).flatten().try_for_each(|act| act.check(cluster, batch.signer))
+        observer.checked();
+        for act in batch.body.without(skipped).flatten() {
+            act.check(cluster, batch.signer)?;
+            // Moves have nothing to check here, and reading a clock would be all their cost.
+            let is_challenge = matches!(act, Act::Challenge { .. } | Act::ChallengeMany { .. });
+            if !is_challenge && act.lane() != Lane::Moves {
+                observer.checked();
+            }
+        }
+        Ok(())
     }
 }
 

@@ -13,6 +13,8 @@ pub type Job = Box<dyn FnOnce() + Send>;
 pub enum Pool {
     /// Checks and makes signatures, on every core.
     Signatures,
+    /// Checks a leader's entries, on every core. No flood of parties' batches can be ahead of them.
+    Entries,
     /// Applies entries and answers queries. Its jobs must run one at a time, so that a query never
     /// sees half an entry.
     Rules,

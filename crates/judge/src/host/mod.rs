@@ -40,6 +40,15 @@ pub struct Host {
     pub draw_secret: [u8; 32],
 }
 
+/// Whom the transport knows to be at the other end of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    /// The process that is this replica now.
+    Replica(ReplicaId),
+    /// Any other holder of a replica's key file, as the operator is.
+    Operator,
+}
+
 /// Reaches the other replicas.
 pub trait Network: Send + Sync + 'static {
     /// Hands `requests` to the [`Replica::exchange`](crate::Replica::exchange) of `peer`, and

@@ -1,10 +1,12 @@
 //! What goes from a replica that has screened a batch to the leader, and what comes back.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{Batch, Refusal};
+use tollgate_rules::Entry;
 
 use super::pipeline::BATCH_WEIGHT;
 use super::queue::Flow;
-use crate::state::Effects;
+use crate::state::{Command, Effects, Machine};
 
 /// Acts that have passed every check that needs no state, ready to be copied into an entry.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -15,9 +17,33 @@ pub(crate) struct Checked {
     /// Four answers of a challenge of many count as one.
     pub acts: usize,
     pub command: Vec<u8>,
+    /// What the batch was sent with, to show the leader that it was not copied from the log.
+    pub secret: [u8; 16],
 }
 
 impl Checked {
+    /// What [`acts`](Self::acts) should be.
+    pub fn count(batch: &Batch, skipped: &[u16]) -> usize {
+        batch.without(skipped).flatten().map(|act| act.checks().div_ceil(4)).sum()
+    }
+
+    /// The leader takes nothing on a follower's word but the flow, which only decides the order.
+    pub fn check_again(&self, machine: &Machine) -> Result<(), Refusal> {
+        let mut commands = Command::all_in(&self.command);
+        match (commands.next().transpose()?, commands.next()) {
+            (Some(Command::Rules(ref command @ Entry::Acts { ref batch, ref skipped })), None) => {
+                machine.check_again(command)?;
+                let is_as_said = batch.was_sent_with(self.secret)
+                    && self.full_cost == batch.body.full_cost()
+                    && self.acts == Self::count(&batch.body, skipped);
+                is_as_said
+                    .then_some(())
+                    .ok_or_else(|| Refusal::malformed("it is not as it was sent"))
+            }
+            _ => Err(Refusal::malformed("only one batch of acts can be forwarded")),
+        }
+    }
+
     /// What is left of its cost once its signatures are checked, in units of roughly 5 ns.
     pub fn weight(&self) -> u64 {
         BATCH_WEIGHT + (self.command.len() + 100 * self.acts) as u64

@@ -1,7 +1,7 @@
 //! The way of a batch, from a party's stream to its acknowledgement.
 //!
 //! ```text
-//! session -> screen -> (forward, on a follower) -> sequencer -> log -> rules
+//! session -> screen -> (forward and check again, from a follower) -> sequencer -> log -> rules
 //! ```
 //!
 //! Under overload the queue is at the sender, and no batch is refused for want of room. Everything

@@ -50,11 +50,12 @@ pub fn check(machine: &Machine, batch: SignedBatch, flow: Flow) -> Result<Screen
     machine.meters.moot_acts.add(moot.count() as u64);
     let full_cost = batch.body.full_cost();
     let skipped = Vec::from_iter(refusals.iter().map(|(place, _)| *place as u16));
-    let acts = batch.body.without(&skipped).flatten().map(|act| act.checks().div_ceil(4)).sum();
+    let acts = Checked::count(&batch.body, &skipped);
     let rest = (skipped.len() < batch.body.acts.len()).then(|| Checked {
         flow,
         full_cost,
         acts,
+        secret: batch.secret,
         command: encode_exactly(&Command::Rules(Entry::Acts {
             batch: batch.for_the_log(),
             skipped,

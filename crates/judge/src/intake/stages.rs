@@ -163,6 +163,21 @@ impl Intake {
         }
     }
 
+    /// The leader's part in a batch that a follower has screened. It is refused if the follower was wrong.
+    pub async fn take_forwarded(self: Arc<Self>, batch: Checked) -> Result<Fate, Refusal> {
+        // Nor is the cost believed yet. It only decides the turn.
+        let (flow, cost) = (batch.flow, batch.full_cost.min(u32::MAX.into()));
+        let (hold, intake) = (self.sequencer.hold(flow, cost), self.clone());
+        // The job ends the hold, so a follower that stops reading answers does not hold the clock.
+        let admit = move || {
+            batch.check_again(&intake.machine).map(|()| intake.sequencer.admit(batch, hold))
+        };
+        match self.sign_or_verify(flow, cost, admit).await {
+            Some(admitted) => Ok(admitted?.await),
+            None => Ok(None),
+        }
+    }
+
     /// Signs the receipts.
     async fn seal(self: &Arc<Self>, flow: Flow, effects: Effects) -> Option<Vec<Outcome>> {
         let receipts =

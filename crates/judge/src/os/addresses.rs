@@ -55,8 +55,10 @@ impl AddressBook {
         self.routes.borrow().get(replica as usize).cloned()
     }
 
-    pub fn lists(&self, address: &str) -> bool {
-        lists(&self.routes.borrow(), address)
+    /// Which replica is at `address`.
+    pub fn replica_at(&self, address: &str) -> Option<ReplicaId> {
+        let routes = self.routes.borrow();
+        (0..).zip(&*routes).find(|(_, route)| route.at.parties == address).map(|(id, _)| id)
     }
 
     /// Ends once no replica is at `address`.

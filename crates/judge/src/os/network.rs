@@ -18,7 +18,7 @@ use super::addresses::AddressBook;
 use super::gossip;
 use super::peer_port;
 use super::route::{MAX_FRAME_BYTES, PING, PING_TIMEOUT, Route, WINDOW_BYTES};
-use crate::host::{Link, Network};
+use crate::host::{Caller, Link, Network};
 use crate::peer::Peers;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::peer_server::{Peer, PeerServer};
@@ -164,18 +164,19 @@ impl Peer for Service {
         let caller = requests.metadata().get(CALLER);
         let caller = caller.map(|address| address.to_str().unwrap_or_default().to_owned());
         let requests = requests.into_inner().scan((), |(), request| ready(request.ok()));
-        let responses = self.replica.exchange(match caller {
-            None => requests.boxed(),
-            Some(address) if self.book.lists(&address) => {
-                requests.take_until(self.book.vacated(address)).boxed()
+        let responses = match caller.map(|address| (self.book.replica_at(&address), address)) {
+            None => self.replica.exchange(Caller::Operator, requests.boxed()),
+            Some((Some(id), address)) => {
+                let requests = requests.take_until(self.book.vacated(address));
+                self.replica.exchange(Caller::Replica(id), requests.boxed())
             }
-            Some(address) => {
+            Some((None, address)) => {
                 return Err(Status::permission_denied(format!(
                     "I know of no replica at {address}; if that one has been replaced, stop it, \
                      and if it is the replacement, start it with the newest cluster file"
                 )));
             }
-        });
+        };
         Ok(tonic::Response::new(
             responses.map_err(|error| Status::unavailable(error.to_string())).boxed(),
         ))

@@ -29,6 +29,7 @@ pub struct Threads {
 #[derive(Clone)]
 pub struct Queues {
     signatures: Sender<Job>,
+    entries: Sender<Job>,
     rules: Sender<Job>,
     disk: Sender<Job>,
     log: Sender<Job>,
@@ -37,11 +38,12 @@ pub struct Queues {
 impl Threads {
     pub fn start() -> io::Result<Self> {
         let (running, stopped) = unbounded();
-        let (senders, waiting): (Vec<_>, Vec<_>) = (0..4).map(|_| unbounded()).unzip();
-        let [signatures, rules, disk, log] = senders.try_into().expect("there are four");
-        let queues = Queues { signatures, rules, disk, log };
+        let (senders, waiting): (Vec<_>, Vec<_>) = (0..5).map(|_| unbounded()).unzip();
+        let [signatures, entries, rules, disk, log] = senders.try_into().expect("there are five");
+        let queues = Queues { signatures, entries, rules, disk, log };
         let pools = [
             ("signatures", cores(), Some(Reserve::SMALL)),
+            ("entries", cores(), Some(Reserve::SMALL)),
             ("rules", 1, Some(Reserve::LARGE)),
             // Two, so that sending a snapshot never holds up a checkpoint.
             ("disk", 2, None),
@@ -99,6 +101,7 @@ impl Cpu for Queues {
     fn spawn(&self, pool: Pool, job: Job) {
         let queue = match pool {
             Pool::Signatures => &self.signatures,
+            Pool::Entries => &self.entries,
             Pool::Rules => &self.rules,
             Pool::Disk => &self.disk,
             Pool::Log => &self.log,

@@ -173,3 +173,10 @@ fn position(response: response::Kind) -> io::Result<Position> {
 pub(crate) fn unexpected() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "a peer's message is missing or of the wrong kind")
 }
+
+/// Ends a call in which `peer` has sent what no sound replica sends.
+pub(crate) fn refuse(peer: ReplicaId, why: impl std::fmt::Display) -> io::Error {
+    let refusal = format!("refused a message from replica {peer}: {why}");
+    tracing::warn!("{refusal}; that replica is faulty or in a stranger's hands, so replace it");
+    io::Error::new(io::ErrorKind::InvalidData, refusal)
+}

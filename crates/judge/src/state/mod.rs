@@ -7,6 +7,7 @@
 mod buffer;
 mod chain;
 mod checkpoint;
+mod command;
 mod hashing;
 mod hints;
 mod schedule;
@@ -16,7 +17,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 use tollgate_protocol::{
@@ -29,6 +29,7 @@ pub(crate) use self::chain::HEAD_PERIOD_MS;
 pub use self::chain::STRETCH_BYTES;
 use self::chain::{Chain, Heads};
 pub(crate) use self::checkpoint::Checkpoint;
+pub(crate) use self::command::Command;
 use self::hashing::Hashes;
 use self::hints::Hints;
 pub(crate) use self::schedule::ENTRY_OVERHEAD_BYTES;
@@ -42,19 +43,6 @@ use crate::{Config, Host, Position};
 
 /// How many tables the rules have.
 pub const TABLES: usize = Table::ALL.len();
-
-/// One of the things that an entry says.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Command {
-    Rules(Entry),
-    /// Every replica hashes its rows as they are after this entry.
-    HashState,
-    /// The leader's wall clock, once for each second of log time. It decides nothing, and lets a
-    /// reader of old entries say when they were made.
-    WallClock {
-        unix_ms: u64,
-    },
-}
 
 /// What became of each act in a command.
 pub(crate) type Effects = Vec<Result<Done, Refusal>>;
@@ -174,6 +162,12 @@ impl Machine {
         Stopwatch::start(&*self.host.cpu, &self.meters, subject)
     }
 
+    /// Makes the checks that need no state, of a command that another replica says has passed them.
+    pub fn check_again(&self, command: &Entry) -> Result<(), Refusal> {
+        let mut stopwatch = self.stopwatch("another replica's check");
+        command.check_observed(self.genesis.cluster, &mut stopwatch)
+    }
+
     pub fn rules(&self) -> MutexGuard<'_, Rules<Buffer>> {
         self.rules.lock()
     }
@@ -224,9 +218,14 @@ impl Machine {
         entry: &LogEntry,
         checkpoints: &mut Vec<Checkpoint>,
     ) -> io::Result<Vec<Effects>> {
-        let mut bytes = &entry.commands[..];
-        let decode = || (!bytes.is_empty()).then(|| Command::deserialize(&mut bytes));
-        self.apply_commands(entry, std::iter::from_fn(decode), checkpoints, |_, _, _| Ok(()))
+        // It was checked before it was stored, and the log has checksums. So the disk is not to blame.
+        let broken = |_| {
+            let why = Stopped::Broken(format!("entry {} does not decode", entry.position.index));
+            self.halt.stop(why.clone());
+            io::Error::other(why)
+        };
+        let commands = Command::all_in(&entry.commands).map(|command| command.map_err(broken));
+        self.apply_commands(entry, commands, checkpoints, |_, _, _| Ok(()))
     }
 
     /// Applies the `commands` that `entry` holds, and tells `witness` what came of them.
@@ -240,7 +239,7 @@ impl Machine {
         let (mut effects, mut hash) = (vec![], false);
         let mut time = Duration::ZERO;
         for command in commands {
-            match self.halt.disk(command)?.borrow() {
+            match command?.borrow() {
                 Command::Rules(command) => effects.push(self.apply_command(command, &mut time)),
                 Command::HashState => hash = true,
                 Command::WallClock { .. } => {}

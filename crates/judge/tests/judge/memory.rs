@@ -14,8 +14,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_judge::host::{
-    Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState, Network, Pool, Row,
-    Staged, StateDisk, TableNo, Vote,
+    Caller, Changes, Cpu, Export, Flushed, Job, Link, LogDisk, LogEntry, LogState, Network, Pool,
+    Row, Staged, StateDisk, TableNo, Vote,
 };
 use tollgate_judge::{Position, Replica, Request, Response};
 use tollgate_wire::ReplicaId;
@@ -287,7 +287,8 @@ impl Network for Cable {
                 .max()
                 .unwrap_or_default()
         };
-        let responses = switch.borrow()[&peer].exchange(delayed(requests, delay.clone()));
+        let responses = switch.borrow()[&peer]
+            .exchange(Caller::Replica(self.id), delayed(requests, delay.clone()));
         let responses = delayed(responses, delay);
         responses.take_until(async move { drop(switch.wait_for(is_cut).await) }).boxed()
     }

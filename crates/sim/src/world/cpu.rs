@@ -49,7 +49,7 @@ impl Cpu for Processor {
         match pool {
             Pool::Rules => drop(self.rules.send((delay_ms, job))),
             // A signature is a small part of what an entry takes.
-            Pool::Signatures => drop(tokio::spawn(run_after(delay_ms / 64, job))),
+            Pool::Signatures | Pool::Entries => drop(tokio::spawn(run_after(delay_ms / 64, job))),
             Pool::Disk | Pool::Log => drop(tokio::spawn(run_after(world.flush_ms(self.node), job))),
         }
     }

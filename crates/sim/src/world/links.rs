@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use tollgate_judge::host::{Link, Network};
+use tollgate_judge::host::{Caller, Link, Network};
 use tollgate_judge::{Replica, Request, Response};
 use tollgate_protocol::{Delivery, Identity, PartyKey, PlacedOrder, Query, Reply, Token, Topics};
 use tollgate_server::Server;
@@ -107,10 +107,12 @@ impl Network for Interface {
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
         let line = self.line(Node::REPLICAS[peer as usize]);
+        let caller = self.node.replica().map_or(Caller::Operator, Caller::Replica);
+        let serve = move |replica: &Replica, requests| replica.exchange(caller, requests);
         let responses = match link {
             // A part of a snapshot means nothing without those before it.
-            Link::Bulk => self.world.call(line.ends, requests, Replica::exchange),
-            _ => line.converse(requests, Replica::exchange),
+            Link::Bulk => self.world.call(line.ends, requests, serve),
+            _ => line.converse(requests, serve),
         };
         responses.map(|it| it.unwrap_or(Err(io::ErrorKind::ConnectionReset.into()))).boxed()
     }

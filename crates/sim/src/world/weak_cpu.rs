@@ -26,6 +26,7 @@ const QUERY_NS: u64 = 2000;
 pub struct WeakProcessor {
     machine: Arc<Machine>,
     signature_threads: Arc<Semaphore>,
+    entry_threads: Arc<Semaphore>,
     rules_thread: Arc<Semaphore>,
     disks: Arc<Processor>,
 }
@@ -44,6 +45,7 @@ impl WeakProcessor {
         Arc::new(Self {
             machine: Arc::new(machine),
             signature_threads: Arc::new(Semaphore::new(cores.get())),
+            entry_threads: Arc::new(Semaphore::new(cores.get())),
             rules_thread: Arc::new(Semaphore::new(1)),
             disks: Processor::new(world, node),
         })
@@ -80,6 +82,7 @@ impl Cpu for WeakProcessor {
     fn spawn_with_result(&self, pool: Pool, job: Box<dyn FnOnce() -> Job + Send>) {
         let (threads, overhead_ns) = match pool {
             Pool::Signatures => (self.signature_threads.clone(), BATCH_NS),
+            Pool::Entries => (self.entry_threads.clone(), BATCH_NS),
             Pool::Rules => (self.rules_thread.clone(), QUERY_NS),
             Pool::Disk | Pool::Log => return self.disks.spawn_with_result(pool, job),
         };

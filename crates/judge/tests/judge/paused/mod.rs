@@ -32,6 +32,7 @@ mod pipeline;
 mod readings;
 mod signed_log;
 mod slowness;
+mod stolen_key;
 mod vouching;
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -1,0 +1,181 @@
+//! What one replica's key can do to the other four, even in the hands of a thief who has taken that
+//! replica's place.
+
+use tollgate_judge::host::{Caller, LogDisk, LogEntry};
+use tollgate_judge::proto::request::Kind;
+use tollgate_judge::proto::{self, Append, Campaign, Forward, Nothing, Succession, Vote};
+use tollgate_judge::{Position, Request, Stopped};
+use tollgate_protocol::{Credits, LoggedBatch, SignedBatch};
+use tollgate_rules::Entry;
+
+use super::*;
+
+/// A command of the rules, as an entry holds it.
+fn command(entry: &Entry) -> Vec<u8> {
+    encode(&(0u8, entry))
+}
+
+fn acts(batch: LoggedBatch) -> Vec<u8> {
+    command(&Entry::Acts { batch, skipped: vec![] })
+}
+
+fn ticks(count: usize) -> Vec<u8> {
+    command(&Entry::Tick { step_ms: Settings::default().max_tick_ms }).repeat(count)
+}
+
+fn issue(signer: &Identity) -> SignedBatch {
+    let acts = vec![Act::Issue { to: identity(99).key(), total: Credits(1 << 40) }];
+    signer.sign_batch(genesis().cluster, Batch { acts })
+}
+
+/// Each has something that its signer did not sign.
+fn forgeries(bench: &Bench) -> [SignedBatch; 2] {
+    let mut claim = bench.booth.claim(bench.server.key(), 0);
+    claim.order.body.tariff.output_token = Credits(1000);
+    let acts = claim.pieces(&PROMPT, &OUTPUT);
+    [
+        SignedBatch { signer: genesis().operator, ..issue(&identity(99)) },
+        bench.server.identity().sign_batch(genesis().cluster, Batch { acts }),
+    ]
+}
+
+/// Forwards `command` from a stranger's connection, with the cost and the secret of `batch`.
+fn forward(batch: &SignedBatch, command: Vec<u8>) -> Kind {
+    let (flow, acts) = ((1u8, 0u64), batch.body.acts.len() as u64);
+    let checked = (flow, batch.body.full_cost(), acts, command, batch.secret);
+    Kind::Forward(Forward { id: 0, batch: encode(&checked).into() })
+}
+
+fn forward_whole(batch: &SignedBatch) -> Kind {
+    forward(batch, acts(batch.clone().for_the_log()))
+}
+
+fn wire(Position { term, index }: Position) -> Option<proto::Position> {
+    Some(proto::Position { term, index })
+}
+
+impl Node {
+    async fn answers(&self, caller: Caller, kind: Kind) -> bool {
+        let requests = stream::iter([Request { kind: Some(kind) }]).boxed();
+        let mut responses = self.replica.exchange(caller, requests);
+        matches!(timeout(MOMENT, responses.next()).await, Ok(Some(Ok(_))))
+    }
+
+    /// The next entry of its log, committed, from `leader` in the next term.
+    fn append(&self, leader: ReplicaId, commands: Vec<u8>) -> Append {
+        let (term, last) = (self.replica.status().term + 1, self.log.state().last);
+        let position = wire(Position { term, index: last.index + 1 });
+        Append {
+            vote: Some(Vote { term, replica: leader, elected: true }),
+            previous: wire(last),
+            entries: vec![proto::Entry { position, commands: commands.into() }],
+            committed: position,
+        }
+    }
+}
+
+impl Bench {
+    /// All five still run, and have issued nothing to the thief.
+    async fn assert_unharmed(&self) {
+        self.sell(1).await;
+        for node in &self.nodes {
+            assert!(timeout(MOMENT, node.replica.stopped()).await.is_err());
+        }
+        assert_eq!(self.client.account(identity(99).key()).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_logs_nothing_from_a_follower_but_one_batch_that_it_has_checked_itself() {
+    let bench = Bench::new().await;
+    let [leader, thief, ..] = bench.roles();
+    let sound = issue(&identity(98));
+    let logged = acts(sound.clone().for_the_log());
+    let copied_from_the_log = SignedBatch { secret: [0; 16], ..sound.clone() };
+    let before = leader.now();
+    let others = [
+        forward(&sound, ticks(1000)),
+        forward(&sound, [logged.clone(), ticks(1000)].concat()),
+        forward(&sound, vec![0xff]),
+        forward(&sound, vec![]),
+        forward(&copied_from_the_log, logged),
+    ];
+    for kind in forgeries(&bench).iter().map(forward_whole).chain(others) {
+        assert!(!leader.answers(Caller::Replica(thief.id), kind).await);
+    }
+    assert!(leader.now().since(before) < 5000);
+    assert!(leader.answers(Caller::Replica(thief.id), forward_whole(&sound)).await);
+    bench.assert_unharmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_stores_no_entry_that_is_forged_or_malformed() {
+    let bench = Bench::new().await;
+    let [.., thief, follower] = bench.roles();
+    let term = bench.term();
+    let holding = |commands| follower.append(thief.id, commands);
+    let forged = forgeries(&bench).map(|batch| holding(acts(batch.for_the_log())));
+    let malformed = [vec![0xff], [ticks(100), vec![0]].concat()].map(holding);
+    let disorders: [fn(&mut Append); 5] = [
+        |it| it.previous = None,
+        |it| it.vote.as_mut().unwrap().elected = false,
+        |it| it.entries[0].position.as_mut().unwrap().index += 1,
+        |it| it.entries[0].position.as_mut().unwrap().term += 1,
+        |it| it.entries[0].position.as_mut().unwrap().term = 0,
+    ];
+    let disordered = disorders.map(|spoil| {
+        let mut append = holding(vec![]);
+        spoil(&mut append);
+        append
+    });
+    for append in forged.into_iter().chain(malformed).chain(disordered) {
+        assert!(!follower.answers(Caller::Replica(thief.id), Kind::Append(append)).await);
+    }
+    assert_eq!(bench.term(), term);
+    bench.assert_unharmed().await;
+    let sound = holding(acts(issue(&identity(98)).for_the_log()));
+    assert!(follower.answers(Caller::Replica(thief.id), Kind::Append(sound)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_leads_or_campaigns_in_anothers_name_and_the_operator_does_neither() {
+    let bench = Bench::new().await;
+    let [leader, thief, .., follower] = bench.roles();
+    let term = bench.term();
+    let vote = Some(Vote { term, replica: leader.id, elected: true });
+    let append = follower.append(leader.id, vec![]);
+    let (candidate, last) = (append.vote.map(|it| Vote { elected: false, ..it }), append.committed);
+    let end = Some(proto::snapshot_part::End { vote: append.vote, position: last });
+    let in_the_leaders_name = [
+        Kind::Append(append),
+        Kind::Campaign(Campaign { vote: candidate, last, binding: true, predecessor: vote }),
+        Kind::Succession(Succession { vote, heir: follower.id, last: None }),
+        Kind::Snapshot(proto::SnapshotPart { end, ..Default::default() }),
+    ];
+    for kind in in_the_leaders_name {
+        for caller in [Caller::Replica(thief.id), Caller::Operator] {
+            assert!(!follower.answers(caller, kind.clone()).await, "{caller:?}: {kind:?}");
+        }
+    }
+    for kind in [forward_whole(&issue(&identity(98))), Kind::Barrier(Nothing {})] {
+        assert!(!leader.answers(Caller::Operator, kind).await);
+    }
+    assert!(leader.answers(Caller::Operator, Kind::RollCall(Nothing {})).await);
+    assert_eq!(bench.term(), term);
+    bench.assert_unharmed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_that_does_not_decode_is_not_blamed_on_the_disk() {
+    let bench = Bench::new().await;
+    let [leader, .., follower] = bench.roles();
+    sleep(SECOND).await;
+    follower.replica.stop();
+    bench.unplug(follower.id);
+    let log = follower.log.after_power_cut();
+    let position = log.state().last;
+    log.append(LogEntry { position, commands: vec![0xff].into() }).unwrap();
+    assert!(position.index <= leader.log.state().last.index);
+    let restarted = boot(&bench.switch, follower.id, log, follower.state.clone()).await;
+    assert!(matches!(restarted.replica.stopped().await, Stopped::Broken(_)));
+}
