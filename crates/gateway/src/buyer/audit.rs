@@ -1,7 +1,8 @@
 //! A purchase that ends only once its audit has passed.
 //!
-//! An answer that its auditor challenges is bought again from another server, under the next nonce of a
-//! chain. A retry of the whole purchase follows the same chain, and so pays for nothing twice.
+//! An answer is bought again, from another server and under the next nonce of a chain, only once its price
+//! has come back. A challenge alone proves nothing. A refund is never taken back, so a retry of the whole
+//! purchase follows the same chain, and pays for nothing twice.
 
 use std::iter::successors;
 use std::sync::{Arc, Weak};
@@ -23,7 +24,7 @@ use super::{Bought, Buyer, Failure, Purchase, Route};
 const MOST_ANSWERS: usize = 16;
 /// A purchase that falls further behind the feed than this reads its answer again.
 const UNREAD_CHANGES: usize = 1024;
-/// The feed of audits does not say when a game ends.
+/// The feed of audits does not say when a game ends, or when a challenger refunds the price.
 const BETWEEN_LOOKS: Duration = Duration::from_millis(250);
 
 /// The feed of audits, which runs only while some purchase listens.
@@ -80,6 +81,7 @@ impl Buyer {
     ) -> Result<Bought, Failure> {
         let following = self.audits.follow(&self.client);
         let mut last_lie = None;
+        let mut has_servers = true;
         for nonce in Vec::from_iter(purchase.nonces()) {
             purchase.nonce = nonce;
             let lie = match Buying::new(self, &purchase)?.run(is_retry).await {
@@ -87,13 +89,19 @@ impl Buyer {
                     let (id, server) = (bought.receipt.id, bought.server);
                     let audited = timeout(patience, self.await_audit(bought, &following)).await;
                     match audited.unwrap_or(Err(Failure::AuditOverdue { id })) {
-                        Err(lie @ Failure::Challenged { .. }) if purchase.servers.shun(server) => {
+                        Err(lie @ Failure::Challenged { .. }) => {
+                            has_servers = purchase.servers.shun(server);
+                            // A retry looks on, since the next answer may have been bought already.
+                            if !has_servers && !is_retry {
+                                return Err(lie);
+                            }
                             lie
                         }
                         ended => return ended,
                     }
                 }
                 Err(lie @ (Failure::Contradicted | Failure::Overturned)) => lie,
+                Err(Failure::Unserved) if !has_servers => break,
                 Err(failure) => return Err(failure),
             };
             // Tokens that have been streamed cannot be taken back.
@@ -111,22 +119,20 @@ impl Buyer {
             let mut changes = feed.changes.subscribe();
             let view = self.client.answer(AnswerRef::No(answer)).await;
             let view = view.ok_or(Failure::Unaudited { id })?;
-            if let Status::Overturned(_) = view.status {
+            let status = view.audit.map(|audit| audit.status);
+            let has_fallen = matches!(view.status, Status::Overturned(_));
+            if status == Some(AuditStatus::Passed) && !has_open_game(&view) && !has_fallen {
+                return Ok(Bought { audit: view.audit, ..bought });
+            }
+            if view.is_refunded() {
                 return Err(Failure::Challenged { id });
             }
-            match view.audit.ok_or(Failure::Unaudited { id })?.status {
-                // The auditor may be the server's accomplice. With a refund the answer can be bought
-                // again for nothing, and without one the game decides.
-                AuditStatus::Passed if has_open_game(&view) => match view.refunded_by {
-                    Some(_) => return Err(Failure::Challenged { id }),
-                    None => {
-                        sleep(BETWEEN_LOOKS).await;
-                        continue;
-                    }
-                },
-                AuditStatus::Passed => return Ok(Bought { audit: view.audit, ..bought }),
-                AuditStatus::Challenged | AuditStatus::Failed => {
-                    return Err(Failure::Challenged { id });
+            match status.ok_or(Failure::Unaudited { id })? {
+                // An auditor that passes may be the server's accomplice, and one that challenges may be
+                // lying. With no refund, the game decides.
+                AuditStatus::Passed | AuditStatus::Challenged | AuditStatus::Failed => {
+                    sleep(BETWEEN_LOOKS).await;
+                    continue;
                 }
                 AuditStatus::Unaudited => return Err(Failure::Unaudited { id }),
                 // A draw that was not ordered may come to nothing, and the feed does not say so.

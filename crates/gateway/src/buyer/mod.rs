@@ -61,8 +61,8 @@ pub struct Purchase<R = Vec<Listing>> {
     pub retry_for: Duration,
     /// Gets each token once, as soon as a server has signed it and so before there is a receipt.
     pub stream: Option<mpsc::UnboundedSender<Vec<Token>>>,
-    /// Orders an audit, and waits so long for it to pass. Unless it is streamed, an answer that fails is
-    /// bought again from another server, and so has another id.
+    /// Orders an audit, and waits so long for it to pass. Unless it is streamed, an answer that is refunded
+    /// is bought again from another server, and so has another id.
     pub audit: Option<Duration>,
 }
 
@@ -115,8 +115,8 @@ pub enum Failure {
     /// The model has no seat, so an audit could only wait. Nothing has been ordered.
     #[error("this model has no auditor; ask the operator for one, or buy without an audit")]
     NoAuditor,
-    /// Its auditor has challenged it, a watcher has challenged and refunded it, or it has been overturned.
-    #[error("it has failed its audit; discard it. You are refunded now, or when it is overturned")]
+    /// A challenger has refunded its price, or it has been overturned.
+    #[error("it has failed its audit; discard it. You have been refunded its price")]
     Challenged {
         /// The answer.
         id: AnswerId,

@@ -1,0 +1,16 @@
+# W21: a false auditor made a buyer pay for twelve answers
+
+**How it showed.** The only auditor challenged every right answer and refunded nothing. One audited request, sent three times as the SDKs do, had twelve answers
+claimed and 348 credits in escrow for an answer of 28. It got no text.
+
+**Cause.** The buyer took the auditor's challenge for a failed audit, and bought again. The 502 then ended the purchase, so each retry began a new one.
+
+**Fix.** An answer is given up only when the judge says that its price has come back, from a challenger or by the verdict. Until then the buyer waits, and its 504
+leaves the purchase open for a retry. The other two ways to buy again, a contradiction and an answer that has fallen, already came after a refund.
+A retry also looks for the answer that replaced a refunded one when no other server is left. It used to stop there, with that answer paid for.
+
+**Tests.** gateway `an_audited_purchase_is_paid_for_once_though_its_auditor_challenges_falsely` and
+`a_false_challenge_by_an_auditor_does_not_make_an_audited_purchase_pay_twice` failed before the fix. `a_retry_finds_the_answer_that_replaced_a_refunded_one` is for the retry.
+
+**Cost.** When an honest auditor cannot afford the refund, the buyer waits for the verdict, where it used to buy again at once. A false challenger who does refund
+the price still makes the buyer pay for a second audit, and pays for the first answer to do so.
