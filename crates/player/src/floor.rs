@@ -39,7 +39,7 @@ const TRIAL_NS: u64 = 50_000_000;
 const TRIAL_SAMPLING: Sampling = Sampling { temperature_q16: 1 << 16, top_p_q16: 65_535, seed: 0 };
 
 /// The manifest with which the operator registers `model`. It depends on the model alone, and not on
-/// the machine that works it out.
+/// the machine that works it out. It names no tokenizer, which a model that is sold as text needs too.
 pub fn manifest(model: &Model, name: &str) -> Manifest {
     describe(model.shape(), *model.image(), model.graph().clone(), name)
 }
@@ -57,6 +57,7 @@ fn describe(shape: &Shape, image: Image, graph: Graph, name: &str) -> Manifest {
         vocabulary: shape.vocabulary as u32,
         context: shape.context as u32,
         floor: floor_speed(shape),
+        tokenizer: None,
     }
 }
 
@@ -107,8 +108,8 @@ pub fn check_fitness(
     registered: &Manifest,
     clock: impl Fn() -> Duration,
 ) -> Result<f64, Unfit> {
-    let floor = registered.floor;
-    if *registered != (Manifest { floor, ..manifest(model, &registered.name) }) {
+    let Manifest { floor, tokenizer, .. } = *registered;
+    if *registered != (Manifest { floor, tokenizer, ..manifest(model, &registered.name) }) {
         return Err(Unfit::OtherModel);
     }
     let mut took = Duration::MAX;

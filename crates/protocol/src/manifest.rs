@@ -10,7 +10,7 @@ use crate::{Course, Refusal, Root, Task, Token, Work};
 /// user can frame a server with a run that traps.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
-    /// What people call it.
+    /// What people call it. No other model has this name.
     pub name: String,
     /// Its root and its address space.
     pub image: Image,
@@ -22,6 +22,9 @@ pub struct Manifest {
     pub context: u32,
     /// The least speed of any party that sells it or challenges it.
     pub floor: FloorSpeed,
+    /// The digest of all that turns text into its tokens and back. No verdict depends on it, but a
+    /// right answer is nonsense under any other tokenizer. Without one, no gateway offers the model.
+    pub tokenizer: Option<Root>,
 }
 
 /// The slowest that a party may be. Deadlines and fees are worked out from it.

@@ -110,6 +110,10 @@ impl Court {
                 Refusal::malformed("this model has another manifest, and games may rest on it")
             });
         }
+        // Buyers ask for a model by its name.
+        if self.head.models.iter().any(|other| other.name == manifest.name) {
+            return Err(Refusal::malformed("another model has this name; choose a new one"));
+        }
         // Each stage is an allocation of its own.
         charge(Unit::CodedByte, manifest.graph.stages.len() * 128);
         self.head.models.push(manifest.clone());

@@ -38,6 +38,9 @@ pub struct Args {
     /// The model to offer: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
+    /// What the judge calls it, if the operator registered it with --name
+    #[arg(long)]
+    name: Option<String>,
     /// The most that a server may ask for a token [default: 20 times the least that the judge lists]
     #[arg(long, value_name = "CREDITS")]
     max_price: Option<u64>,
@@ -70,17 +73,20 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     let (directory, users) = (link::directory(&args.cluster, None)?, read_users(&args.api_keys)?);
     let owner = args.key.as_deref().map(read_key).transpose()?;
     let directory = owner.map(|owner| directory.as_party(&owner)).unwrap_or(directory);
-    // A gateway has no weights and so no root: it takes the operator's word for the name.
-    let (tokenizer, title) = (Catalog::from_env().tokenizer(&args.model)?, args.model.title());
+    // A gateway has no weights and so no root. The name says which model to buy, and that model's
+    // manifest says which tokenizer is its own.
+    let tokenizer = Catalog::from_env().tokenizer(&args.model)?;
+    let title = args.name.clone().unwrap_or_else(|| args.model.title());
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::follow(&directory);
         link::publish(probes, &client, &directory);
         let api = tollgate_node::listen(args.listen)?;
-        let manifest = client.models().await.into_iter().rfind(|manifest| manifest.name == title);
+        let manifest = client.models().await.into_iter().find(|manifest| manifest.name == title);
         let manifest = manifest.with_context(|| format!("ask the operator to register {title}"))?;
         ensure!(
-            manifest.vocabulary == tokenizer.vocabulary(),
-            "the judge's {title} has another vocabulary; use the file that the operator registered"
+            manifest.tokenizer == Some(tokenizer.digest()),
+            "the judge's {title} has another tokenizer or chat template; \
+             use the file that the operator registered"
         );
         let reach = Reach::for_cluster(&directory.cluster(), args.allow_network.clone());
         let ceiling = ceiling(args.max_price, client.overview().await.terms, &manifest);

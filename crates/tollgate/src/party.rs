@@ -17,6 +17,13 @@ use tollgate_protocol::{Credits, Manifest};
 /// How long a party that is too slow, or short of credits, waits before it looks again.
 pub const RETRY: Duration = Duration::from_secs(2);
 
+/// The manifest with which the operator registers `model` under `name`.
+pub fn manifest(model: &ModelName, name: &str) -> anyhow::Result<Manifest> {
+    let catalog = Catalog::from_env();
+    let manifest = tollgate_player::manifest(&catalog.model(model)?, name);
+    Ok(Manifest { tokenizer: Some(catalog.tokenizer(model)?.digest()), ..manifest })
+}
+
 /// The model called `name`, and the judge's manifest of it.
 pub async fn load(client: &Client, name: ModelName) -> anyhow::Result<(Arc<Model>, Manifest)> {
     // It can take minutes, and must not keep a request to stop waiting.

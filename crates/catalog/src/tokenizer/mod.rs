@@ -3,6 +3,7 @@
 mod chat;
 mod conversation;
 mod decoder;
+mod digest;
 mod json;
 mod merge;
 #[cfg(test)]
@@ -13,11 +14,13 @@ mod trained;
 mod vocabulary;
 mod words;
 
+use tollgate_merkle::Root;
 use tollgate_vm::Token;
 
 use self::chat::ChatTemplate;
 pub use self::conversation::{Conversation, Date, Message, ToolCall};
 pub use self::decoder::Decoder;
+use self::digest::Digest;
 pub use self::json::Json;
 use self::trained::TrainedEncoder;
 
@@ -42,9 +45,7 @@ pub enum TextError {
     #[error("the model's chat template refused the messages ({0}); check their roles and order")]
     Refused(String),
     /// The chat template broke down on a conversation that it did not reject.
-    #[error(
-        "the model's chat template failed ({0}); send raw text, or mend the template in the model's file"
-    )]
+    #[error("the model's chat template failed ({0}); send raw text, or use another model")]
     TemplateFailed(String),
     /// The conversation has tools, and the model would never hear of them.
     #[error(
@@ -74,6 +75,8 @@ pub struct Tokenizer {
     template: Result<ChatTemplate, String>,
     /// Some files have a second template, for conversations with tools.
     tool_template: Option<Result<ChatTemplate, String>>,
+    /// Of all that it was made from.
+    digest: Root,
 }
 
 enum Encoder {
@@ -82,6 +85,12 @@ enum Encoder {
 }
 
 impl Tokenizer {
+    /// What a manifest knows it by. Two tokenizers with one digest give the same tokens for every text
+    /// and chat, the same text for all tokens, and the same stop tokens.
+    pub fn digest(&self) -> Root {
+        self.digest
+    }
+
     /// The number of token ids.
     pub fn vocabulary(&self) -> u32 {
         self.pieces.len() as u32
@@ -115,6 +124,8 @@ impl Tokenizer {
         self.template = ChatTemplate::new(TEMPLATE, "", "");
         let line_ends = ["\n", "\n\n"].iter().filter_map(|end| self.encode(end).ok()?.pop());
         self.turn_ends = line_ends.collect();
+        let digest = Digest::of("transcripts").text(self.digest.to_string()).text(TEMPLATE);
+        self.digest = digest.numbers(&self.turn_ends).finish();
         self
     }
 

@@ -8,7 +8,7 @@ use crate::gguf::{Gguf, GgufError};
 
 /// What is done to text before its bytes are merged.
 pub(super) struct PreTokenizer {
-    /// Its values of `tokenizer.ggml.pre`.
+    /// Its values of `tokenizer.ggml.pre`. The first is in the tokenizer's digest, and so must stay first.
     pub names: &'static [&'static str],
     /// Each cuts the words that the one before it left.
     pub patterns: &'static [Pattern],

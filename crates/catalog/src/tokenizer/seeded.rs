@@ -4,6 +4,7 @@ use tollgate_model::{Shape, seeded_spelling};
 use tollgate_vm::Token;
 
 use super::chat::ChatTemplate;
+use super::digest::Digest;
 use super::{Encoder, Tokenizer};
 
 const END: Token = 256;
@@ -14,9 +15,11 @@ impl Tokenizer {
     pub(crate) fn seeded(shape: &Shape) -> Self {
         let vocabulary = shape.vocabulary as u32;
         assert!(vocabulary > END, "a seeded model needs a token for each byte and one to stop");
+        let pieces: Vec<_> = (0..vocabulary).map(seeded_spelling).collect();
         Self {
+            digest: Digest::of("bytes").texts(&pieces).numbers(&[END]).text(TEMPLATE).finish(),
             encoder: Encoder::Bytes,
-            pieces: (0..vocabulary).map(seeded_spelling).collect(),
+            pieces,
             context: shape.context as u32,
             start: None,
             stop: vec![END],

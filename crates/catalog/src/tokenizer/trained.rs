@@ -67,7 +67,13 @@ impl Tokenizer {
 
         let text = |token: Token| &vocabulary.texts[token as usize];
         let compile = |source| ChatTemplate::new(source, text(start), text(end));
-        let template = gguf.text("tokenizer.chat_template")?.map(compile);
+        let template = gguf.text("tokenizer.chat_template")?;
+        let tool_template = gguf.text("tokenizer.chat_template.tool_use")?;
+        let digest = (vocabulary.digest(algorithm))
+            .numbers(&[start, end, adds_start.into()])
+            .numbers(&stop)
+            .texts(template.as_slice())
+            .texts(tool_template.as_slice());
         Ok(Self {
             encoder: Encoder::Trained(Box::new(encoder)),
             pieces: vocabulary.pieces(algorithm),
@@ -75,8 +81,9 @@ impl Tokenizer {
             start: adds_start.then_some(start),
             stop,
             turn_ends: Vec::new(),
-            template: template.unwrap_or_else(|| Err("its file has none".to_owned())),
-            tool_template: gguf.text("tokenizer.chat_template.tool_use")?.map(compile),
+            template: template.map_or_else(|| Err("its file has none".to_owned()), compile),
+            tool_template: tool_template.map(compile),
+            digest: digest.finish(),
         })
     }
 }

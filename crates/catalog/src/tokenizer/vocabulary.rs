@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use tollgate_vm::Token;
 
+use super::digest::Digest;
 use super::merge::Merge;
 use super::scheme::Algorithm;
 use crate::gguf::{Element, Gguf, GgufError};
@@ -61,6 +62,19 @@ impl Vocabulary {
         };
         let kinds = texts.iter().zip(types).map(kind).collect::<Result<_, _>>()?;
         Ok(Self { texts, kinds, scores, merges })
+    }
+
+    /// Of all its lists, and of the rules by which they are used.
+    pub fn digest(&self, algorithm: Algorithm) -> Digest {
+        let Self { texts, kinds, scores, merges } = self;
+        let digest = match algorithm {
+            Algorithm::SentencePiece { adds_space } => {
+                Digest::of("sentencepiece").numbers(&[adds_space.into()])
+            }
+            Algorithm::BytePairs(pre) => Digest::of("byte pairs").text(pre.names[0]),
+        };
+        let kinds = Vec::from_iter(kinds.iter().map(|&kind| kind as u32));
+        digest.texts(texts).numbers(&kinds).numbers(scores).texts(merges)
     }
 
     /// The bytes that each token stands for.

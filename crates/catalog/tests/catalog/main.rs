@@ -1,6 +1,7 @@
 //! The catalog from outside: GGUF files, sound and hostile, and the tokenizers.
 
 mod chat;
+mod digest;
 mod families;
 mod fidelity;
 mod hostile;

@@ -343,6 +343,7 @@ async fn an_unacknowledged_claim_takes_4_bytes_a_token_and_512_more_and_survives
     let mut other = square.config(&Provider { name: "other".to_owned(), ..provider.clone() });
     fs::copy(outbox.join(id.to_string()), copy.join(id.to_string())).unwrap();
     other.manifest.image.root = tokens_root(&[1]);
+    other.manifest.name = "other".to_owned();
     let operator = square.client.party(square.judge.operator().clone());
     operator.register(other.manifest.clone()).await.unwrap();
     let other = Server::open(other, vec![provider.clone()]).await.unwrap();

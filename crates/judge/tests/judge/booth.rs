@@ -48,6 +48,7 @@ pub fn counting_model() -> (Manifest, Program) {
         vocabulary: VOCABULARY,
         context: 2048,
         floor,
+        tokenizer: None,
     };
     (manifest, program)
 }

@@ -147,7 +147,8 @@ impl Run {
         };
         let name = &plan.workload.model;
         let model = Arc::new(Catalog::from_env().model(name)?);
-        let manifest = tollgate_player::manifest(&model, &name.title());
+        let tokenizer = Some(Catalog::from_env().tokenizer(name)?.digest());
+        let manifest = Manifest { tokenizer, ..tollgate_player::manifest(&model, &name.title()) };
         let (cluster, operator, listen, site) = match venue {
             Venue::Here { dir, cores, settings, round_trip } => {
                 let settings = plan.workload.clocks(settings);

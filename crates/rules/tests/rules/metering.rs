@@ -21,6 +21,7 @@ fn a_manifest_pays_for_each_of_its_stages() {
     let [few, more] = [0, 10].map(|added| {
         let mut manifest = Manifest::clone(&TOY.manifest);
         manifest.image.root = Root::from([7; 32]);
+        manifest.name = "other".into();
         manifest.graph.stages.extend(vec![TOY.manifest.graph.stages[0].clone(); added]);
         cost_ns(&mut Courtroom::new(), OPERATOR, &Act::Register(manifest.into()))
     });

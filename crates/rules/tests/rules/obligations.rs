@@ -40,7 +40,10 @@ fn an_answer_is_an_obligation_until_it_is_settled_and_a_game_until_it_is_over() 
 fn obligations_are_counted_apart_for_each_model() {
     let (mut room, run) = (Courtroom::new(), Run::honest());
     let image = Image { root: tollgate_vm::tokens_root(&[1]), ..TOY.manifest.image };
-    room.must(OPERATOR, Act::Register(Box::new(Manifest { image, ..TOY.manifest.clone() })));
+    room.must(
+        OPERATOR,
+        Act::Register(Box::new(Manifest { name: "other".into(), image, ..TOY.manifest.clone() })),
+    );
     room.sell(&run);
     room.wait(1000);
     room.sell(&run);

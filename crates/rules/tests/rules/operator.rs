@@ -13,7 +13,17 @@ fn amend(version: u64, terms: Terms) -> Act {
 fn another_model() -> Box<Manifest> {
     let mut manifest = Box::new(TOY.manifest.clone());
     manifest.image.root = Root::from([7; 32]);
+    manifest.name = "other".into();
     manifest
+}
+
+#[test]
+fn a_second_model_cannot_take_a_name_that_is_in_use() {
+    let mut room = Courtroom::new();
+    let mut namesake = another_model();
+    namesake.name.clone_from(&TOY.manifest.name);
+    assert!(matches!(room.refusal(OPERATOR, &Act::Register(namesake)), Refusal::Malformed(_)));
+    room.must(OPERATOR, Act::Register(another_model()));
 }
 
 #[test]

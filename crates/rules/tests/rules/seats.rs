@@ -47,6 +47,7 @@ fn nobody_can_take_a_seat_for_a_model_whose_cache_has_no_children() {
     let mut manifest = TOY.manifest.clone();
     let (depths, root) = (Depths { cache: 0, ..manifest.image.depths }, Root::from([9; 32]));
     manifest.image = Image::new(depths, root, root);
+    manifest.name = "other".into();
     let take = Act::Seat { version: 1, model: manifest.root(), is_taken: true };
     room.must(OPERATOR, Act::Register(manifest.into()));
     assert!(matches!(room.refusal(WATCHER, &take), Refusal::Malformed(_)));

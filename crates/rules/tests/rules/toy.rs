@@ -64,8 +64,15 @@ impl Toy {
             step_ns: 0,
             move_ns: 0,
         };
-        let manifest =
-            Manifest { name: "toy".into(), image, graph, vocabulary: 10, context: 4096, floor };
+        let manifest = Manifest {
+            name: "toy".into(),
+            image,
+            graph,
+            vocabulary: 10,
+            context: 4096,
+            floor,
+            tokenizer: None,
+        };
         Self { manifest, program, nothing, empty_cache: Tree::new(&[], 1, 1) }
     }
 

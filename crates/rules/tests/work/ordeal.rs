@@ -243,6 +243,7 @@ impl Ordeal<'_> {
     fn longest_claim(&mut self) -> (AnswerNo, Manifest) {
         let mut manifest = TOY.manifest.clone();
         manifest.image = Image::new(manifest.image.depths, made_up(), made_up());
+        manifest.name = "big".into();
         manifest.graph.stages =
             vec![Stage { repeat: 1, nodes: vec![StepBound { base: 1000, per_position: 1 }] }; 240];
         (manifest.context, manifest.vocabulary) = (MAX_TOKENS as u32, 1 << 24);

@@ -118,6 +118,7 @@ impl Report {
         let (receipt, catalog, name) = (&view.receipt, Catalog::from_env(), place.model(&manifest));
         let transcript = patiently(client.transcripts_of(vec![receipt.answer])).await?.pop();
         let tokenizer = catalog.tokenizer(&name).ok();
+        let tokenizer = tokenizer.filter(|it| Some(it.digest()) == manifest.tokenizer);
         let text = |tokens: &[Token]| tokenizer.as_ref()?.decode(tokens).ok();
         let offer = patiently(client.account(view.server)).await?.and_then(|account| account.offer);
 

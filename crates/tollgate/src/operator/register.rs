@@ -2,10 +2,11 @@
 
 use std::fmt;
 
-use tollgate_catalog::{Catalog, ModelName};
+use tollgate_catalog::ModelName;
 
 use super::Office;
 use crate::output::Output;
+use crate::party::manifest;
 use crate::patience::patiently;
 
 /// Admit a model to the market, for good
@@ -14,6 +15,9 @@ pub struct Args {
     /// tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file, which will go by its name less `.gguf`
     #[arg(long)]
     model: ModelName,
+    /// What to call it instead, if another model has that name. Its gateways then need the same --name
+    #[arg(long)]
+    name: Option<String>,
 }
 
 #[derive(serde::Serialize)]
@@ -22,11 +26,11 @@ struct Report {
     root: String,
 }
 
-pub async fn execute(Args { model }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
+pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Result<()> {
     // Before the import, which can take minutes.
     let operator = office.party()?;
-    let name = model.title();
-    let manifest = tollgate_player::manifest(&Catalog::from_env().model(&model)?, &name);
+    let name = args.name.unwrap_or_else(|| args.model.title());
+    let manifest = manifest(&args.model, &name)?;
     let root = manifest.image.root;
     patiently(operator.register(manifest)).await??;
     output.print(&Report { name, root: root.to_string() })

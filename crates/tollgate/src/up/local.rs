@@ -44,10 +44,7 @@ impl Local {
     pub async fn start(dir: &Path, mut ports: Ports, wishes: &Wishes) -> anyhow::Result<Self> {
         let (api, plan) = (ports.take()?, wishes.plan(dir)?);
         let layout = lay_out(dir, &mut ports, wishes, &plan)?;
-        let manifest = tollgate_player::manifest(
-            &Catalog::from_env().model(&plan.model)?,
-            &plan.model.title(),
-        );
+        let manifest = crate::party::manifest(&plan.model, &plan.model.title())?;
 
         let mut supervisor = Supervisor::new(layout.dir().join("logs"))?;
         // A gateway is not ready until somebody sells, so then it need only listen.

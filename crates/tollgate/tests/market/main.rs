@@ -14,6 +14,7 @@ mod lying_mirrors;
 mod mirrors;
 mod monitoring;
 mod moves;
+mod names;
 mod newcomers;
 mod obligations;
 mod people;

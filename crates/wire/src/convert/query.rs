@@ -28,7 +28,7 @@ messages! {
         claimed, paid, overturned, games, open_games, audits, audits_passed, unaudited, seats_lost
     }
 
-    Manifest => Manifest { name, image, graph, vocabulary, context, floor }
+    Manifest => Manifest { name, image, graph, vocabulary, context, floor, tokenizer }
     Image => Image { root, depths }
     Depths => Depths { program, weights, cache, scratch }
     Graph => Graph { stages }

@@ -1,0 +1,75 @@
+//! Different model files that go by one name.
+
+#[allow(dead_code)]
+#[path = "../../../catalog/tests/catalog/specimen.rs"]
+mod specimen;
+
+use std::fs::{self, File};
+use std::process::{Command, Stdio};
+
+use tollgate_cluster::Ports;
+
+use self::specimen::{F32, OnDisk, Specimen, array, text};
+use crate::local::{Local, eventually, get, tollgate};
+
+/// As many tokens as the specimen, but its bytes have other ids.
+fn namesake() -> OnDisk {
+    let words = ["<unk>", "<s>", "</s>", "▁", "i", "h", "▁h", "▁hi"].map(text);
+    let bytes = (0..=255).rev().map(|byte| text(&format!("<0x{byte:02X}>")));
+    Specimen::new(F32)
+        .with("tokenizer.ggml.tokens", array(words.into_iter().chain(bytes)))
+        .on_disk()
+}
+
+/// Starts a gateway on `file`. It gives its last words, or None if it came to serve the API.
+fn refusal(local: &Local, file: &OnDisk, flags: &[&str]) -> Option<String> {
+    let mut ports = Ports::starting_at(0).unwrap();
+    let [api, http] = [(); 2].map(|()| ports.take().unwrap().to_string());
+    let log = local.dir.join("refusal.log");
+    let mut gateway = Command::new(env!("CARGO_BIN_EXE_tollgate"))
+        .args(["gateway", "--cluster", "cluster.toml", "--api-keys", "api-keys.json"])
+        .args(["--listen", &api, "--http", &http, "--model"])
+        .arg(file.path())
+        .args(flags)
+        .current_dir(local.dir)
+        .stderr(File::create(&log).unwrap())
+        .spawn()
+        .unwrap();
+    let refusal = eventually("the gateway serves or ends", || match gateway.try_wait().unwrap() {
+        Some(_) => Some(Some(fs::read_to_string(&log).unwrap())),
+        None => get(&format!("http://{api}/v1/models")).map(|_| None),
+    });
+    _ = gateway.kill();
+    gateway.wait().unwrap();
+    refusal
+}
+
+#[test]
+fn only_a_models_own_tokenizer_makes_its_text_and_no_second_model_takes_its_name() {
+    let (dir, cache) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let command = |arguments: String| {
+        let mut command = tollgate(dir.path(), &arguments);
+        command.env("TOLLGATE_CACHE", cache.path()).stdout(Stdio::null());
+        command
+    };
+    let (first, second) = (Specimen::new(F32).on_disk(), namesake());
+    let up = format!("up --port 0 --watchers 0 --model {}", first.path().display());
+    let local = Local::start(dir.path(), &mut command(up));
+    let refused = refusal(&local, &second, &[]).expect("it serves with another tokenizer");
+    assert!(refused.contains("has another tokenizer"), "{refused}");
+
+    let register = |flags| {
+        let arguments = format!("operator register --model {} {flags}", second.path().display());
+        String::from_utf8(command(arguments).output().unwrap().stderr).unwrap()
+    };
+    assert!(register("").contains("another model has this name"));
+    register("--name second");
+    assert_eq!(refusal(&local, &first, &[]), None);
+    assert_eq!(refusal(&local, &second, &["--name", "second"]), None);
+    assert!(refusal(&local, &first, &["--name", "second"]).is_some());
+
+    let id = local.json("ask hi --max-tokens 4")["id"].as_str().unwrap().to_owned();
+    assert_eq!(local.json(&format!("answer {id}"))["prompt"], " hi");
+    fs::copy(second.path(), first.path()).unwrap();
+    assert!(local.json(&format!("answer {id}"))["prompt"].is_null());
+}
