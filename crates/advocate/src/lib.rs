@@ -66,18 +66,19 @@ impl Advocate<Defence> {
     /// Starts defending every answer of `servers`, on the current runtime.
     pub fn defend(client: &Client, servers: Vec<Party>, setup: Setup) -> Self {
         let keys: Vec<_> = servers.iter().map(Party::key).collect();
-        Self::start(client, servers, &keys, setup, || Defence::new(&keys))
+        Self::start(client, servers, &keys, setup, 1, || Defence::new(&keys))
     }
 }
 
 impl Advocate<Standby> {
     /// Starts lodging the dissections that servers are late with, on the current runtime. Each server's
-    /// key comes with the standby that signs for it.
+    /// key comes with the standby that signs for it. An overloaded judge guarantees the owner of a
+    /// connection the rate of one server, so each needs a key and a client of its own to be safe from that.
     pub fn stand_by(client: &Client, servers: Vec<(PartyKey, Party)>, setup: Setup) -> Self {
         let (keys, standbys): (Vec<_>, _) = servers.into_iter().unzip();
         let settings = client.genesis().settings;
         let advocate =
-            Self::start(client, standbys, &keys, setup, || Standby::new(&keys, &settings));
+            Self::start(client, standbys, &keys, setup, 1, || Standby::new(&keys, &settings));
         // Its servers may raise their speeds at any time, and do not tell it.
         advocate.0.shared.solver.plan(|scheduler| scheduler.keep_up_with(Speed::new(u64::MAX)));
         advocate
@@ -91,7 +92,9 @@ impl Advocate<Prosecution> {
         let (graph, settings) = (setup.manifest.graph.clone(), client.genesis().settings);
         let strategy = setup.strategy.clone();
         let docket = || Prosecution::new(&keys, graph.clone(), settings, strategy.clone());
-        Self::start(client, challengers, &keys, setup, docket)
+        // Keeping track of a move is a small part of working it out, so shards need be only few.
+        let shards = if keys.len() == 1 { 1 } else { setup.workers.count().get().isqrt() };
+        Self::start(client, challengers, &keys, setup, shards, docket)
     }
 
     /// Replays one more batch of an answer on the caller's thread, from `trace` if it has been begun.
@@ -113,15 +116,18 @@ impl Advocate<Prosecution> {
 }
 
 impl<D: Docket + 'static> Advocate<D> {
+    /// Each of the `shards` sends in its own order of deadlines, and they share a key's rate of moves
+    /// equally. Opponents choose answers, and so can starve one shard. So only a crowd of challengers
+    /// in one process, which is promised nothing, may have more than one.
     fn start(
         client: &Client,
         parties: Vec<Party>,
         principals: &[PartyKey],
         setup: Setup,
+        shards: usize,
         docket: impl Fn() -> D,
     ) -> Self {
-        // Keeping track of a move is a small part of working it out, so shards need be only few.
-        let (inboxes, messages) = Inboxes::new(setup.workers.count().get().isqrt());
+        let (inboxes, messages) = Inboxes::new(shards);
         let (inboxes, mut tasks) = (Arc::new(inboxes), JoinSet::new());
         tasks.spawn(inboxes.clone().forward_feed(client.feed(docket().topics())));
         let to_shards = inboxes.clone();
