@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use tollgate_advocate::Setup;
+use tollgate_client::Client;
 use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::{Honest, Line, Strategy, Trace, respond};
 use tollgate_protocol::{
@@ -93,11 +94,17 @@ impl Cheat {
 
     /// Turns the setup of an honest server's advocate into this cheat's.
     pub fn setup(self: &Arc<Self>, honest: Setup) -> Setup {
+        self.setup_with_drain(honest, None)
+    }
+
+    /// The same, but any garbage goes through `drain`. There it does not use up the rate that the judge
+    /// guarantees the server for the defence of its right answers.
+    pub fn setup_with_drain(self: &Arc<Self>, honest: Setup, drain: Option<Client>) -> Setup {
         let cheat = self.clone();
         let play = move |_, answer| lock(&cheat.plays).get(&answer).copied().unwrap_or_default();
         Setup {
             strategy: self.clone(),
-            courier: Tamperer::before(honest.courier.clone(), play),
+            courier: Tamperer::before(honest.courier.clone(), drain, play),
             ..honest
         }
     }

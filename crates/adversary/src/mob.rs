@@ -59,7 +59,8 @@ impl Mob {
     /// Turns the setup of an honest challenger's advocate into this mob's.
     pub fn setup(self: &Arc<Self>, honest: Setup) -> Setup {
         let mob = self.clone();
-        let courier = Tamperer::before(honest.courier.clone(), move |key, no| mob.play(key, no));
+        let courier =
+            Tamperer::before(honest.courier.clone(), None, move |key, no| mob.play(key, no));
         Setup { strategy: self.clone(), courier, ..honest }
     }
 

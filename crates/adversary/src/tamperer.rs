@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tollgate_advocate::Courier;
-use tollgate_client::{Listener, Party};
+use tollgate_client::{Client, Listener, Party};
 use tollgate_protocol::{Act, AnswerNo, Duty, PartyKey, Refusal, Scope, Settings, Turn};
 
 use crate::Play;
@@ -13,11 +13,13 @@ use crate::garbage::garbage;
 pub(crate) struct Tamperer<F> {
     honest: Arc<dyn Courier>,
     play: F,
+    /// The way that garbage goes, if not that of its party's moves.
+    drain: Option<Client>,
 }
 
 impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync + 'static> Tamperer<F> {
-    pub fn before(honest: Arc<dyn Courier>, play: F) -> Arc<dyn Courier> {
-        Arc::new(Self { honest, play })
+    pub fn before(honest: Arc<dyn Courier>, drain: Option<Client>, play: F) -> Arc<dyn Courier> {
+        Arc::new(Self { honest, play, drain })
     }
 }
 
@@ -33,7 +35,8 @@ impl<F: Fn(PartyKey, AnswerNo) -> Play + Send + Sync> Courier for Tamperer<F> {
             tokio::spawn(dawdle(self.honest.clone(), party.clone(), late, listener.clone()));
         }
         if !spoiled.is_empty() {
-            tokio::spawn(litter(party.clone(), spoiled, listener.clone()));
+            let client = self.drain.as_ref().unwrap_or(party.client()).clone();
+            tokio::spawn(litter(client, party.clone(), spoiled, listener.clone()));
         }
         self.honest.send(party, acts, listener);
     }
@@ -108,8 +111,7 @@ fn is_after(act: &Act, duty: &Duty) -> bool {
     matches!(*act, Act::Pick { round, .. } if round > duty.round)
 }
 
-async fn litter(party: Party, acts: Vec<Act>, listener: Arc<dyn Listener>) {
-    let client = party.client();
+async fn litter(client: Client, party: Party, acts: Vec<Act>, listener: Arc<dyn Listener>) {
     // Of a run of picks, only the first is due.
     let due = acts.chunk_by(|a, b| matches!(a, Act::Pick { .. }) && a.answer() == b.answer());
     for run in due {

@@ -98,6 +98,12 @@ impl Plan {
         self.wrong[storm as usize].contains(&true)
     }
 
+    /// Whether a storm's servers send garbage.
+    pub fn has_garbage(&self, storm: u32) -> bool {
+        let plays = &self.workload.storms[storm as usize].server_play;
+        self.has_lies(storm) && plays.contains(&tollgate_adversary::Play::Garbage)
+    }
+
     /// The standby that `member` names, if any.
     pub fn standby_of(&self, member: Member) -> Option<Member> {
         let Member::Server(server) = member else { return None };

@@ -59,6 +59,8 @@ struct Stage {
     client: Client,
     /// The clients that the parties take in turn. The first is `client`.
     clients: Vec<Client>,
+    /// A stranger's client, for servers that send garbage.
+    drain: Option<Client>,
     clock: Clock,
     phase: watch::Receiver<Phase>,
     scribe: Scribe,
@@ -91,8 +93,7 @@ pub async fn play(options: ShareOptions) -> Result<()> {
         let owner = members.get(number as usize).map(|member| cast.identity(*member));
         link.connect(owner.map_or_else(|| cluster.clone().into(), |owner| cluster.as_party(&owner)))
     };
-    let is_mob = matches!(options.share, Share::Challengers(_));
-    let connections = if is_mob { conduct.mob_connections.get() } else { 1 };
+    let connections = connections(options.share, members.len(), conduct.mob_connections.get());
     let clients: Vec<_> = (0..connections).map(connect).collect();
     link.attend(async {
         let manifest = clients[0].models().await.into_iter().find(|it| it.root() == model.root());
@@ -105,6 +106,16 @@ pub async fn play(options: ShareOptions) -> Result<()> {
             .await)
     })
     .await
+}
+
+/// How many connections a share has to each replica. A judge guarantees its rate of moves to the owner
+/// of a connection, and each besieged server's deadlines count on all of that.
+fn connections(share: Share, members: usize, of_a_mob: u32) -> u32 {
+    match share {
+        Share::Storm(_) | Share::Standby(_) => members.max(1) as u32,
+        Share::Challengers(_) => of_a_mob,
+        _ => 1,
+    }
 }
 
 fn cores() -> NonZeroUsize {
@@ -120,7 +131,13 @@ impl Stage {
         manifest: Manifest,
         clients: Vec<Client>,
     ) -> Arc<Self> {
+        let litters = |member: &Member| match *member {
+            Member::Server(server) => plan.storm_of(server).is_some_and(|it| plan.has_garbage(it)),
+            _ => false,
+        };
+        let stranger = || link.connect(link.briefing.cluster.clone().into());
         Arc::new(Self {
+            drain: members.iter().any(litters).then(stranger),
             briefing: link.briefing.clone(),
             client: clients[0].clone(),
             clock: link.clock.clone(),
@@ -208,5 +225,15 @@ impl Stage {
             contest.cheat.map(|(lie, play)| Plot { lie, play })
         };
         Cheat::new(self.engine.clone(), self.plan.workload.seed, plot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_server_of_a_storm_and_each_standby_has_a_connection_of_its_own() {
+        assert_eq!([Share::Storm(0), Share::Standby(0)].map(|it| connections(it, 4, 1)), [4, 4]);
     }
 }

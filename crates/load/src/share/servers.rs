@@ -75,7 +75,7 @@ pub fn endpoint(briefing: &Briefing, host: IpAddr, listen: SocketAddr) -> String
 /// Turns honest servers into those of `storm`.
 pub fn join_storm(stage: &Stage, storm: u32, setup: &mut Setup, runner: &mut Arc<dyn Runner>) {
     let cheat = stage.cheat(storm);
-    *setup = cheat.setup(setup.clone());
+    *setup = cheat.setup_with_drain(setup.clone(), stage.drain.clone());
     *runner = Arc::new(Forger::new(cheat, runner.clone(), setup.workers.clone()));
     if stage.briefing.conduct.hold_back {
         setup.courier = Dam::before(setup.courier.clone(), stage, storm);
