@@ -161,12 +161,15 @@ tests:
       - {series: 'tollgate_standby_uncovered_servers{instance="playing"}', values: 0+0x10}
       - {series: 'tollgate_standby_late_servers{instance="playing"}', values: 1+0x10}
       - {series: 'tollgate_disputed_answers{instance="playing"}', values: 3+0x10}
+      - {series: 'tollgate_standby_late_servers{instance="lodging"}', values: 0+0x10}
+      - {series: 'tollgate_disputed_answers{instance="lodging"}', values: 3+0x10}
+      - {series: 'tollgate_disputed_answers{instance="server"}', values: 3+0x10}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="StandbyCannotDefend"}', value: 1}
-          - {labels: '{alertname="StandbyDefending"}', value: 1}
+          - {labels: '{alertname="StandbyDefending"}', value: 2}
           - {labels: '{alertname="StandbyTooSlow"}', value: 1}
 
   - name: a server whose GPU has failed

@@ -70,23 +70,23 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} could not defend {{ $value }} of its servers"
-          action: Its log says which. Each must name it with --standby, and sell its model.
+          summary: "{{ $labels.instance }} could not defend its server"
+          action: Its log says why. The server must name it with --standby, and sell its model.
 
       - alert: StandbyTooSlow
         expr: tollgate_standby_speed < tollgate_standby_needed_speed
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is slower than its servers together have declared"
-          action: Give it more cores, or fewer servers. It may be late if they are besieged and lost.
+          summary: "{{ $labels.instance }} is slower than its server has declared"
+          action: Give it more cores. It may be late if its server is besieged and lost.
 
       - alert: StandbyDefending
-        expr: tollgate_standby_late_servers > 0 and tollgate_disputed_answers > 0
+        expr: tollgate_disputed_answers > 0 and tollgate_standby_late_servers >= 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is playing for a server that is late or lost"
-          action: Bring the server back. Do not stop the standby, which has no allowance on answers that it has taken over.
+          action: Bring the server back. Keep the standby up, which may be away for half an allowance in all.
 
       - alert: DeviceFailed
         expr: tollgate_device_failed > 0

@@ -131,6 +131,11 @@ impl Settings {
         Work(tick_us.max(tick_us.saturating_mul(cost).div_ceil(Batch::GUARANTEED_COST)))
     }
 
+    /// How long a standby may be away in all, on each answer: half of a server's allowance.
+    pub fn standby_allowance_ms(&self) -> u64 {
+        self.allowance_ms / 2
+    }
+
     /// The log time that it takes to get a move of `bytes` to a judge that is overloaded, and so
     /// serves only the guaranteed rate: its part of a full batch of such moves.
     pub fn delivery(&self, bytes: usize) -> Work {

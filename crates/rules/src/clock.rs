@@ -87,6 +87,11 @@ pub(crate) struct Debt {
 }
 
 impl Allowance {
+    /// What an answer has when a standby takes it over.
+    pub fn of_standby(settings: &Settings, now: LogTime) -> Self {
+        Self { spent_ms: settings.allowance_ms - settings.standby_allowance_ms(), spent_at: now }
+    }
+
     pub fn left_ms(self, settings: &Settings, now: LogTime) -> u64 {
         assert!(self.spent_at <= now, "log time never goes back");
         let refilled_ms = now.since(self.spent_at) / REFILL_RATIO;

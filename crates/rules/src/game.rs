@@ -21,7 +21,6 @@ use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::paging::Item;
 use crate::spot::{Branch, Queue, Spot, SpotNo, SpotState};
-use crate::standby::Cover;
 use crate::tick::Budget;
 use crate::{Observer, Quote, Rules, Store};
 
@@ -170,7 +169,7 @@ impl Court {
         if roots.len() + 1 != usize::from(self.course(dispute.answer.model).segments(interval)) {
             return Err(Refusal::malformed("a dissection has one root for each cut"));
         }
-        if let Some(standby) = standby.filter(|_| dispute.cover != Cover::TakenOver) {
+        if let Some(standby) = standby.filter(|_| !dispute.cover.is_taken_over()) {
             return self.lodge(dispute, spot, standby, roots);
         }
 
@@ -189,9 +188,11 @@ impl Court {
         debt: Debt,
         roots: Arc<[Root]>,
     ) {
-        let (server, settings) = (&self.ledger[dispute.answer.server], &self.genesis.settings);
-        let (slack, has_standby) = (&mut dispute.slack, server.standby.is_some());
-        server.clock.spend_slack(settings, self.head.now, debt.deadline, slack, has_standby);
+        if !dispute.cover.has_superseded(dispute[spot].sequence) {
+            let (server, settings) = (&self.ledger[dispute.answer.server], &self.genesis.settings);
+            let (slack, has_standby) = (&mut dispute.slack, server.standby.is_some());
+            server.clock.spend_slack(settings, self.head.now, debt.deadline, slack, has_standby);
+        }
         let sequence = self.next_sequence();
         dispute[spot].state = SpotState::Dissected;
         dispute[spot].sequence = sequence;

@@ -17,6 +17,8 @@ pub struct Outlook {
     pub silent_ms: u64,
     /// If it makes every move at the last moment.
     pub stalling_ms: u64,
+    /// If it also has a standby take over, and spends the standby's allowance too.
+    pub through_standby_ms: u64,
 }
 
 impl Outlook {
@@ -46,10 +48,13 @@ impl Outlook {
         let rounds = Course::new(&manifest.graph, settings.arity).round_bound(lengths);
         // A move is missed in the first tick after its deadline.
         let once_ms = settings.allowance_ms.saturating_add(settings.max_tick_ms);
+        let stalling_ms = round_ms.saturating_mul(rounds.into()).saturating_add(once_ms);
+        let takeover_ms = settings.standby_allowance_ms().saturating_add(settings.max_tick_ms);
         Ok(Self {
             speed,
             silent_ms: round_ms.saturating_add(once_ms),
-            stalling_ms: round_ms.saturating_mul(rounds.into()).saturating_add(once_ms),
+            stalling_ms,
+            through_standby_ms: stalling_ms.saturating_add(takeover_ms),
         })
     }
 }

@@ -7,15 +7,17 @@
 //! For the same reason the standby then *takes over* the answer: its later dissections there count at
 //! once. An answer of a lost server waits out one deadline, and not one for each round.
 //!
-//! A cheater gains nothing by a takeover. The missed move spends the answer's allowance just as a move
-//! at the last moment does, and every later deadline is the server's own.
+//! The missed move has spent the answer's allowance, and a standby with none could not even restart. So
+//! the takeover gives the answer the [standby's allowance](Settings::standby_allowance_ms), once. Only
+//! moves that are demanded afterwards draw on it. That is all that a cheater gains by a takeover: each
+//! game has at most one move that was demanded before it and counts after it.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Done, LogTime, PartyKey, Refusal, Root, Settings};
+use tollgate_protocol::{Done, LogTime, PartyKey, Refusal, Root, SequenceNo, Settings};
 
-use crate::clock::Clock;
+use crate::clock::{Allowance, Clock};
 use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
@@ -27,21 +29,35 @@ pub(crate) enum Cover {
     Unused,
     /// It has lodged a dissection, and none has counted.
     Lodged,
-    /// The server has missed a deadline, and a lodged dissection has counted.
-    TakenOver,
+    /// The server has missed a deadline, and a lodged dissection has counted. Moves that are
+    /// demanded afterwards have later numbers than this.
+    TakenOver(SequenceNo),
+}
+
+impl Cover {
+    pub fn is_taken_over(self) -> bool {
+        matches!(self, Self::TakenOver(_))
+    }
+
+    /// Whether the move that was demanded under this number had an allowance which a takeover has
+    /// since replaced. If it is late, that says nothing of the new one.
+    pub fn has_superseded(self, demand: SequenceNo) -> bool {
+        matches!(self, Self::TakenOver(takeover) if demand < takeover)
+    }
 }
 
 impl Dispute {
     /// When a standby should start on a move that is demanded `now` of the server that has this `clock`.
     ///
-    /// It is then like a server that was cut off for half of its allowance, so it is in time if it is
-    /// as fast as the server. The other half is for its own cut-offs. That must be the least allowance
+    /// It waits for as much of the server's allowance as leaves it its own. It is then like a server that
+    /// was cut off for so long, and is in time if it is as fast as the server. That must be the least allowance
     /// of any answer, since each one's deadlines take it that the schedule has been kept to within its own.
     pub fn standby_at(&self, settings: &Settings, now: LogTime, clock: &Clock) -> LogTime {
-        match self.cover {
-            Cover::Unused | Cover::Lodged => now.after(clock.allowance.left_ms(settings, now) / 2),
-            Cover::TakenOver => now,
+        if self.cover.is_taken_over() {
+            return now;
         }
+        let left_ms = clock.allowance.left_ms(settings, now);
+        now.after(left_ms.saturating_sub(settings.standby_allowance_ms()))
     }
 }
 
@@ -98,8 +114,12 @@ impl Court {
         let roots = self.roots(dispute, spot)?;
         self.ledger[dispute.answer.server].clock.waive(debt);
         dispute[spot].lodged_by = None;
-        dispute.cover = Cover::TakenOver;
         self.count_dissection(dispute, spot, debt, roots);
+        if !dispute.cover.is_taken_over() {
+            let settings = &self.genesis.settings;
+            dispute.cover = Cover::TakenOver(dispute[spot].sequence);
+            dispute.slack.allowance = Allowance::of_standby(settings, self.head.now);
+        }
         Ok(())
     }
 }

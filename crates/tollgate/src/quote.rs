@@ -68,6 +68,7 @@ struct Report {
     challenged: u64,
     silent_verdict_s: f64,
     stalling_verdict_s: f64,
+    through_standby_verdict_s: f64,
 }
 
 impl Prices {
@@ -94,7 +95,7 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
     );
     let challenged = args.challenged.get();
     let speed = args.speed.map(|floors| Speed::new(floors.get().into()));
-    let Outlook { speed, silent_ms, stalling_ms } =
+    let Outlook { speed, silent_ms, stalling_ms, through_standby_ms } =
         Outlook::new(&settings, &manifest, lengths, challenged, speed)?;
     let tariff = args.prices.tariff(terms, &manifest);
     let least = least_tariff(terms, &manifest, speed);
@@ -114,6 +115,7 @@ pub fn execute(args: &Args, output: Output) -> anyhow::Result<()> {
         challenged,
         silent_verdict_s: silent_ms as f64 / 1e3,
         stalling_verdict_s: stalling_ms as f64 / 1e3,
+        through_standby_verdict_s: through_standby_ms as f64 / 1e3,
     })
 }
 
@@ -164,8 +166,9 @@ impl fmt::Display for Report {
             "\nWith {} wrong and challenged, the last verdict comes within",
             self.challenged
         )?;
-        writeln!(f, "  {} if the server goes silent, and", span(self.silent_verdict_s))?;
-        writeln!(f, "  {} if it moves at the last moment.", span(self.stalling_verdict_s))?;
+        writeln!(f, "  {} if the server goes silent,", span(self.silent_verdict_s))?;
+        writeln!(f, "  {} if it moves at the last moment, and", span(self.stalling_verdict_s))?;
+        writeln!(f, "  {} if it does so through a standby.", span(self.through_standby_verdict_s))?;
         write!(f, "Accomplices can buy more time. The buyer is refunded with the challenge.")
     }
 }

@@ -44,6 +44,8 @@ fn the_last_of_8000_verdicts_is_bounded_in_hours_at_the_least_speed() {
     let hours = |name: &str| quote[name].as_f64().unwrap() / 3600.0;
     assert!((6.0..=7.0).contains(&hours("silent_verdict_s")), "{quote}");
     assert!((7.0..=28.0).contains(&hours("stalling_verdict_s")), "{quote}");
+    let gain = hours("through_standby_verdict_s") - hours("stalling_verdict_s");
+    assert!((2.0..2.01).contains(&gain), "{quote}");
 }
 
 #[test]

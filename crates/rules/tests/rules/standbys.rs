@@ -1,6 +1,7 @@
 //! A standby's dissection counts only in place of a forfeit.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use proptest::prelude::*;
@@ -144,6 +145,7 @@ fn a_server_that_comes_back_may_play_on_in_an_answer_that_was_taken_over() {
     assert_eq!(room.status(answer), Status::Final);
 }
 
+/// But for the standby's allowance.
 #[test]
 fn a_cheater_stalls_no_longer_through_a_standby_than_by_itself() {
     let (honest, wrong) = (Run::honest(), Run::lying(9, 20));
@@ -160,8 +162,113 @@ fn a_cheater_stalls_no_longer_through_a_standby_than_by_itself() {
         assert_eq!(room.status(answer), Status::Overturned(By::Step));
         room.rules.now()
     });
-    // The one tick at which the first deadline is found to have passed.
-    assert_eq!(through_standby, alone.after(1));
+    // And the one tick at which the first deadline is found to have passed.
+    assert_eq!(through_standby, alone.after(SETTINGS.allowance_ms / 2 + 1));
+}
+
+/// What the next move on `answer` is given beyond a response window.
+fn time_in_hand_ms(room: &Courtroom, answer: AnswerNo) -> u64 {
+    room.deadline(SERVER, answer).since(room.rules.now()) - SETTINGS.response_window_ms
+}
+
+#[test]
+fn a_standby_may_be_away_for_half_an_allowance_in_any_round_from_the_takeover_on() {
+    let (honest, liar) = (Run::honest(), Run::lying(9, 20));
+    for away_in_round in 0..3 {
+        let (mut room, answer) = challenged(&honest);
+        room.must(STANDBY, truth(&room, answer));
+        miss_deadline(&mut room, answer);
+        let mut round = 0;
+        while room.make_move(RIVAL, answer, &liar) {
+            let Some(act) = room.next_move(SERVER, answer, &honest) else { continue };
+            if round == away_in_round {
+                room.restart();
+                room.wait(SETTINGS.allowance_ms / 2 + SETTINGS.response_window_ms);
+            }
+            assert_eq!(room.must(STANDBY, act), Done::Accepted);
+            round += 1;
+        }
+        assert!(round > away_in_round);
+        assert_all_is_cleared_away(&mut room);
+        assert_eq!(room.status(answer), Status::Final);
+    }
+}
+
+/// Two challengers have each demanded a dissection, a second apart, and the standby has lodged both.
+/// The first has counted. Gives the second, and its deadline.
+fn taken_over_with_a_move_still_lodged() -> (Courtroom, AnswerNo, Act, LogTime) {
+    let (mut room, answer) = challenged(&Run::honest());
+    room.challenge(WATCHER, answer);
+    room.must(SERVER, truth(&room, answer));
+    room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+    room.wait(1000);
+    room.must(WATCHER, Act::Pick { answer, round: 0, segment: 1 });
+    let [(_, first), (second, deadline)] = [0, 1].map(|index| {
+        let duty = room.duties(SERVER, answer).remove(index);
+        let roots = Run::honest().roots(room.course(), duty.interval);
+        let act = Act::Dissect { answer, interval: duty.interval, roots };
+        assert_eq!(room.must(STANDBY, act.clone()), Done::Lodged);
+        (act, duty.deadline.unwrap())
+    });
+    room.wait_until(first.after(1));
+    room.restart();
+    (room, answer, second, deadline)
+}
+
+#[test]
+fn a_move_from_before_a_takeover_takes_nothing_from_the_standbys_allowance() {
+    for is_server_back in [false, true] {
+        let (mut room, answer, second, deadline) = taken_over_with_a_move_still_lodged();
+        room.wait_until(deadline);
+        if is_server_back {
+            room.must(SERVER, second);
+        }
+        room.wait(1);
+        room.must(WATCHER, Act::Pick { answer, round: 1, segment: 0 });
+        assert!(time_in_hand_ms(&room, answer) >= SETTINGS.allowance_ms / 2);
+    }
+}
+
+#[test]
+fn an_answer_is_given_the_standbys_allowance_only_once() {
+    let (mut room, answer) = challenged(&Run::honest());
+    room.challenge(WATCHER, answer);
+    room.must(SERVER, truth(&room, answer));
+    room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+    room.must(STANDBY, truth(&room, answer));
+    let first = room.deadline(SERVER, answer);
+    room.wait_until(first);
+    room.must(WATCHER, Act::Pick { answer, round: 0, segment: 1 });
+    let late = room.duties(SERVER, answer).remove(1);
+    let roots = Run::honest().roots(room.course(), late.interval);
+    room.must(STANDBY, Act::Dissect { answer, interval: late.interval, roots });
+    room.wait(1);
+
+    // The standby's allowance is spent in one game, before the lodged move counts in the other.
+    room.must(RIVAL, Act::Pick { answer, round: 1, segment: 0 });
+    let next = room.duties(SERVER, answer).remove(1);
+    assert!(next.deadline < late.deadline);
+    room.wait_until(next.deadline.unwrap());
+    let roots = Run::honest().roots(room.course(), next.interval);
+    room.must(STANDBY, Act::Dissect { answer, interval: next.interval, roots });
+    room.must(RIVAL, Act::Pick { answer, round: 2, segment: 0 });
+    let last = room.duties(SERVER, answer).remove(1);
+    let roots = Run::honest().roots(room.course(), last.interval);
+    room.wait_until(last.deadline.unwrap().min(late.deadline.unwrap()));
+    room.must(STANDBY, Act::Dissect { answer, interval: last.interval, roots });
+    room.wait_until(late.deadline.unwrap().after(1));
+    room.must(WATCHER, Act::Pick { answer, round: 1, segment: 0 });
+    assert!(time_in_hand_ms(&room, answer) < 1000);
+}
+
+#[test]
+fn a_standby_keeps_its_allowance_in_hand_when_its_server_has_spent_part_of_its_own() {
+    let (mut room, answer) = challenged(&Run::honest());
+    room.wait(SETTINGS.response_window_ms + SETTINGS.allowance_ms / 3);
+    room.must(SERVER, truth(&room, answer));
+    room.make_move(RIVAL, answer, &Run::lying(9, 20));
+    let in_hand_ms = room.deadline(SERVER, answer).since(last_standby_at(&mut room));
+    assert!(in_hand_ms >= SETTINGS.response_window_ms + SETTINGS.allowance_ms / 2, "{in_hand_ms}");
 }
 
 /// A lost server, and a standby with exactly its speed that starts each move when it is told to.
@@ -169,6 +276,8 @@ struct Relief {
     room: Courtroom,
     /// By deadline, each with the time from which it is the standby's.
     owed: BTreeMap<(LogTime, AnswerNo), LogTime>,
+    /// It begins no move in this time.
+    away: Range<LogTime>,
 }
 
 impl Relief {
@@ -179,7 +288,7 @@ impl Relief {
         let manifest = Manifest { floor: FLOOR, context: 10, ..TOY.manifest.clone() };
         let mut room = Courtroom::for_model(&manifest, MemoryStore::default(), Self::SETTINGS, 7);
         room.must(SERVER, name(1, Some(STANDBY)));
-        Self { room, owed: BTreeMap::new() }
+        Self { room, owed: BTreeMap::new(), away: LogTime(0)..LogTime(0) }
     }
 
     fn besiege(&mut self, count: usize) -> Vec<AnswerNo> {
@@ -203,7 +312,8 @@ impl Relief {
                 }
             }
             let now = self.room.rules.now();
-            let next = self.owed.extract_if(.., |_, from| *from <= now).next();
+            let is_up = !self.away.contains(&now);
+            let next = self.owed.extract_if(.., |_, from| is_up && *from <= now).next();
             self.room.wait(next.map_or(100, |_| SERVER_MS));
             if let Some(((_, answer), _)) = next {
                 assert_eq!(self.room.status(answer), Status::Pending, "the standby is late");
@@ -227,6 +337,22 @@ fn demands_on_answers_that_it_has_taken_over_do_not_make_a_standby_late_on_other
 }
 
 #[test]
+fn a_standby_at_its_servers_speed_is_never_late_for_an_absence_of_half_an_allowance() {
+    for (leaves_at_ms, fresh) in (0..200_000).step_by(10_000).flat_map(|at| [(at, 0), (at, 47)]) {
+        let mut relief = Relief::new();
+        relief.away =
+            LogTime(leaves_at_ms)..LogTime(leaves_at_ms + Relief::SETTINGS.allowance_ms / 2);
+        let taken_over = relief.besiege(10);
+        relief.work_for(90_000);
+        relief.besiege(fresh);
+        relief.work_for(Relief::SETTINGS.allowance_ms / 2);
+        taken_over.into_iter().for_each(|answer| relief.press(answer));
+        relief.work_for(150_000);
+        assert!(relief.owed.is_empty());
+    }
+}
+
+#[test]
 fn a_deadline_after_a_takeover_counts_the_moves_that_the_standby_was_still_leaving_to_its_server() {
     let mut relief = Relief::new();
     let first = relief.besiege(1)[0];
@@ -247,7 +373,10 @@ fn a_standby_that_lodges_nothing_or_too_late_saves_nothing() {
     miss_deadline(&mut room, answer);
     room.make_move(RIVAL, answer, &Run::lying(9, 20));
     let (second, deadline) = (truth(&room, answer), room.deadline(SERVER, answer));
-    assert!(deadline.since(room.rules.now()) < SETTINGS.response_window_ms + 1000);
+    assert!(
+        deadline.since(room.rules.now())
+            < SETTINGS.response_window_ms + SETTINGS.allowance_ms / 2 + 1000
+    );
     miss_deadline(&mut room, answer);
     let status = Status::Overturned(By::Timeout);
     assert_eq!(room.refusal(STANDBY, &second), Refusal::Settled(status));

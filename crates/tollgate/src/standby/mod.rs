@@ -1,13 +1,13 @@
-//! `tollgate standby`: defends the answers of servers that are late or lost.
+//! `tollgate standby`: defends the answers of a server that is late or lost.
 
 mod coverage;
 
-use std::collections::BTreeSet;
 use std::future::pending;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::ensure;
 use tokio::task::block_in_place;
 use tollgate_advocate::{Advocate, Speeds};
 use tollgate_catalog::ModelName;
@@ -30,13 +30,13 @@ pub struct Args {
     /// The cluster file
     #[arg(long, value_name = "FILE")]
     cluster: PathBuf,
-    /// The standby's key file. It is not the server's
+    /// The standby's key file. It is not the server's, nor another standby's
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The key of a server to defend, which must name this one with --standby. Repeat it for more
+    /// The key of the server to defend, which must name this one with --standby
     #[arg(long, value_name = "KEY", required = true, value_delimiter = ',')]
     server: Vec<PartyKey>,
-    /// The model that they sell: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
+    /// The model that it sells: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
     #[arg(long)]
     model: ModelName,
     /// Where to serve /livez, /readyz and /metrics
@@ -50,6 +50,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
+    // Each server's deadlines count on a whole guaranteed rate, and on all of its declared speed.
+    ensure!(
+        args.server.iter().all(|server| *server == args.server[0]),
+        "a standby defends one server, since a busy judge guarantees a key only one server's rate \
+         of moves; run a standby for each server, each with a key of its own"
+    );
     tollgate_node::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
         let standing_by = start(args, probes, &*hooks).await?;
@@ -74,30 +80,19 @@ async fn start(
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key());
     let (model, manifest) = load(&client, args.model).await?;
-    let servers = Vec::from_iter(BTreeSet::from_iter(args.server));
+    let server = args.server[0];
 
-    let has_duties = async || {
-        for &key in &servers {
-            if (Obligations { client: client.clone(), key, side: Side::Server })
-                .open()
-                .await
-                .is_some()
-            {
-                return true;
-            }
-        }
-        false
-    };
+    let obligations = Obligations { client: client.clone(), key: server, side: Side::Server };
+    let has_duties = async || obligations.open().await.is_some();
     let (engine, mut setup) =
         args.hardware.open(model.clone(), &manifest, has_duties, probes).await?;
 
     // Deadlines may be running, so defence starts before anything can fail or wait.
     setup.strategy = Arc::new(Vouching(Honest(engine.clone())));
     setup.notify = Arc::new(log);
-    let signers = servers.iter().map(|&server| (server, party.clone())).collect();
-    let advocate = Advocate::stand_by(&client, signers, setup);
+    let advocate = Advocate::stand_by(&client, vec![(server, party.clone())], setup);
     publish_defence(probes, &advocate);
-    let coverage = Coverage::publish(probes, &party, servers, manifest.root());
+    let coverage = Coverage::publish(probes, &party, vec![server], manifest.root());
 
     fitness(&model, &manifest, probes).await?;
     // An overloaded judge makes time only for bonded parties.

@@ -119,3 +119,15 @@ fn an_honest_standby_leaves_a_lost_cheaters_wrong_answer_to_time_out() {
         (Some(0), 1.0)
     );
 }
+
+#[test]
+fn a_standby_refuses_to_start_for_two_servers() {
+    let servers = [(); 2].map(|()| tollgate_wire::new_identity().key().to_string());
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_tollgate"))
+        .args("standby --cluster none --key none --model tiny --http 127.0.0.1:0".split(' '))
+        .args(["--server", &servers[0], "--server", &servers[1]])
+        .output()
+        .unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("run a standby for each server"), "{said}");
+}
