@@ -57,6 +57,7 @@ mod state;
 mod takeover;
 mod ticker;
 mod timing;
+mod turns;
 mod vetting;
 
 pub use backup::restore;

@@ -18,6 +18,7 @@ use crate::peer::{Peers, ReadIndexes};
 use crate::raft::{self, Leadership, Raft};
 use crate::rejoin::Rejoin;
 use crate::state::Machine;
+use crate::turns::{Owner, Turns};
 
 /// A replica that takes longer is cut off or far behind, and another will do better.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -25,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const NEXT_ENTRY: Duration = Duration::from_millis(5);
 /// Queries share the rules' thread, and an entry waits behind no more than this weight of them.
 /// Places are taken up once in each round of the parties' thread, so small queries need many.
-const RUNNING_FOR_PARTIES: usize = 4 * Query::PAGE_WEIGHT as usize;
+const RUNNING_FOR_PARTIES: u32 = 4 * Query::PAGE_WEIGHT;
 /// The same for strangers, who wait in a line of their own.
 const RUNNING_FOR_STRANGERS: usize = 2 * Query::PAGE_WEIGHT as usize;
 
@@ -34,7 +35,7 @@ const LONGEST_REST: Duration = Duration::from_millis(6);
 /// Which line a query waits in. How long the lines get is bounded by the ports.
 #[derive(Clone, Copy)]
 pub(crate) enum Asker {
-    Party,
+    Party(Owner),
     Stranger,
 }
 
@@ -43,7 +44,7 @@ pub(crate) struct Reads {
     rejoin: Arc<Rejoin>,
     machine: Arc<Machine>,
     asking: mpsc::UnboundedSender<oneshot::Sender<u64>>,
-    parties: Arc<Semaphore>,
+    parties: Turns,
     strangers: Arc<Semaphore>,
 }
 
@@ -92,7 +93,7 @@ impl Reads {
                 }
             }
         };
-        let parties = Semaphore::new(RUNNING_FOR_PARTIES).into();
+        let parties = Turns::new(RUNNING_FOR_PARTIES);
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
         (Self { id, rejoin, machine, asking, parties, strangers }, task)
     }
@@ -141,13 +142,17 @@ impl Reads {
 
     /// The second half. A query keeps its place until it has run, even if its asker has given up.
     pub async fn ask_rules(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
-        let line = match asker {
-            Asker::Party => &self.parties,
-            Asker::Stranger => &self.strangers,
+        let reply = match asker {
+            Asker::Party(owner) => {
+                let mut turn = self.parties.take(owner, query.weight()).await;
+                self.machine.query(query, move || turn.begin()).await
+            }
+            Asker::Stranger => {
+                let place = self.strangers.clone().acquire_many_owned(query.weight()).await;
+                self.machine.query(query, move || _ = &place).await
+            }
         };
-        let place =
-            line.clone().acquire_many_owned(query.weight()).await.expect("it is never closed");
-        self.machine.query(query, place).await.map_err(|_| self.unavailable("has stopped"))
+        reply.map_err(|_| self.unavailable("has stopped"))
     }
 
     fn unavailable(&self, why: &str) -> Unavailable {
@@ -180,7 +185,7 @@ async fn a_party_s_query_does_not_wait_behind_strangers() {
     );
     assert!(crowd.iter_mut().all(|query| query.now_or_never().is_none()));
     assert_eq!(
-        replica.reads.ask_rules(Query::Models, Asker::Party).await,
+        replica.reads.ask_rules(Query::Models, Asker::Party(None)).await,
         Ok(Reply::Models(vec![]))
     );
 }

@@ -281,7 +281,7 @@ impl Judge for Replica {
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
         let replica = self.clone();
-        async move { replica.reads.read(query, Asker::Party).await }.boxed()
+        async move { replica.reads.read(query, Asker::Party(replica.party)).await }.boxed()
     }
 
     fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {

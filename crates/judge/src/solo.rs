@@ -77,7 +77,7 @@ impl Solo {
 
     /// Answers from the state as it is.
     pub async fn query(&self, query: Query) -> io::Result<Reply> {
-        self.machine.query(query, ()).await
+        self.machine.query(query, || ()).await
     }
 
     async fn apply(&mut self, entries: Vec<LogEntry>) -> io::Result<Effects> {

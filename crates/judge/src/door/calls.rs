@@ -12,7 +12,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::sync::{Semaphore, mpsc};
 use tollgate_listener::grpc::{CALL_BYTES, FRAME_BYTES, charge_messages, charge_response};
-use tollgate_listener::{OpenCalls, Tab};
+use tollgate_listener::{OpenCalls, Owner, Tab};
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, MAX_REQUEST_BYTES, Pace, Pulse, REQUESTS,
@@ -153,7 +153,10 @@ async fn ask(caller: Arc<Caller>, query: Query) -> Result<Reply, Unavailable> {
     let share = caller.share();
     let _in_line = share.queries.acquire_many(query.weight()).await;
     let reply_bytes = REPLY_BYTES * query.weight() as usize / Query::PAGE_WEIGHT as usize;
-    let asker = if share.owner.is_stranger() { Asker::Stranger } else { Asker::Party };
+    let asker = match share.owner {
+        Owner::Party(party) => Asker::Party(Some(party)),
+        _ => Asker::Stranger,
+    };
     // In a task of its own, since the line for the rules must not wait for this owner's turn.
     let (asking, reply) = async move {
         let reply = caller.replica().reads.ask_rules(query, asker).await;

@@ -92,7 +92,7 @@ impl Door {
     /// Whether `party` owes a move, or has a game in which it may at any moment. If this replica is
     /// behind it may say no, but the party keeps asking them all.
     async fn is_in_dispute(&self, party: PartyKey) -> bool {
-        let reply = self.replica.reads.ask_rules(Query::Account(party), Asker::Party).await;
+        let reply = self.replica.reads.ask_rules(Query::Account(party), Asker::Party(None)).await;
         let Ok(Reply::Account(Some(account))) = reply else { return false };
         account.owed_moves > 0 || account.obligations.iter().any(|on| on.games > 0)
     }

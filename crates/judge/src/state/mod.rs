@@ -177,15 +177,16 @@ impl Machine {
         party == self.genesis.operator || self.hints.was_bonded(party)
     }
 
-    /// Answers from the state as it is, between two entries. The job holds `place` until it has run.
+    /// Answers from the state as it is, between two entries. The job calls `begin` as it starts, and
+    /// keeps it until it has run.
     pub async fn query(
         self: &Arc<Self>,
         query: Query,
-        place: impl Send + 'static,
+        mut begin: impl FnMut() + Send + 'static,
     ) -> io::Result<Reply> {
         let machine = self.clone();
         let answer = move || {
-            let _place = place;
+            begin();
             machine.rules().query(&query)
         };
         let reply = self.host.cpu.run(Pool::Rules, answer).await?;
