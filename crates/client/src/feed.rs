@@ -1,12 +1,13 @@
 //! Following the judge's feed from replica to replica.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::sleep;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use tollgate_protocol::{Event, LogTime, Topics};
 use tollgate_wire::{Bulletin, Cursor, Pace};
 
@@ -20,6 +21,12 @@ const READ_AHEAD: usize = 64;
 /// Replicas learn of an election a few milliseconds apart. Without this wait every feed would move
 /// to the first of them, which is the new leader.
 const SETTLING: Duration = Duration::from_millis(50);
+
+/// A feed is late once log time has gone on for so many rests beyond its heartbeat. Rests are counted
+/// as this process sees them, so that one which was itself paused does not blame its replica.
+const LATE_RESTS: u32 = 4;
+/// On a line that is busy with long messages it may be so many times later.
+const FLOWING_PATIENCE: u32 = 8;
 
 /// What the feed says next.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,7 +79,8 @@ impl Client {
     /// The events on `topics`, from the present on.
     pub fn feed(&self, topics: Topics) -> Feed {
         self.spawn_feed(|reader| {
-            Follower { client: self.clone(), topics, cursor: None, reader }.run()
+            let (cursor, epoch, silent_rests) = Default::default();
+            Follower { client: self.clone(), topics, cursor, epoch, silent_rests, reader }.run()
         })
     }
 
@@ -90,6 +98,10 @@ struct Follower {
     client: Client,
     topics: Topics,
     cursor: Option<Cursor>,
+    /// That of the cursor, which means nothing in another.
+    epoch: u64,
+    /// The rests in which log time has moved since the last bulletin, on whatever line.
+    silent_rests: u32,
     reader: mpsc::Sender<News>,
 }
 
@@ -101,7 +113,10 @@ impl Follower {
                 self.client.ready().await;
                 sleep(SETTLING).await;
             }
-            let line = self.client.0.router.best().await;
+            let (line, epoch) = self.client.0.router.best().await;
+            if std::mem::replace(&mut self.epoch, epoch) != epoch {
+                self.cursor = None;
+            }
             self.follow(&line).await;
         }
     }
@@ -122,13 +137,41 @@ impl Follower {
         // Whoever asks for no events wants the time.
         let resting =
             *pace.borrow_and_update() == Pace::Resting && self.topics != Topics::default();
-        let mut bulletins = line.judge.feed(self.cursor, Topics { resting, ..self.topics.clone() });
+        let topics = Topics { resting, ..self.topics.clone() };
+        let settings = self.client.genesis().settings;
+        let rest = Pace::Resting.period(&settings);
+        let heartbeat = Bulletin::heartbeat(&topics, &settings);
+        let late_rests = LATE_RESTS + heartbeat.div_duration_f32(rest) as u32;
+        let mut rests = interval(rest);
+        rests.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut looked_at = router.now();
+        let mut bulletins = line.judge.feed(self.cursor, topics);
         loop {
             let bulletin = tokio::select! {
                 biased;
-                () = &mut bettered => return,
+                () = &mut bettered => {
+                    if let Some(Some(bulletin)) = line.while_flowing(bulletins.next()).await {
+                        self.pass_on(bulletin).await;
+                    } else if line.is_silent.load(Relaxed) {
+                        // If a large bulletin has blocked it, a new line there would look well too.
+                        router.shun([line.replica], None);
+                    }
+                    return;
+                }
                 _ = pace.changed() => return,
                 bulletin = bulletins.next() => bulletin,
+                _ = rests.tick() => {
+                    let now = router.now();
+                    self.silent_rests += u32::from(std::mem::replace(&mut looked_at, now) < now);
+                    let patience = if line.is_flowing() { FLOWING_PATIENCE } else { 1 };
+                    if router.epoch() != Some(self.epoch) {
+                        return;
+                    } else if self.silent_rests > patience * late_rests {
+                        self.silent_rests = 0;
+                        router.shun([line.replica], None);
+                    }
+                    continue;
+                }
             };
             match bulletin {
                 Some(bulletin) => self.pass_on(bulletin).await,
@@ -138,7 +181,10 @@ impl Follower {
     }
 
     async fn pass_on(&mut self, Bulletin { cursor, now, gap, events }: Bulletin) {
-        self.client.0.router.handle_time(now);
+        if !self.client.0.router.handle_feed_time(now, self.epoch) {
+            return;
+        }
+        self.silent_rests = 0;
         let gap = (gap || self.cursor.is_none()).then_some(News::Gap { now });
         for news in gap.into_iter().chain([News::Events { now, events }]) {
             // A reader that has gone has aborted this task too.

@@ -1,7 +1,7 @@
 //! Reaching the judge.
 //!
 //! A process needs one [`Client`] for a cluster, however many identities it hosts. The client keeps
-//! one connection while it is idle, and turns to another replica when that one falls behind. Each identity
+//! one connection while it is idle, and turns to another replica when that one falls behind or is late with its work. Each identity
 //! is a [`Party`], which gathers its acts into batches and sends them again until the judge has done
 //! or refused them. Nothing here gives up: a caller that cannot wait for ever sets a timeout, or
 //! says that it no longer wants an act.
@@ -9,7 +9,9 @@
 //! Only tokio's clock is read, and only a [`Dial`] touches the network.
 
 mod credit;
+mod detours;
 mod dialling;
+mod epoch;
 mod feed;
 mod line;
 mod listening;
@@ -36,6 +38,7 @@ use tollgate_wire::{
 };
 
 use crate::credit::Slot;
+use crate::detours::Work;
 pub use crate::feed::{Feed, News};
 pub use crate::party::{Listener, Party};
 pub use crate::relayed::Relay;
@@ -147,6 +150,21 @@ impl Client {
         self.0.router.is_ready()
     }
 
+    /// The judge's epoch, which changes when it is restored. None until a replica has served.
+    pub fn epoch(&self) -> Option<u64> {
+        self.0.router.epoch()
+    }
+
+    /// Keeps this client and its clones to the epoch that they first hear of, and resolves when the
+    /// judge has left that. They send and hear nothing from then on, and their owner must start afresh.
+    ///
+    /// Whoever keeps answers' numbers or deadlines needs this, since a restored judge gives the same
+    /// numbers to other answers. Any other client goes on in the new epoch: its clock goes back, and
+    /// its feeds tell of a gap.
+    pub fn keep_to_epoch(&self) -> impl Future<Output = ()> + use<> {
+        self.0.router.keep_to_epoch()
+    }
+
     /// The replica that was last said to lead.
     pub fn leader(&self) -> Option<ReplicaId> {
         self.0.router.leader()
@@ -178,7 +196,7 @@ impl Client {
         };
         loop {
             let (route, slot) = self.wait_for_credit(lane).await;
-            if let Some(response) = self.attempt(&route, slot, bytes.clone(), cost).await {
+            if let Some(response) = self.attempt(&route, slot, lane, bytes.clone(), cost).await {
                 return response;
             }
         }
@@ -194,11 +212,13 @@ impl Client {
         }
     }
 
-    /// Sends a batch once. With no response, it may or may not have taken effect.
+    /// Sends a batch once, and other ways too if it is late. With no response, it may or may not have
+    /// taken effect.
     async fn attempt(
         &self,
         route: &Route,
         slot: Slot,
+        lane: Lane,
         batch: Bytes,
         cost: u64,
     ) -> Option<Result<Vec<Outcome>, Refusal>> {
@@ -206,6 +226,25 @@ impl Client {
         if batch.len() > MAX_REQUEST_BYTES / 2 {
             return Some(Err(Refusal::Oversized));
         }
+        let router = &self.0.router;
+        let spare = |route: Route| {
+            let batch = batch.clone();
+            async move {
+                let slot = router.while_good(&route, route.line.slot(lane)).await?;
+                self.send(&route, slot, batch, cost).await
+            }
+        };
+        let first = self.send(route, slot, batch.clone(), cost);
+        router.with_spares(Work::Batch(lane), route, first, spare).await
+    }
+
+    async fn send(
+        &self,
+        route: &Route,
+        slot: Slot,
+        batch: Bytes,
+        cost: u64,
+    ) -> Option<Result<Vec<Outcome>, Refusal>> {
         self.0.counters.count_batch();
         let response = route.line.submit(slot, batch, cost, route.term, self.now());
         match self.0.router.while_good(route, response).await.flatten() {

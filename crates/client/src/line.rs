@@ -15,6 +15,10 @@ use tollgate_wire::{Ack, Judge, ReplicaId, Response, Submission};
 use crate::credit::{Credit, Slot, Spent};
 use crate::lock;
 
+/// A line is flowing while this much arrives in each [`FLOW_SPAN`]. Pulses alone come to far less.
+const FLOW_BYTES: u64 = 2 << 10;
+const FLOW_SPAN: Duration = Duration::from_millis(600);
+
 pub(crate) struct Line {
     pub(crate) replica: ReplicaId,
     pub(crate) judge: Arc<dyn Judge>,
@@ -28,6 +32,10 @@ pub(crate) struct Line {
     last_wait_ms: AtomicU64,
     /// Whether somebody follows the clock through it.
     keeps_time: AtomicBool,
+    /// Whether word from it is long overdue.
+    pub(crate) is_silent: AtomicBool,
+    /// The bytes that had arrived when it was last seen to flow, and when that was.
+    flow: Mutex<(u64, Option<Instant>)>,
     /// Tells the line's task that it has come to be waited for, or to keep time.
     pub(crate) needed: Notify,
 }
@@ -86,6 +94,7 @@ impl Line {
     ) -> Self {
         Self {
             replica,
+            flow: (judge.received_bytes(), None).into(),
             judge,
             submissions,
             credits: Lane::ALL.map(Credit::new),
@@ -93,6 +102,7 @@ impl Line {
             waiting: 0.into(),
             last_wait_ms: 0.into(),
             keeps_time: false.into(),
+            is_silent: false.into(),
             needed: Notify::new(),
         }
     }
@@ -117,6 +127,32 @@ impl Line {
         if self.keeps_time.swap(keeps_time, Relaxed) != keeps_time {
             self.needed.notify_one();
         }
+    }
+
+    /// Whether long messages have been arriving within `span`. On a slow link they hold up the pulses.
+    /// It must be asked often, since it cannot tell when bytes came but by looking.
+    pub(crate) fn has_flowed_within(&self, span: Duration) -> bool {
+        let (bytes, flow) = (self.judge.received_bytes(), &mut *lock(&self.flow));
+        if bytes >= flow.0 + FLOW_BYTES {
+            *flow = (bytes, Some(Instant::now()));
+        }
+        !self.submissions.is_closed() && flow.1.is_some_and(|at| at.elapsed() < span)
+    }
+
+    pub(crate) fn is_flowing(&self) -> bool {
+        self.has_flowed_within(FLOW_SPAN)
+    }
+
+    /// Waits for `message` for as long as that may be what is arriving. Asked for again, it would
+    /// start from its first byte, and on a slow link would never arrive.
+    pub(crate) async fn while_flowing<F: Future>(&self, message: F) -> Option<F::Output> {
+        let mut message = std::pin::pin!(message);
+        while self.is_flowing() {
+            if let Ok(output) = tokio::time::timeout(FLOW_SPAN / 4, &mut message).await {
+                return Some(output);
+            }
+        }
+        None
     }
 
     /// Ends its stream of submissions.

@@ -6,6 +6,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -29,6 +30,8 @@ const QUICK_PULSES: u32 = 8;
 /// A line is given up once its beats come to this, because after a partition TCP's own backoff
 /// would keep it silent for much longer.
 const SILENCE: Duration = Duration::from_secs(2);
+/// While log time stands still, a second replica is asked the time at least this often.
+const SLOWEST_GLANCE: Duration = Duration::from_secs(60);
 /// Two must fit between quick pulses.
 const SHORTEST_BEAT: Duration = Duration::from_millis(50);
 
@@ -63,7 +66,7 @@ pub(crate) async fn listen(
     let mut resting = line.judge.pulses(Pace::Resting);
     let mut quick: Option<BoxStream<Pulse>> = None;
     let mut timer = pin!(sleep_until(vigil.due_at));
-    while vigil.missed_beats * vigil.beat <= SILENCE {
+    while line.has_flowed_within(SILENCE) || vigil.missed_beats * vigil.beat <= SILENCE {
         tokio::select! {
             biased;
             pulse = resting.next() => {
@@ -96,6 +99,7 @@ pub(crate) async fn listen(
             () = line.needed.notified() => vigil.handle_need(),
         }
         timer.as_mut().reset(vigil.due_at);
+        line.is_silent.store(vigil.missed_beats >= DOUBTFUL_BEATS, Relaxed);
         quick = match vigil.pace() {
             Pace::Quick => quick.or_else(|| Some(line.judge.pulses(Pace::Quick))),
             Pace::Resting => None,
@@ -119,6 +123,52 @@ struct Vigil<'a> {
     latest: (u64, LogTime),
     /// How many more pulses should be quick because an answer is late.
     quick_pulses: u32,
+    timekeeping: Timekeeping,
+}
+
+/// Holds a replica's log time against the others'. One whose disk hangs may report no lag.
+struct Timekeeping {
+    rest: Duration,
+    window: Duration,
+    /// A time that the client knew at least a rest ago. A later one would count against pulses that
+    /// this process has only been too busy to read.
+    known: LogTime,
+    /// What it knew at some moment since.
+    sample: (Instant, LogTime),
+    /// The replica's own time, and since when.
+    told: (Instant, LogTime),
+    /// For how long that must stand still for the next glance at another replica.
+    glance_after: Duration,
+    epoch: Option<u64>,
+}
+
+impl Timekeeping {
+    fn new(settings: &Settings) -> Self {
+        let window = Duration::from_millis(settings.response_window_ms).min(SLOWEST_GLANCE);
+        let (rest, start) = (Pace::Resting.period(settings), (Instant::now(), LogTime(0)));
+        let known = LogTime(0);
+        Self { rest, window, known, sample: start, told: start, glance_after: window, epoch: None }
+    }
+
+    /// How far the replica is behind, at least.
+    fn handle_pulse(&mut self, pulse: Pulse, router: &Router) -> u64 {
+        let (now, epoch) = (Instant::now(), router.epoch());
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.sample.1 = LogTime(0);
+            self.known = LogTime(0);
+        }
+        if now - self.sample.0 >= self.rest {
+            self.known = std::mem::replace(&mut self.sample, (now, router.now())).1;
+        }
+        if pulse.now != self.told.1 {
+            self.told = (now, pulse.now);
+            self.glance_after = self.window;
+        } else if now - self.told.0 >= self.glance_after {
+            self.glance_after += self.glance_after.min(SLOWEST_GLANCE);
+            router.want_glance();
+        }
+        self.known.since(pulse.now)
+    }
 }
 
 impl<'a> Vigil<'a> {
@@ -135,6 +185,7 @@ impl<'a> Vigil<'a> {
             is_timing_answer: false,
             latest: (0, LogTime(0)),
             quick_pulses: 0,
+            timekeeping: Timekeeping::new(settings),
         }
     }
 
@@ -147,7 +198,8 @@ impl<'a> Vigil<'a> {
         let is_overtaken = self.pace() == Pace::Quick && (pulse.term, pulse.now) < self.latest;
         if !is_overtaken || pulse.leader.is_none() {
             self.latest = (pulse.term, pulse.now);
-            router.handle_pulse(self.line, pulse);
+            let lag_ms = pulse.lag_ms.max(self.timekeeping.handle_pulse(pulse, router));
+            router.handle_pulse(self.line, Pulse { lag_ms, ..pulse });
         }
         let is_late = self.quick_pulses > 0 && self.line.is_awaited();
         self.quick_pulses = if is_late { self.quick_pulses - 1 } else { 0 };

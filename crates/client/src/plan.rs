@@ -8,6 +8,8 @@
 //! |---|---|
 //! | It has no home | One more at each step, until one of them will do |
 //! | An answer is late, and its home is silent or has not heard from the leader | A second follower |
+//! | Its home's log time stands still | A second follower, for a moment and ever more seldom |
+//! | Work is late, and [goes another way](crate::detours) | That replica |
 //! | It has lately made a move | The leader |
 //! | It is busy, or shows every replica's standing | All |
 //! | It was driven from the follower that it prefers | That one, now and then |
@@ -53,12 +55,14 @@ pub(crate) struct Look {
     pub is_awaited: bool,
 }
 
-#[derive(Clone, Copy)]
 pub(crate) struct Needs {
     pub leader: Option<ReplicaId>,
     pub wants_leader: bool,
     pub wants_witness: bool,
+    pub wants_glance: bool,
     pub wants_all: bool,
+    /// By replica, how many spares are to go there.
+    pub spares: Vec<usize>,
     /// All that it has ever sent to followers.
     pub requests: u64,
 }
@@ -72,6 +76,7 @@ pub(crate) struct Plan {
     search: Option<Search>,
     leader_until: Instant,
     witness_until: Instant,
+    glance_at: Option<Instant>,
     busy_until: Instant,
     /// When the requests were last counted, and how many there were.
     counted: (Instant, u64),
@@ -112,6 +117,7 @@ impl Plan {
             search: Some(search),
             leader_until: now,
             witness_until: now,
+            glance_at: None,
             busy_until: now,
             counted: (now, 0),
             homing_at: now + HOMING,
@@ -151,7 +157,7 @@ impl Plan {
         now: Instant,
     ) -> Option<Instant> {
         self.again_at = None;
-        self.note(needs, now);
+        self.note(&needs, now);
         let is_sound = |replica: ReplicaId| {
             looks[replica as usize].is_some_and(|look| look.is_good && !look.is_in_doubt)
         };
@@ -169,6 +175,7 @@ impl Plan {
         }
         for (replica, look) in (0..).zip(looks) {
             let is_wanted = needs.wants_all
+                || needs.spares[replica as usize] > 0
                 || self.is_busy(now)
                 || (Some(replica) == needs.leader && now < self.leader_until)
                 || (Some(replica) == favourite && is_homing)
@@ -186,12 +193,19 @@ impl Plan {
         self.again_at
     }
 
-    fn note(&mut self, needs: Needs, now: Instant) {
+    fn note(&mut self, needs: &Needs, now: Instant) {
         if needs.wants_leader {
             self.leader_until = now + LINGER;
         }
         if needs.wants_witness {
             self.witness_until = now + LINGER;
+        }
+        if needs.wants_glance {
+            self.glance_at = Some(now + self.around(2 * self.rest));
+        }
+        if self.glance_at.is_some_and(|at| self.is_due(at, now)) {
+            self.glance_at = None;
+            self.witness_until = self.witness_until.max(now + TRIAL);
         }
         let (since, requests) = self.counted;
         if needs.requests / BUSY_REQUESTS > requests / BUSY_REQUESTS {

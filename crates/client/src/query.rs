@@ -1,18 +1,14 @@
 //! Asking the judge. Every reply is linearizable, and every call waits until it has one.
 
-use std::time::Duration;
-
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tollgate_protocol::{
     AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Duty, Manifest, Overview, Page,
     PartyKey, PurchaseView, Query, Reply, Scope, Staffing, Story, Transcript,
 };
 
-use crate::routes::Prefer;
+use crate::detours::Work;
+use crate::routes::{Prefer, Route};
 use crate::{Client, RETRY_PAUSE};
-
-/// A backstop, for a replica that pulses and does not answer. Failover does not wait for it.
-const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The most answers that one query names, so that a long list is not sent again with every page.
 const NAMED_ANSWERS: usize = 1024;
@@ -31,21 +27,32 @@ macro_rules! ask {
 }
 
 impl Client {
-    /// Asks one replica after another.
+    /// Asks one replica after another. A query that is late is not given up, since it would only go to
+    /// the back of the line. Others are asked as well.
     pub async fn query(&self, query: Query) -> Reply {
         let _turn = self.0.queries.acquire().await;
+        let (router, query) = (&self.0.router, &query);
         loop {
-            let route = self.0.router.route(Prefer::Follower).await;
-            let reply = timeout(QUERY_TIMEOUT, route.line.judge.query(query.clone()));
-            match self.0.router.while_good(&route, reply).await {
-                Some(Ok(Ok(reply))) => return reply,
-                Some(Ok(Err(why))) => {
-                    tracing::debug!(replica = route.line.replica, %why, "a query was turned away");
-                    sleep(RETRY_PAUSE).await;
-                }
-                Some(Err(_)) | None => {}
+            let route = router.route(Prefer::Follower).await;
+            let first = self.ask_once(&route, query);
+            let spare = |route| async move { self.ask_once(&route, query).await };
+            if let Some(reply) = router.with_spares(Work::Query, &route, first, spare).await {
+                return reply;
             }
         }
+    }
+
+    async fn ask_once(&self, route: &Route, query: &Query) -> Option<Reply> {
+        let mut asking = route.line.judge.query(query.clone());
+        let reply = match self.0.router.while_good(route, &mut asking).await {
+            Some(reply) => reply,
+            None => route.line.while_flowing(asking).await?,
+        };
+        if let Err(why) = &reply {
+            tracing::debug!(replica = route.line.replica, %why, "a query was turned away");
+            sleep(RETRY_PAUSE).await;
+        }
+        reply.ok()
     }
 
     /// The clock, the settings and the totals.

@@ -2,15 +2,22 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
-use tollgate_protocol::{Lane, LogTime, Settings};
+use tokio::time::Instant;
+use tollgate_protocol::{Lane, LogTime, Settings, TERMS_PER_EPOCH};
 use tollgate_wire::{Pace, Pulse, ReplicaId};
 
+use crate::detours::Detours;
+use crate::epoch::{Age, Epochs};
 use crate::line::{Awaited, Line};
 use crate::lock;
 use crate::plan::{self, BUSY_REQUESTS, Look, Needs};
 use crate::survey::{Standing, Survey};
+
+/// How long a replica that has been late with work is used only if no other can be.
+const SHUNNING: Duration = Duration::from_secs(20);
 
 /// Where work should go. Any good replica will do if that kind cannot be had.
 #[derive(Clone, Copy)]
@@ -31,7 +38,18 @@ impl From<Lane> for Prefer {
 pub(crate) struct Route {
     pub(crate) line: Arc<Line>,
     pub(crate) term: u64,
+    /// Spares go to shunned replicas too.
+    is_spare: bool,
     _awaited: Awaited,
+}
+
+/// Keeps a line to a replica open, until this is dropped.
+pub(crate) struct Wanted<'a>(&'a Router, ReplicaId);
+
+impl Drop for Wanted<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.known).spares[self.1 as usize] -= 1;
+    }
 }
 
 /// The good replicas. They change seldom, so waiting on them costs nothing.
@@ -41,6 +59,8 @@ struct Routes {
     leader: Option<Arc<Line>>,
     /// The best first: those that are not in doubt, in this client's order of preference.
     followers: Vec<Arc<Line>>,
+    /// Those that would be among the above, had they not been late with work.
+    shunned: Vec<Arc<Line>>,
 }
 
 impl Routes {
@@ -71,31 +91,58 @@ pub(crate) struct Router {
     requests: AtomicU64,
     wants_leader: AtomicBool,
     wants_witness: AtomicBool,
+    wants_glance: AtomicBool,
     pub(crate) wants_all: AtomicBool,
     /// Whether requests go to each follower in turn, and not to the best.
     pub(crate) is_spreading: AtomicBool,
+    pub(crate) detours: Detours,
+    settings: Settings,
+    /// Whether the judge has left the epoch that the client keeps to. Nothing is routed after that.
+    is_outlived: watch::Sender<bool>,
 }
 
 struct Known {
     survey: Survey,
+    epochs: Epochs,
+    keeps_to_epoch: bool,
+    /// These three are by replica.
     lines: Vec<Option<Arc<Line>>>,
+    shunned_until: Vec<Option<Instant>>,
+    spares: Vec<usize>,
+}
+
+impl Known {
+    fn is_shunned(&self, replica: ReplicaId) -> bool {
+        self.shunned_until[replica as usize].is_some_and(|until| Instant::now() < until)
+    }
 }
 
 impl Router {
     pub(crate) fn new(replicas: u64, settings: Settings, seed: u64) -> Self {
-        let (survey, lines) = (Survey::new(replicas, settings), vec![None; replicas as usize]);
+        let known = Known {
+            survey: Survey::new(replicas, settings),
+            epochs: Epochs::new(replicas),
+            keeps_to_epoch: false,
+            lines: vec![None; replicas as usize],
+            shunned_until: vec![None; replicas as usize],
+            spares: vec![0; replicas as usize],
+        };
         Self {
             clock: watch::Sender::default(),
             pace: watch::Sender::new(Pace::Resting),
             routes: watch::Sender::default(),
-            known: Mutex::new(Known { survey, lines }),
+            known: known.into(),
             order: plan::order(replicas, seed),
             changed: Notify::new(),
             requests: 0.into(),
             wants_leader: false.into(),
             wants_witness: false.into(),
+            wants_glance: false.into(),
             wants_all: false.into(),
             is_spreading: false.into(),
+            detours: Detours::new(replicas, &settings),
+            settings,
+            is_outlived: watch::Sender::default(),
         }
     }
 
@@ -103,7 +150,31 @@ impl Router {
         *self.clock.borrow()
     }
 
-    pub(crate) fn handle_time(&self, now: LogTime) {
+    pub(crate) fn epoch(&self) -> Option<u64> {
+        lock(&self.known).epochs.current()
+    }
+
+    pub(crate) fn keep_to_epoch(&self) -> impl Future<Output = ()> + use<> {
+        lock(&self.known).keeps_to_epoch = true;
+        let mut is_outlived = self.is_outlived.subscribe();
+        async move {
+            if is_outlived.wait_for(|&it| it).await.is_err() {
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// Takes the time from a feed that began in `epoch`, and says whether that is still the judge's.
+    pub(crate) fn handle_feed_time(&self, now: LogTime, epoch: u64) -> bool {
+        let known = lock(&self.known);
+        let is_current = known.epochs.current() == Some(epoch);
+        if is_current {
+            self.handle_time(now);
+        }
+        is_current
+    }
+
+    fn handle_time(&self, now: LogTime) {
         self.clock.send_if_modified(|known| std::mem::replace(known, now.max(*known)) < now);
     }
 
@@ -114,8 +185,23 @@ impl Router {
     }
 
     pub(crate) fn handle_pulse(&self, line: &Arc<Line>, pulse: Pulse) {
-        self.handle_time(pulse.now);
         let mut known = lock(&self.known);
+        let pulse = match known.epochs.handle_pulse(line.replica, pulse) {
+            Age::Current => pulse,
+            Age::Foreign => Pulse { term: 0, leader: None, now: LogTime(0), lag_ms: 0 },
+            Age::New => {
+                known.survey = Survey::new(known.lines.len() as u64, self.settings);
+                known.shunned_until.fill(None);
+                if known.keeps_to_epoch {
+                    self.is_outlived.send_replace(true);
+                } else {
+                    self.clock.send_replace(pulse.now);
+                }
+                // Its lag was reckoned by the old clock.
+                Pulse { lag_ms: 0, ..pulse }
+            }
+        };
+        self.handle_time(pulse.now);
         known.survey.handle_pulse(line.replica, pulse, line.is_awaited());
         known.lines[line.replica as usize] = Some(line.clone());
         self.publish(&known);
@@ -133,20 +219,61 @@ impl Router {
         self.changed.notify_one();
     }
 
+    /// Has a second follower listened to for a moment, which would tell a later time if there is one.
+    pub(crate) fn want_glance(&self) {
+        self.wants_glance.store(true, Relaxed);
+        self.changed.notify_one();
+    }
+
+    pub(crate) fn want(&self, replica: ReplicaId) -> Wanted<'_> {
+        lock(&self.known).spares[replica as usize] += 1;
+        self.changed.notify_one();
+        Wanted(self, replica)
+    }
+
+    /// Turns from replicas that have been `late` with work, which a `prompt` one may have done.
+    pub(crate) fn shun(
+        &self,
+        late: impl IntoIterator<Item = ReplicaId>,
+        prompt: Option<ReplicaId>,
+    ) {
+        let mut known = lock(&self.known);
+        for replica in late {
+            tracing::debug!(replica, prompt, "turning from a replica that is late with work");
+            known.shunned_until[replica as usize] = Some(Instant::now() + SHUNNING);
+        }
+        if let Some(prompt) = prompt {
+            known.shunned_until[prompt as usize] = None;
+        }
+        self.publish(&known);
+    }
+
+    pub(crate) fn is_connected(&self, replica: ReplicaId) -> bool {
+        lock(&self.known).lines[replica as usize].is_some()
+    }
+
     pub(crate) fn handle_loss(&self, replica: ReplicaId) {
         let mut known = lock(&self.known);
+        known.epochs.handle_loss(replica);
         known.survey.handle_loss(replica);
         known.lines[replica as usize] = None;
         self.publish(&known);
     }
 
-    fn publish(&self, Known { survey, lines }: &Known) {
+    fn publish(&self, known: &Known) {
+        let Known { survey, lines, .. } = known;
         let open = || self.order.iter().filter_map(|&replica| lines[replica as usize].as_ref());
-        let good = open().filter(|line| survey.is_good(line.replica));
+        let is_outlived = *self.is_outlived.borrow();
+        let good = open().filter(|line| survey.is_good(line.replica) && !is_outlived);
+        let (mut shunned, mut good): (Vec<_>, Vec<_>) =
+            good.cloned().partition(|line| known.is_shunned(line.replica));
+        if good.is_empty() {
+            good = std::mem::take(&mut shunned);
+        }
         let (mut leader, mut followers): (Vec<_>, Vec<_>) =
-            good.cloned().partition(|line| Some(line.replica) == survey.leader());
+            good.into_iter().partition(|line| Some(line.replica) == survey.leader());
         followers.sort_by_key(|line| survey.is_in_doubt(line.replica));
-        let routes = Routes { term: survey.term(), leader: leader.pop(), followers };
+        let routes = Routes { term: survey.term(), leader: leader.pop(), followers, shunned };
 
         let is_followed = self.clock.receiver_count() > 0;
         replace(&self.pace, if is_followed { Pace::Quick } else { Pace::Resting });
@@ -166,17 +293,20 @@ impl Router {
 
     /// How each replica looks, and what has been asked of the router since the last call.
     pub(crate) fn look(&self) -> (Vec<Option<Look>>, Needs) {
-        let Known { survey, lines } = &*lock(&self.known);
+        let known = &*lock(&self.known);
+        let Known { survey, lines, .. } = known;
         let look = |line: &Arc<Line>| Look {
             is_good: survey.is_good(line.replica),
-            is_in_doubt: survey.is_in_doubt(line.replica),
+            is_in_doubt: survey.is_in_doubt(line.replica) || known.is_shunned(line.replica),
             is_awaited: line.is_awaited(),
         };
         let needs = Needs {
             leader: survey.leader(),
             wants_leader: self.wants_leader.swap(false, Relaxed),
             wants_witness: self.wants_witness.swap(false, Relaxed),
+            wants_glance: self.wants_glance.swap(false, Relaxed),
             wants_all: self.wants_all.load(Relaxed),
+            spares: known.spares.clone(),
             requests: self.requests.load(Relaxed),
         };
         (lines.iter().map(|line| line.as_ref().map(look)).collect(), needs)
@@ -194,9 +324,12 @@ impl Router {
         self.routes.borrow().lines().next().is_some()
     }
 
-    /// Waits until there is a good replica, and gives the best.
-    pub(crate) async fn best(&self) -> Arc<Line> {
-        self.wait_for(|routes| routes.lines().next().cloned()).await
+    /// Waits until there is a good replica, and gives the best, with its epoch.
+    pub(crate) async fn best(&self) -> (Arc<Line>, u64) {
+        self.wait_for(|routes| {
+            Some((routes.lines().next()?.clone(), routes.term / TERMS_PER_EPOCH))
+        })
+        .await
     }
 
     /// Waits until there is a good replica for one request.
@@ -214,17 +347,32 @@ impl Router {
         let turn = if self.is_spreading.load(Relaxed) { turn } else { 0 };
         self.wait_for(|routes| {
             let line = routes.choose(prefer, turn)?.clone();
-            Some(Route { _awaited: Awaited::new(&line), line, term: routes.term })
+            Some(Route { _awaited: Awaited::new(&line), line, term: routes.term, is_spare: false })
         })
         .await
+    }
+
+    /// Waits until `replica` is good, whether or not it is shunned.
+    pub(crate) async fn spare_route(&self, replica: ReplicaId) -> Route {
+        self.wait_for(|routes| {
+            let line = routes.lines().chain(&routes.shunned).find(|it| it.replica == replica)?;
+            let _awaited = Awaited::new(line);
+            Some(Route { _awaited, line: line.clone(), term: routes.term, is_spare: true })
+        })
+        .await
+    }
+
+    pub(crate) async fn term_ends(&self, term: u64) {
+        self.wait_for(|routes| (routes.term != term).then_some(())).await;
     }
 
     /// Waits for `work` for as long as `route` is good. A new term ends even a good follower's
     /// route, since what it passed on may be stuck at the old leader.
     pub(crate) async fn while_good<F: Future>(&self, route: &Route, work: F) -> Option<F::Output> {
         let spoiled = self.wait_for(|routes| {
-            let is_good = routes.term == route.term && routes.lines().any(|l| *l == route.line);
-            (!is_good).then_some(())
+            let is_good = routes.lines().any(|line| *line == route.line)
+                || (route.is_spare && routes.shunned.contains(&route.line));
+            (!is_good || routes.term != route.term).then_some(())
         });
         tokio::select! {
             biased;

@@ -39,6 +39,12 @@ pub trait Judge: Send + Sync + 'static {
     fn log(&self, _request: LogRequest) -> BoxStream<'static, LogPart> {
         Box::pin(stream::empty())
     }
+
+    /// The bytes that have arrived on the connection, if its carrier counts them. On a slow link
+    /// they show that a long message is on its way.
+    fn received_bytes(&self) -> u64 {
+        0
+    }
 }
 
 /// The network, as a client sees it.
@@ -139,4 +145,18 @@ pub struct Bulletin {
     pub gap: bool,
     /// In log order.
     pub events: Vec<Event>,
+}
+
+impl Bulletin {
+    /// The longest time from one to the next on `topics`, while the log moves.
+    pub fn heartbeat(topics: &Topics, settings: &Settings) -> Duration {
+        /// A resting server has the time from its pulses. Its heartbeats only keep its cursor fresh
+        /// enough for another replica to go on from.
+        const RESTS_PER_SERVER_HEARTBEAT: u32 = 10;
+        match (topics.resting, topics.only_server()) {
+            (false, _) => Pace::Quick.period(settings),
+            (true, None) => Pace::Resting.period(settings),
+            (true, Some(_)) => RESTS_PER_SERVER_HEARTBEAT * Pace::Resting.period(settings),
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::future::{pending, ready};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, BoxStream};
@@ -13,7 +14,7 @@ use tonic::{Response, Status};
 
 use crate::convert::Convert;
 use crate::proto::judge_client::JudgeClient;
-use crate::socket::channel;
+use crate::socket::{Received, channel};
 use crate::{
     Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, LogPart, LogRequest, Pace, Pulse,
     ReplicaId, STREAM_WINDOW_BYTES, Submission, TicketKey, Unavailable, proto,
@@ -75,6 +76,7 @@ fn first_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
 /// A replica at the other end of one connection.
 pub(crate) struct Remote {
     client: JudgeClient<Channel>,
+    received: Received,
     /// Hears the relocations that come with pulses.
     directory: Option<Directory>,
     /// Ends the pulses, so that the client dials again.
@@ -90,19 +92,21 @@ impl Remote {
     ) -> impl Future<Output = Result<Self, Unavailable>> + use<> {
         let (tls, address) = (cluster.connector(), address.to_owned());
         async move {
-            let channel = async { channel(&address, tls?, replica, key).await };
+            let received = Received::default();
+            let channel = async { channel(&address, tls?, replica, key, received.clone()).await };
             let channel = channel.await.map_err(|error| {
                 Unavailable(format!("cannot reach {address}: {}", first_cause(&*error)))
             })?;
             let client = JudgeClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
-            Ok(Self { client, directory: None, superseded: pending().boxed().shared() })
+            Ok(Self { client, received, directory: None, superseded: pending().boxed().shared() })
         }
     }
 
     /// A mirror at the other end of `channel`.
     pub(crate) fn untrusted(channel: Channel) -> Self {
         let client = JudgeClient::new(channel).max_decoding_message_size(MAX_RELAYED_BYTES);
-        Self { client, directory: None, superseded: pending().boxed().shared() }
+        let received = Received::default();
+        Self { client, received, directory: None, superseded: pending().boxed().shared() }
     }
 
     /// The same connection, which tells `directory` what it hears until it is `superseded`.
@@ -172,5 +176,9 @@ impl Judge for Remote {
         let mut client = self.client.clone();
         let request: proto::LogRequest = request.to_proto();
         receive(async move { client.log(request).await })
+    }
+
+    fn received_bytes(&self) -> u64 {
+        self.received.load(Relaxed)
     }
 }

@@ -4,6 +4,7 @@ use std::error::Error;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -33,6 +34,15 @@ const ATTEMPTS_AT_MS: [u64; 4] = [0, 200, 600, 1400];
 /// that may wake the receiver, and by default a full entry would take five.
 const WRITE_BYTES: usize = 512 << 10;
 
+/// A party's connection breaks once none of what it has sent has been acknowledged for this long. A
+/// path that loses large packets blocks it for good while pulses still arrive, and after the path has
+/// healed TCP would wait about as long again. A slow link is no such case, since some bytes get through.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_MS: u32 = 5000;
+
+/// Counts the bytes that arrive on a party's connection.
+pub(crate) type Received = Arc<AtomicU64>;
+
 type Failure = Box<dyn Error + Send + Sync>;
 
 /// Connects to `replica` at `address`, and shows a ticket if there is a `key` to make one with.
@@ -41,8 +51,9 @@ pub(crate) async fn channel(
     tls: TlsConnector,
     replica: ReplicaId,
     key: Option<TicketKey>,
+    received: Received,
 ) -> Result<Channel, Failure> {
-    let connector = tower::service_fn(connect(address, tls, replica, key));
+    let connector = tower::service_fn(connect(address, tls, replica, key, Some(received)));
     Ok(tuned(endpoint(address)?).connect_with_connector(connector).await?)
 }
 
@@ -56,7 +67,8 @@ pub fn peer_channel(
     tune: impl FnOnce(Endpoint) -> Endpoint,
 ) -> io::Result<Channel> {
     let address = &cluster.replicas[to as usize].peers;
-    let connector = tower::service_fn(connect(address, cluster.peer_connector(secrets)?, to, key));
+    let connector =
+        tower::service_fn(connect(address, cluster.peer_connector(secrets)?, to, key, None));
     Ok(tune(endpoint(address).map_err(io::Error::other)?).connect_with_connector_lazy(connector))
 }
 
@@ -71,11 +83,13 @@ fn connect(
     tls: TlsConnector,
     replica: ReplicaId,
     key: Option<TicketKey>,
+    received: Option<Received>,
 ) -> impl Fn(Uri) -> BoxFuture<'static, io::Result<TokioIo<TlsStream<Socket>>>> + use<> {
     let address = Arc::<str>::from(address);
     move |_| {
         first_attempt(|| {
-            let (socket, tls) = (Socket::open(address.clone(), replica, key.clone()), tls.clone());
+            let socket = Socket::open(address.clone(), replica, key.clone(), received.clone());
+            let tls = tls.clone();
             async move {
                 let name = ServerName::try_from(tls_name(replica)).map_err(io::Error::other)?;
                 let mut stream = tls.connect(name, socket.await?).await.map_err(explain)?;
@@ -119,6 +133,8 @@ struct Socket {
     key: Option<TicketKey>,
     /// What is left to send of the ticket and the hello.
     opening: Bytes,
+    /// None between replicas.
+    received: Option<Received>,
 }
 
 type Polled<T> = Poll<io::Result<T>>;
@@ -128,10 +144,16 @@ impl Socket {
         address: Arc<str>,
         replica: ReplicaId,
         key: Option<TicketKey>,
+        received: Option<Received>,
     ) -> io::Result<Self> {
         let stream = TcpStream::connect(&*address).await?;
         stream.set_nodelay(true)?;
-        Ok(Self { stream, replica, key, opening: Bytes::new() })
+        #[cfg(target_os = "linux")]
+        if received.is_some() {
+            // A kernel that lacks the option is only slower to give up.
+            let _ = rustix::net::sockopt::set_tcp_user_timeout(&stream, UNACKNOWLEDGED_MS);
+        }
+        Ok(Self { stream, replica, key, opening: Bytes::new(), received })
     }
 
     /// The stream, once the opening has gone.
@@ -146,7 +168,12 @@ impl Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Polled<()> {
-        ready!(self.poll_opened(cx))?.poll_read(cx, into)
+        let before = into.filled().len();
+        ready!(ready!(self.poll_opened(cx))?.poll_read(cx, into))?;
+        if let Some(received) = &self.received {
+            received.fetch_add((into.filled().len() - before) as u64, Relaxed);
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -179,4 +206,18 @@ impl AsyncWrite for Socket {
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Polled<()> {
         ready!(self.poll_opened(cx))?.poll_shutdown(cx)
     }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+#[tokio::test]
+async fn a_partys_socket_counts_what_arrives_and_gives_up_on_what_is_never_acknowledged() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, received) = (port.local_addr().unwrap().to_string(), Received::default());
+    let mut socket = Socket::open(address.into(), 0, None, Some(received.clone())).await.unwrap();
+    port.accept().await.unwrap().0.write_all(&[0; 100]).await.unwrap();
+    socket.read_exact(&mut [0; 100]).await.unwrap();
+    assert_eq!(received.load(Relaxed), 100);
+    assert_eq!(rustix::net::sockopt::tcp_user_timeout(&socket.stream), Ok(UNACKNOWLEDGED_MS));
 }

@@ -7,7 +7,7 @@ use futures::future::{BoxFuture, OptionFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tollgate_client::{Client, Listener, Party, Standing};
 use tollgate_protocol::*;
 use tollgate_wire::*;
@@ -34,6 +34,19 @@ pub struct Script {
     pub lagging: Vec<ReplicaId>,
     /// Streams of pulses that were opened before this last changed fall silent.
     pub boots: u64,
+    /// They pulse, and answer nothing else.
+    pub stuck: Vec<ReplicaId>,
+    /// They pulse, and turn every batch and query away.
+    pub refusing: Vec<ReplicaId>,
+    /// A line to one of them falls silent once it is asked for the feed.
+    pub narrow: Vec<ReplicaId>,
+    /// Its log time has stopped there, and it reports no lag.
+    pub stopped: Option<(ReplicaId, LogTime)>,
+    /// They say that they are an epoch further on.
+    pub in_next_epoch: Vec<ReplicaId>,
+    pub query_delay: Duration,
+    /// A reply's bytes arrive all through its delay, and no pulse passes them.
+    pub replies_block: bool,
     settings: Settings,
     ticks: u64,
 }
@@ -90,6 +103,11 @@ impl Stage {
         self.script.send_modify(change);
     }
 
+    /// The log goes back to its start, in a new epoch.
+    pub fn restore(&self) {
+        self.edit(|script| (script.term, script.ticks) = (script.term + TERMS_PER_EPOCH, 0));
+    }
+
     pub fn dials(&self) -> usize {
         self.seen.lock().unwrap().lines.len()
     }
@@ -114,7 +132,7 @@ impl Dial for Stage {
     }
 
     fn dial(&self, id: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
-        let replica = Arc::new(Replica { id, stage: self.clone() });
+        let replica = Arc::new(Replica { id, stage: self.clone(), blocked: Arc::default() });
         self.seen.lock().unwrap().lines.push((id, Arc::downgrade(&replica)));
         ready(Ok(replica as _)).boxed()
     }
@@ -124,6 +142,8 @@ impl Dial for Stage {
 struct Replica {
     id: ReplicaId,
     stage: Stage,
+    /// Since when the line has carried no pulses, and whether it carries a reply in their place.
+    blocked: Arc<Mutex<Option<(Instant, bool)>>>,
 }
 
 impl Replica {
@@ -132,7 +152,14 @@ impl Replica {
         script.wait_for(|it| !it.frozen.contains(&self.id) && holds(it)).await.unwrap().clone()
     }
 
+    fn is_among(&self, list: impl Fn(&Script) -> &Vec<ReplicaId>) -> bool {
+        list(&self.stage.script.borrow()).contains(&self.id)
+    }
+
     async fn answer(self, Submission { id, batch, .. }: Submission) -> Ack {
+        if self.is_among(|it| &it.refusing) {
+            return Ack { id, credit: None, response: Response::Elsewhere { leader: None } };
+        }
         let batch = Batch::open(CLUSTER, &batch).unwrap().body;
         let (lane, cost) = (batch.lane() as usize, batch.cost());
         let Script { credit, is_busy, .. } = *self.stage.script.borrow();
@@ -148,7 +175,7 @@ impl Replica {
             seen.most_in_flight = seen.most_in_flight.max(seen.in_flight[lane]);
         }
         sleep(ROUND_TRIP).await;
-        self.when(|it| !it.frozen.contains(&it.leader)).await;
+        self.when(|it| !it.frozen.contains(&it.leader) && !it.stuck.contains(&self.id)).await;
         let mut seen = self.stage.seen.lock().unwrap();
         seen.in_flight[lane] -= 1;
         seen.unanswered[lane] -= cost;
@@ -164,13 +191,16 @@ impl Judge for Replica {
         let pulse = move |(replica, told): (Self, Option<Pulse>)| async move {
             let is_news = |it: &Script| told.is_none_or(|told| told.term != it.term);
             let _ = tokio::time::timeout(period, replica.when(is_news)).await;
-            let Script { term, leader, ticks, lagging, .. } =
-                replica.when(|it| it.boots == boots).await;
+            let Script { term, leader, ticks, lagging, stopped, .. } = replica
+                .when(|it| it.boots == boots && replica.blocked.lock().unwrap().is_none())
+                .await;
             replica.stage.seen.lock().unwrap().pulses += 1;
             let lag_ms = if lagging.contains(&replica.id) { 5000 } else { 0 };
             let now = LogTime((ticks * TICK_MS).saturating_sub(lag_ms));
+            let now = stopped.filter(|it| it.0 == replica.id).map_or(now, |it| it.1);
             let pulse = Pulse { term, leader: Some(leader), now, lag_ms };
-            Some((pulse, (replica, Some(pulse))))
+            let term = term + TERMS_PER_EPOCH * u64::from(replica.is_among(|it| &it.in_next_epoch));
+            Some((Pulse { term, ..pulse }, (replica, Some(pulse))))
         };
         stream::unfold((self.clone(), None), pulse).boxed()
     }
@@ -195,11 +225,35 @@ impl Judge for Replica {
     fn query(&self, _: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
         self.stage.seen.lock().unwrap().queries += 1;
         let replica = self.clone();
-        async move { replica.when(|_| true).map(|_| Ok(Reply::Models(vec![]))).await }.boxed()
+        async move {
+            let script = replica.when(|it| !it.stuck.contains(&replica.id)).await;
+            if script.refusing.contains(&replica.id) {
+                return Err(Unavailable("it is behind".to_owned()));
+            }
+            if script.replies_block {
+                *replica.blocked.lock().unwrap() = Some((Instant::now(), true));
+            }
+            if !script.query_delay.is_zero() {
+                sleep(script.query_delay).await;
+            }
+            Ok(Reply::Models(vec![]))
+        }
+        .boxed()
+    }
+
+    fn received_bytes(&self) -> u64 {
+        let replying = self.blocked.lock().unwrap().filter(|it| it.1);
+        replying.map_or(0, |(since, _)| 16 * since.elapsed().as_millis() as u64)
     }
 
     fn feed(&self, after: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {
         self.stage.seen.lock().unwrap().feeds.push(self.id);
+        if self.is_among(|it| &it.narrow) {
+            *self.blocked.lock().unwrap() = Some((Instant::now(), false));
+        }
+        if self.is_among(|it| &it.narrow) || self.is_among(|it| &it.stuck) {
+            return stream::pending().boxed();
+        }
         let bulletin = |(replica, after): (Self, Option<Cursor>)| async move {
             let script = replica.when(|it| Some(Cursor(it.ticks)) > after).await;
             let next = after.filter(|after| after.0 >= script.oldest_cursor).map(|at| at.0 + 1);

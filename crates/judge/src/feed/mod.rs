@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tollgate_protocol::{Audiences, AuditStatus, Event, Insider, LogTime, Settings, Topics};
-use tollgate_wire::{Bulletin, Cursor, Pace};
+use tollgate_wire::{Bulletin, Cursor};
 
 use self::ring::{Ring, size};
 
@@ -27,9 +27,6 @@ use self::ring::{Ring, size};
 const BULLETIN_BYTES: usize = 256 << 10;
 /// A bulletin covers no more frames than this, however few of their events it carries.
 const BULLETIN_FRAMES: usize = 256;
-/// A resting server has the time from its pulses. Its heartbeats only keep its cursor fresh enough
-/// for another replica to go on from.
-const RESTS_PER_SERVER_HEARTBEAT: u32 = 10;
 /// Subscribers other than single servers read this many times a millisecond between them.
 const READS_PER_MS: usize = 4;
 /// But none waits longer than this, since anyone can add to their number.
@@ -90,13 +87,8 @@ impl Feed {
         after: Option<Cursor>,
         topics: Topics,
     ) -> impl Stream<Item = Bulletin> + use<> {
-        let settings = &self.settings;
         let server = topics.only_server();
-        let heartbeat = match (topics.resting, server) {
-            (false, _) => Pace::Quick.period(settings),
-            (true, None) => Pace::Resting.period(settings),
-            (true, Some(_)) => RESTS_PER_SERVER_HEARTBEAT * Pace::Resting.period(settings),
-        };
+        let heartbeat = Bulletin::heartbeat(&topics, &self.settings);
         let news = match server {
             Some(server) => self.ring.write().listen(server),
             None if is_games_alone(&topics) => self.game_news.subscribe(),

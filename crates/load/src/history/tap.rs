@@ -149,6 +149,10 @@ impl Drop for Unanswered {
 }
 
 impl Judge for Tapped {
+    fn received_bytes(&self) -> u64 {
+        self.judge.received_bytes()
+    }
+
     fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
         self.judge.pulses(pace)
     }

@@ -1,0 +1,51 @@
+//! A judge that is restored under a running client.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
+use tollgate_client::News;
+use tollgate_protocol::Topics;
+
+use crate::stage::{Stage, pick};
+
+const MINUTE: Duration = Duration::from_secs(60);
+const WINDOW: Duration = Duration::from_secs(2);
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restore_the_clock_goes_back_and_the_feed_tells_of_a_gap() {
+    let (stage, party) = Stage::open().await;
+    let mut feed = party.client().feed(Topics { claims: true, ..Topics::default() });
+    let _ = timeout(MINUTE, async {
+        loop {
+            feed.next().await;
+        }
+    })
+    .await;
+    stage.restore();
+    let gap = async { while !matches!(feed.next().await, News::Gap { .. }) {} };
+    timeout(WINDOW, gap).await.unwrap();
+    assert!(party.client().now() <= stage.now());
+    timeout(WINDOW, party.act(pick(0))).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_keeps_to_its_epoch_is_told_and_sends_nothing_to_the_next() {
+    let (stage, party) = Stage::open().await;
+    let restored = party.client().keep_to_epoch();
+    sleep(MINUTE).await;
+    stage.restore();
+    timeout(WINDOW, restored).await.unwrap();
+    assert!(timeout(MINUTE, party.act(pick(0))).await.is_err());
+    assert!(stage.replicas_sent_to().is_empty() && !party.client().is_ready());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_replica_that_tells_of_a_new_epoch_is_only_left() {
+    let (stage, party) = Stage::open().await;
+    let restored = party.client().keep_to_epoch();
+    stage.edit(|script| script.in_next_epoch = vec![1]);
+    sleep(2 * MINUTE).await;
+    timeout(WINDOW, party.act(pick(0))).await.unwrap().unwrap();
+    assert!(restored.now_or_never().is_none() && !stage.replicas_sent_to().contains(&1));
+}
