@@ -79,6 +79,7 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
     let title = args.name.clone().unwrap_or_else(|| args.model.title());
     tollgate_node::run_probed(args.http, async |probes, stop| {
         let client = Client::follow(&directory);
+        link::restart_at_a_restore(&client, stop.clone());
         link::publish(probes, &client, &directory);
         let api = tollgate_node::listen(args.listen)?;
         let manifest = client.models().await.into_iter().find(|manifest| manifest.name == title);

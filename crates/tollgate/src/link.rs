@@ -1,6 +1,8 @@
 //! A party's way to the judge: where the replicas are, and how many of them it reaches.
 
-use std::path::Path;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_catalog::Catalog;
 use tollgate_client::{Client, Relay};
-use tollgate_node::Probes;
+use tollgate_node::{Probes, Stop};
 use tollgate_wire::{Dial, Directory, FileError, MirrorUrl, Pace, REPLICAS, ReplicaId};
 
 /// A client stays connected to one replica. To know that it could turn to the others, a party
@@ -27,6 +29,29 @@ const VISIT_TIMEOUT: Duration = Duration::from_secs(3);
 pub fn directory(file: &Path, data: Option<&Path>) -> Result<Directory, FileError> {
     let catalog = Catalog::from_env();
     Directory::open(file, data.into_iter().chain(catalog.cache().ok()).map(Path::to_owned))
+}
+
+/// Starts this process again if the judge is restored. It must be called before `client` is used.
+///
+/// Nearly all that a role holds is void then: its games, its traces by number, its seat, its offer and
+/// its stake. A start already rebuilds them all from the judge. The process replaces itself and keeps
+/// its id, so it needs no supervisor.
+pub fn restart_at_a_restore(client: &Client, stop: Stop) {
+    let restored = client.keep_to_epoch();
+    tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            () = stop => return,
+            () = restored => tracing::warn!("the judge has begun a new epoch; starting again"),
+        }
+        // The second is this very program, even if its file has since been removed.
+        for program in std::env::current_exe().into_iter().chain([PathBuf::from("/proc/self/exe")])
+        {
+            let error = Command::new(&program).args(std::env::args_os().skip(1)).exec();
+            tracing::error!(%error, "cannot run {}", program.display());
+        }
+        std::process::exit(1);
+    });
 }
 
 /// Publishes how much of the judge `client` reaches, and logs it whenever that changes.

@@ -78,6 +78,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     tollgate_node::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
         let client = hooks.connect(&directory);
+        link::restart_at_a_restore(&client, stop.clone());
         link::publish(probes, &client, &directory);
         let party = client.party(identity.clone());
         let account = Account::publish(probes, &client, party.key());

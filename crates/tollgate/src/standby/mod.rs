@@ -11,7 +11,7 @@ use anyhow::ensure;
 use tokio::task::block_in_place;
 use tollgate_advocate::{Advocate, Speeds};
 use tollgate_catalog::ModelName;
-use tollgate_node::Probes;
+use tollgate_node::{Probes, Stop};
 use tollgate_player::{Honest, Vouching};
 use tollgate_protocol::{Credits, PartyKey, Side};
 use tollgate_wire::read_key;
@@ -58,7 +58,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     );
     tollgate_node::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
-        let standing_by = start(args, probes, &*hooks).await?;
+        let standing_by = start(args, probes, &*hooks, stop.clone()).await?;
         Ok(async move {
             tokio::select! {
                 () = stop => Ok(()),
@@ -72,10 +72,12 @@ async fn start(
     args: Args,
     probes: &Probes,
     hooks: &dyn Hooks,
+    stop: Stop,
 ) -> anyhow::Result<impl Future<Output = ()> + use<>> {
     let directory = link::directory(&args.cluster, None)?;
     let identity = read_key(&args.key)?;
     let client = hooks.connect(&directory.as_party(&identity));
+    link::restart_at_a_restore(&client, stop);
     link::publish(probes, &client, &directory);
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key());

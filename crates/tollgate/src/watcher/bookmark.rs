@@ -1,4 +1,7 @@
 //! Where a restarted watcher takes up its checks. Losing it costs only the time to check again.
+//!
+//! A bookmark that is wrong would let lies pass unchecked. So it is sealed with a hash, which also
+//! covers all that its numbers depend on, and one whose seal does not fit counts as lost.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -8,31 +11,67 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::sync::watch;
-use tollgate_protocol::{AnswerNo, ClusterId};
+use tollgate_protocol::{AnswerNo, ClusterId, PartyKey, Root};
 use tollgate_watcher::Progress;
 
-const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// A watcher that is restarted every second still gets on.
+const SAVE_EVERY: Duration = Duration::from_millis(200);
+/// With more wrong answers than this in play, the bookmark waits at the first that it has no room for.
+const MOST_EXCEPTIONS: usize = 4096;
+
+/// What a bookmark is good for.
+#[derive(Clone, Copy)]
+pub struct Watch {
+    pub cluster: ClusterId,
+    /// A restored judge gives the same numbers to other answers.
+    pub epoch: u64,
+    /// These three say which answers were passed over on purpose.
+    pub model: Root,
+    pub key: PartyKey,
+    pub share: f64,
+}
+
+/// Every answer before `frontier` has been dealt with, but for the `exceptions`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Mark {
+    frontier: AnswerNo,
+    exceptions: BTreeSet<AnswerNo>,
+}
 
 pub struct Bookmark {
-    /// It is named for the cluster, whose answer numbers mean nothing on another.
     file: Option<PathBuf>,
+    watch: Watch,
+    /// What the last life left.
+    found: Mark,
     /// Wrong answers that still stand. The judge may not have heard of their challenges yet.
     accused: Mutex<BTreeSet<AnswerNo>>,
 }
 
 impl Bookmark {
-    pub fn open(data: Option<&Path>, cluster: ClusterId) -> anyhow::Result<Self> {
+    pub fn open(data: Option<&Path>, watch: Watch) -> anyhow::Result<Self> {
         if let Some(data) = data {
             fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
         }
-        let file = data.map(|data| data.join(format!("checked-{cluster:.16}")));
-        Ok(Self { file, accused: Mutex::default() })
+        let file = data.map(|data| data.join(format!("checked-{:.16}", watch.cluster)));
+        let bytes = file.as_ref().and_then(|file| fs::read(file).ok());
+        let found = bytes.as_ref().and_then(|bytes| watch.unseal(bytes));
+        if bytes.is_some() && found.is_none() {
+            tracing::warn!(
+                "its bookmark is damaged, or is for another epoch, model, key or share; \
+                 checking every open answer again"
+            );
+        }
+        Ok(Self { file, watch, found: found.unwrap_or_default(), accused: Mutex::default() })
     }
 
     /// The first answer that may not have been dealt with.
     pub fn start(&self) -> AnswerNo {
-        let text = self.file.as_ref().and_then(|file| fs::read_to_string(file).ok());
-        AnswerNo(text.and_then(|text| text.trim().parse().ok()).unwrap_or(0))
+        self.found.exceptions.first().copied().unwrap_or(self.found.frontier)
+    }
+
+    /// Whether an earlier life has dealt with `answer`.
+    pub fn has_passed(&self, answer: AnswerNo) -> bool {
+        answer < self.found.frontier && !self.found.exceptions.contains(&answer)
     }
 
     /// Keeps the bookmark from passing `answer`.
@@ -47,22 +86,43 @@ impl Bookmark {
 
     /// Moves the bookmark along behind `progress`, for ever.
     pub async fn follow(&self, progress: watch::Receiver<Progress>) -> anyhow::Result<()> {
+        let (mut saved, mut has_warned) = (self.found.clone(), false);
         loop {
             tokio::time::sleep(SAVE_EVERY).await;
             let frontier = progress.borrow().frontier;
-            self.save(frontier);
+            let mark = self.mark(frontier);
+            if mark == saved {
+                continue;
+            }
+            // A watcher that stopped for a full disk would forfeit its games.
+            match self.save(&mark) {
+                Ok(()) => (saved, has_warned) = (mark, false),
+                Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                    tracing::warn!(%error, "cannot write its bookmark");
+                }
+                Err(_) => {}
+            }
         }
     }
 
-    /// A write that is torn or lost leaves a smaller number or none, so it need not be synced.
-    fn save(&self, frontier: AnswerNo) {
-        let mark = self.accused().first().map_or(frontier, |&first| first.min(frontier));
-        // A watcher that stopped for a full disk would forfeit its games.
-        if let Some(file) = self.file.as_ref().filter(|_| mark > self.start())
-            && let Err(error) = fs::write(file, mark.0.to_string())
-        {
-            tracing::warn!(%error, "cannot write {}", file.display());
-        }
+    /// What this life, which has come to `frontier`, and the earlier ones have dealt with.
+    fn mark(&self, frontier: AnswerNo) -> Mark {
+        let furthest = frontier.max(self.found.frontier);
+        let mut exceptions = BTreeSet::from_iter(
+            self.accused().range(..furthest).take(MOST_EXCEPTIONS + 1).copied(),
+        );
+        exceptions.extend(self.found.exceptions.range(frontier..));
+        let frontier = exceptions.iter().nth(MOST_EXCEPTIONS).copied().unwrap_or(furthest);
+        exceptions.retain(|&answer| answer < frontier);
+        Mark { frontier, exceptions }
+    }
+
+    /// A write that is torn or lost leaves an older bookmark or none, so it need not be synced.
+    fn save(&self, mark: &Mark) -> std::io::Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        let draft = file.with_extension("new");
+        fs::write(&draft, self.watch.seal(mark))?;
+        fs::rename(draft, file)
     }
 
     fn accused(&self) -> MutexGuard<'_, BTreeSet<AnswerNo>> {
@@ -70,20 +130,107 @@ impl Bookmark {
     }
 }
 
+impl Watch {
+    /// A line with the frontier and the exceptions, and a line with the hash.
+    fn seal(&self, mark: &Mark) -> String {
+        let numbers = [&mark.frontier].into_iter().chain(&mark.exceptions);
+        let line = Vec::from_iter(numbers.map(|answer| answer.0.to_string())).join(" ");
+        let Self { cluster, epoch, model, key, share } = self;
+        let covered = format!("{cluster} {epoch} {model} {key} {share} {line}");
+        format!("{line}\n{}\n", blake3::hash(covered.as_bytes()))
+    }
+
+    fn unseal(&self, bytes: &[u8]) -> Option<Mark> {
+        let text = str::from_utf8(bytes).ok()?;
+        let mut numbers = text.lines().next()?.split(' ').map(|it| it.parse().ok().map(AnswerNo));
+        let mark = Mark { frontier: numbers.next()??, exceptions: numbers.collect::<Option<_>>()? };
+        (self.seal(&mark) == text).then_some(mark)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn watch(cluster: u8) -> Watch {
+        let (model, key) = (Root::from([0; 32]), PartyKey([0; 32]));
+        Watch { cluster: ClusterId([cluster; 32]), epoch: 0, model, key, share: 1.0 }
+    }
+
+    fn save(bookmark: &Bookmark, frontier: u64) {
+        bookmark.save(&bookmark.mark(AnswerNo(frontier))).unwrap();
+    }
+
+    fn left_of(bookmark: &Bookmark, count: u64) -> Vec<u64> {
+        let from = bookmark.start().0;
+        (from..count).filter(|&it| !bookmark.has_passed(AnswerNo(it))).collect()
+    }
+
     #[test]
     fn a_restart_takes_up_at_the_first_wrong_answer_that_still_stands() {
         let data = tempfile::tempdir().unwrap();
-        let open = |cluster| Bookmark::open(Some(data.path()), ClusterId([cluster; 32])).unwrap();
+        let open = |cluster| Bookmark::open(Some(data.path()), watch(cluster)).unwrap();
         let bookmark = open(1);
         bookmark.hold(AnswerNo(5));
-        bookmark.save(AnswerNo(9));
+        save(&bookmark, 9);
         assert_eq!(open(1).start(), AnswerNo(5));
         bookmark.release(AnswerNo(5));
-        bookmark.save(AnswerNo(9));
+        save(&bookmark, 9);
         assert_eq!((open(1).start(), open(2).start()), (AnswerNo(9), AnswerNo(0)));
+    }
+
+    #[test]
+    fn restarts_check_again_only_the_wrong_answers_that_still_stand_however_short_each_life_is() {
+        let data = tempfile::tempdir().unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let first = open();
+        [2, 5, 10].into_iter().for_each(|answer| first.hold(AnswerNo(answer)));
+        save(&first, 9);
+        assert_eq!(left_of(&open(), 11), [2, 5, 9, 10]);
+        // The second life gets no further than the first wrong answer.
+        let second = open();
+        second.hold(AnswerNo(2));
+        save(&second, 3);
+        assert_eq!(left_of(&open(), 11), [2, 5, 9, 10]);
+        second.release(AnswerNo(2));
+        save(&second, 3);
+        assert_eq!(left_of(&open(), 11), [5, 9, 10]);
+    }
+
+    #[test]
+    fn no_wrong_answer_is_passed_for_want_of_room() {
+        let data = tempfile::tempdir().unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let (bookmark, lies) = (open(), (0..2 * MOST_EXCEPTIONS as u64).map(|it| AnswerNo(2 * it)));
+        lies.clone().for_each(|lie| bookmark.hold(lie));
+        save(&bookmark, u64::MAX);
+        let bookmark = open();
+        assert!(bookmark.has_passed(AnswerNo(1)));
+        assert!(lies.into_iter().all(|lie| !bookmark.has_passed(lie)));
+    }
+
+    #[test]
+    fn a_bookmark_with_any_bit_flipped_or_from_another_epoch_model_or_share_skips_nothing() {
+        let (data, watch) = (tempfile::tempdir().unwrap(), watch(1));
+        let open = |watch| Bookmark::open(Some(data.path()), watch).unwrap();
+        let bookmark = open(watch);
+        bookmark.hold(AnswerNo(5));
+        save(&bookmark, 12);
+        assert_eq!(left_of(&open(watch), 13), [5, 12]);
+        for other in [
+            Watch { epoch: 1, ..watch },
+            Watch { model: Root::from([1; 32]), ..watch },
+            Watch { share: 0.5, ..watch },
+        ] {
+            assert_eq!(open(other).found, Mark::default());
+        }
+        let file = bookmark.file.unwrap();
+        let bytes = fs::read(&file).unwrap();
+        for bit in 0..8 * bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            fs::write(&file, flipped).unwrap();
+            assert_eq!(open(watch).found, Mark::default());
+        }
     }
 }

@@ -13,12 +13,12 @@ use tokio::time::sleep;
 use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Speeds};
 use tollgate_catalog::ModelName;
 use tollgate_client::Party;
-use tollgate_node::Probes;
+use tollgate_node::{Probes, Stop};
 use tollgate_protocol::{AccountView, By, Credits, Refusal, Side, Speed, Status, Transcript};
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{MirrorUrl, read_key};
 
-use self::bookmark::Bookmark;
+use self::bookmark::{Bookmark, Watch};
 use self::seat::Seat;
 use crate::account::Account;
 use crate::device::Hardware;
@@ -82,7 +82,7 @@ pub fn share(text: &str) -> Result<f64, &'static str> {
 pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
     tollgate_node::run_probed(args.http, async |probes, stop| {
         hooks.clone().start(probes);
-        let (obligations, seat, watching) = start(args, probes, &*hooks).await?;
+        let (obligations, seat, watching) = start(args, probes, &*hooks, stop.clone()).await?;
         let parting = async move {
             stop.await;
             tokio::join!(seat.leave(), obligations.warn());
@@ -100,15 +100,24 @@ async fn start(
     args: Args,
     probes: &Probes,
     hooks: &dyn Hooks,
+    stop: Stop,
 ) -> anyhow::Result<(Obligations, Arc<Seat>, impl Future<Output = anyhow::Result<()>> + use<>)> {
     let directory = link::directory(&args.cluster, args.data.as_deref())?;
     let identity = read_key(&args.key)?;
     let client = hooks.connect(&directory.as_party(&identity));
+    link::restart_at_a_restore(&client, stop);
     link::publish(probes, &client, &directory);
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key());
-    let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), client.cluster())?);
     let (model, manifest) = load(&client, args.model).await?;
+    let watch = Watch {
+        cluster: client.cluster(),
+        epoch: client.epoch().expect("the judge has answered"),
+        model: manifest.root(),
+        key: party.key(),
+        share: args.share,
+    };
+    let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), watch)?);
     let obligations =
         Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
     obligations.check(&manifest, args.share == 0.0).await?;
@@ -136,7 +145,9 @@ async fn start(
         accuser.challenge(transcript, vec![PartyNo(0)]);
     };
     let is_in_share = secret_share(party.identity(), args.share);
-    let select = Arc::new(move |transcript: &Transcript| is_in_share(transcript.id));
+    let earlier = bookmark.clone();
+    let select =
+        Arc::new(move |it: &Transcript| !earlier.has_passed(it.answer) && is_in_share(it.id));
     let from = bookmark.start();
     let mirror = link::relay(probes, args.mirror);
     let config = Config { from, mirror, select, accuse: Arc::new(accuse) };

@@ -20,6 +20,7 @@ mod obligations;
 mod people;
 mod protocol;
 mod refunds;
+mod restores;
 mod sdks;
 mod seats;
 mod standbys;
