@@ -3,25 +3,30 @@
 //! The file is a header, and then the snapshot's parts as they come from a replica. Each part is
 //! followed by the hash of everything so far, so no row is used before it has been checked.
 
+use std::future::ready;
 use std::io::{self, Read, Write};
 use std::path::Path;
+use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
-use tollgate_protocol::{ClusterId, encode};
+use tollgate_protocol::{ClusterId, REPLICAS, Root, RowHasher, encode};
 
 use crate::host::{Link, LogDisk, StateDisk, Vote};
 use crate::os::{FileLog, FileState, MAX_MESSAGE_BYTES, claim_directory};
-use crate::peer::{Peers, snapshot, unexpected};
+use crate::peer::{Peers, QUORUM, snapshot, unexpected};
 use crate::proto::{Nothing, SnapshotPart, request, response};
 use crate::rejoin::NOBODY;
 use crate::{Position, ReplicaId};
 
 const MAGIC: &[u8; 18] = b"tollgate backup 1\n";
+/// How much longer replicas may take to hash their rows than one took to send them.
+const HASHING_PATIENCE: Duration = Duration::from_secs(3600);
 
 impl Peers {
-    /// Copies the last checkpoint of `replica` to `file`, from which it can be
-    /// [restored](restore), and says which entry that is.
+    /// Copies the state of `replica` to `file`, from which it can be [restored](restore), and says
+    /// which entry that is. It fails unless three replicas have made the hash of just those rows.
     pub async fn back_up(
         &self,
         replica: ReplicaId,
@@ -33,16 +38,28 @@ impl Peers {
             response::Kind::Exported(part) => Ok(part),
             _ => Err(unexpected()),
         });
-        write(cluster, parts, file).await
+        let (position, rows) = write(cluster, parts, file).await?;
+        let hashes = (0..REPLICAS as ReplicaId).map(|peer| self.state_hash(peer, position.index));
+        let same = FuturesUnordered::from_iter(hashes)
+            .filter(|hash| ready(hash.as_ref().is_ok_and(|hash| *hash == rows)))
+            .take_until(tokio::time::sleep(HASHING_PATIENCE));
+        match same.take(QUORUM).count().await {
+            QUORUM => Ok(position),
+            same => Err(io::Error::other(format!(
+                "only {same} of the replicas gave the hash of what replica {replica} sent, and \
+                 {QUORUM} must; see `tollgate operator hashes`, and try again"
+            ))),
+        }
     }
 }
 
-/// Writes a whole snapshot of `cluster` to `file`, and says where in the log it was taken.
+/// Writes a whole snapshot of `cluster` to `file`, and gives its place in the log and its hash.
 async fn write(
     cluster: ClusterId,
     mut parts: impl Stream<Item = io::Result<SnapshotPart>> + Unpin,
     mut file: impl Write,
-) -> io::Result<Position> {
+) -> io::Result<(Position, Root)> {
+    let mut rows = RowHasher::default();
     let mut hasher = blake3::Hasher::new();
     file.write_all(MAGIC)?;
     file.write_all(&encode(&cluster))?;
@@ -51,8 +68,11 @@ async fn write(
         file.write_all(&(bytes.len() as u64).to_le_bytes())?;
         file.write_all(&bytes)?;
         file.write_all(hasher.update(&bytes).finalize().as_bytes())?;
+        for row in &part.rows {
+            rows.add(row.table.try_into().map_err(|_| unexpected())?, &row.key, &row.value);
+        }
         if let Some(position) = end(&part) {
-            return file.flush().map(|()| position);
+            return file.flush().map(|()| (position, rows.finish()));
         }
     }
     Err(io::Error::other("the replica stopped before it had sent everything"))

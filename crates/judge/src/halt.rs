@@ -15,10 +15,16 @@ pub enum Stopped {
     DiskFull(String),
     /// It cannot write, or cannot trust what it reads.
     #[error(
-        "the disk has failed ({0}); if a restart does not help, empty the data directory, and the \
-         replica will copy the state from its peers"
+        "the disk has failed ({0}); if a restart does not help, move the data directory aside and \
+         keep it, since it may hold the last copy of something, and start again without it"
     )]
     DiskFailed(String),
+    /// Three peers agree on a hash that is not its own.
+    #[error(
+        "this replica's state is not the quorum's, for three peers agree against {0}; keep every \
+         replica's disk, since a copy can be outnumbered and right, and see the operator's guide"
+    )]
+    Deviant(String),
     /// It was given files that do not belong together.
     #[error("{0}")]
     Misconfigured(String),

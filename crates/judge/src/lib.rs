@@ -11,6 +11,7 @@
 //! | `rejoin` | what a replica may do after it boots |
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; its hash chain; checkpoints and snapshots |
+//! | `comparison` | holding this replica's hashes, and a snapshot's, against its peers' |
 //! | `reads`, `feed` | telling parties of the state |
 //! | `publisher` | the signed log, for anyone who wants to check it |
 //! | `pulse` | telling them who leads, and what time it is |
@@ -27,6 +28,7 @@
 //! below it, and only `serve` and the last row know of the whole [`Replica`].
 
 mod backup;
+mod comparison;
 mod config;
 mod daemon;
 mod door;

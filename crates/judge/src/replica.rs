@@ -14,6 +14,7 @@ use tollgate_wire::{
     Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
 };
 
+use crate::comparison::Comparison;
 use crate::halt::{Halt, Stopped};
 use crate::handover::Handover;
 use crate::host::Pool;
@@ -83,6 +84,7 @@ pub struct Parts {
     pub(crate) machine: Arc<Machine>,
     pub(crate) rejoin: Arc<Rejoin>,
     pub(crate) intake: Arc<Intake>,
+    pub(crate) comparison: Comparison,
     pub(crate) handover: Handover,
     pub(crate) reads: Reads,
     pub(crate) takeover: Takeover,
@@ -157,6 +159,9 @@ impl Replica {
             halt.clone(),
         );
         halt.spawn(publisher.clone().order_snapshots(raft.clone()));
+        let comparison =
+            Comparison { id, machine: machine.clone(), host: host.clone(), halt: halt.clone() };
+        halt.spawn(comparison.clone().run());
 
         let parts = Arc::new(Parts {
             id,
@@ -169,6 +174,7 @@ impl Replica {
             rejoin,
             intake,
             reads,
+            comparison,
             handover,
             takeover,
             pings,

@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::io;
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
@@ -9,8 +10,8 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::storage::{Snapshot, SnapshotMeta};
 use tollgate_protocol::encode;
 
-use crate::host::Caller;
-use crate::peer::{refuse, snapshot, unexpected};
+use crate::host::{Caller, Export};
+use crate::peer::{Peers, refuse, snapshot, unexpected};
 use crate::proto::request::Kind as Asked;
 use crate::proto::response::Kind as Answer;
 use crate::proto::snapshot_part::End;
@@ -24,6 +25,9 @@ use crate::{Replica, ReplicaId};
 const UNAPPLIED_ENTRIES: u64 = 256;
 /// How many appends of one call have their signatures checked side by side.
 const CHECKED_AT_ONCE: usize = 8;
+
+/// How long a backup waits for its entry to be committed and applied, and for the checkpoint there.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(600);
 
 type Answers = BoxStream<'static, io::Result<Answer>>;
 
@@ -104,6 +108,9 @@ impl Replica {
                 self.publisher.want_snapshot();
                 Answer::Done(Nothing {})
             }
+            Asked::Hashes(wanted) => {
+                Answer::Hashes(encode(&self.comparison.answer(borsh::from_slice(&wanted)?)).into())
+            }
             Asked::StateHash(index) => {
                 Answer::StateHash(encode(&self.machine.hash_at(index).await?).into())
             }
@@ -157,7 +164,8 @@ impl Replica {
     async fn install(&self, parts: impl Stream<Item = SnapshotPart> + Unpin) -> io::Result<Answer> {
         self.admit_leader()?;
         tracing::info!("too far behind for the log; receiving a snapshot");
-        let (staged, end) = snapshot::receive(parts, &self.host, &self.halt).await?;
+        let admit = |head| self.comparison.admit(head);
+        let (staged, end) = snapshot::receive(parts, &self.host, &self.halt, admit).await?;
         let last_log_id = Some(Wire::required(end.position)?);
         let meta = SnapshotMeta { last_log_id, last_membership: raft::members() };
         let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(staged) };
@@ -165,8 +173,29 @@ impl Replica {
         Ok(Answer::Installed(installed.map_err(io::Error::other)?.vote.encode()))
     }
 
+    /// The rows at an entry that is committed after this call began, and that every replica hashes.
+    async fn hashed_rows(&self) -> io::Result<Export> {
+        let mut first = None;
+        loop {
+            let rows = self.machine.next_hashed_rows();
+            let leader = self.leadership.borrow().leader;
+            let index = match leader.ok_or_else(|| io::Error::other("there is no leader"))? {
+                leader if leader == self.id => {
+                    let commands = Commands(encode(&Command::HashState).into());
+                    self.raft.client_write(commands).await.map_err(io::Error::other)?.log_id.index
+                }
+                leader => Peers::new(self.host.network.clone()).hash_state(leader).await?,
+            };
+            let (head, export) = rows.await.map_err(io::Error::other)?;
+            // They may be those of an earlier entry, whose checkpoint was being written.
+            if head.index >= *first.get_or_insert(index) {
+                return Ok(export);
+            }
+        }
+    }
+
     async fn export(&self) -> io::Result<Answers> {
-        let export = self.machine.export().await?;
+        let export = tokio::time::timeout(CHECKPOINT_PATIENCE, self.hashed_rows()).await??;
         let end = End { vote: None, position: Some(raft::log_id(export.position).encode()) };
         let parts = snapshot::parts(export, end, self.host.cpu.clone(), self.halt.clone());
         Ok(parts.map(|part| Ok(Answer::Exported(part))).boxed())
@@ -226,6 +255,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Barrier(_)
         | Asked::Ping(_)
         | Asked::Doubt(_)
+        | Asked::Hashes(_)
         | Asked::WantSnapshot(_) => caller != Caller::Operator,
     }
 }

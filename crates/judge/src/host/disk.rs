@@ -172,6 +172,11 @@ pub trait StateDisk: Send + Sync + 'static {
 
     /// Starts an empty state beside this one.
     fn stage(&self) -> io::Result<Box<dyn Staged>>;
+
+    /// Has a store that outlives its process refuse to open again, and say `why`.
+    fn condemn(&self, _why: &str) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A snapshot on its way in. Until it is installed, a drop or a crash leaves no trace of it.

@@ -5,14 +5,14 @@ use std::io;
 use std::path::Path;
 
 /// Changes with the layout of the directory, and with the encoding of the log or of its commands.
-pub const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 3;
 const PREFIX: &str = "format-";
 
 /// Marks `data` as being in this release's format, unless it is marked as being in another.
 ///
 /// The mark is an empty file's name, so that no crash can leave half of one.
 pub fn claim_directory(data: &Path) -> io::Result<()> {
-    fs::create_dir_all(data)?;
+    create_directory(data)?;
     let ours = format!("{PREFIX}{FORMAT}");
     for entry in fs::read_dir(data)? {
         let name = entry?.file_name();
@@ -23,4 +23,12 @@ pub fn claim_directory(data: &Path) -> io::Result<()> {
     }
     File::create(data.join(ours))?;
     File::open(data)?.sync_all()
+}
+
+/// Makes `path` and whatever is missing above it, such that a power cut cannot undo that.
+pub fn create_directory(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let missing = path.ancestors().take_while(|directory| !directory.exists()).count();
+    fs::create_dir_all(&path)?;
+    path.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }

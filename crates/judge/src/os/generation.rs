@@ -1,29 +1,42 @@
 //! One database of the [state](super::state), and the directory that it is in.
 
 use std::fs::{self, File};
+use std::ops::Bound;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use fjall::{AbstractTree, Database, Keyspace, PersistMode, SeqNo};
 use lsm_tree::Guard;
 use parking_lot::Mutex;
 use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
 
+use super::digest::{Digest, Digests, FILLER, Kept, Keys, damaged, loses_rows};
+use super::inspection::inspect;
 use super::tuning::{open_database, options};
 use super::warming::warm;
 use crate::Position;
 use crate::host::{Changes, Export, Row, TableNo};
+use crate::state::TABLES;
 
 pub const CHOSEN: &str = "chosen";
 const POSITION: &str = "position";
 /// Looking for files of pruned tokens takes several flushes, so it waits for this many answers.
 const FORGOTTEN_AT_ONCE: u64 = 1 << 14;
-/// A key after every answer's, in each table of games. It is no part of the state.
-const FILLER: &[u8] = &[0xff; 8];
+/// The one that is being written, and one whose tables are on their way into files.
+const USUAL_JOURNALS: usize = 2;
 const FLUSH_POLL: Duration = Duration::from_millis(5);
+
+/// What is written with each checkpoint's rows.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub position: Position,
+    pub digests: Digests,
+}
 
 pub struct Generation {
     pub tables: Vec<Keyspace>,
@@ -53,6 +66,26 @@ impl Generation {
         Ok(Self { tables, position, database, writing, forgotten, forgotten_games, directory })
     }
 
+    /// Opens one that has been chosen, if its rows are exactly those of a checkpoint. Reads them all.
+    pub fn reopen(path: PathBuf) -> io::Result<Self> {
+        inspect(&path, TABLES + 1)?;
+        let generation = Self::open(path, true)?;
+        let seal = generation.seal()?.ok_or_else(|| damaged("it has no checkpoint"))?;
+        let kept = generation.kept().map_err(explain)?;
+        let prove = |table: Table| {
+            let mut found = Digest::default();
+            for row in generation.rows(table, kept.keys(table), SeqNo::MAX) {
+                row.map(|(key, value)| found.add(&key, &value))?;
+            }
+            seal.digests[table as usize].require(found, table)
+        };
+        thread::scope(|scope| {
+            let proofs = Table::ALL.map(|table| scope.spawn(move || prove(table)));
+            proofs.into_iter().try_for_each(|proof| proof.join().expect("reading does not panic"))
+        })?;
+        Ok(generation)
+    }
+
     /// Has the kernel load the rows that checks read. Tokens and proofs are large, and mostly for queries.
     pub fn warm(&self) {
         let is_read =
@@ -65,28 +98,46 @@ impl Generation {
 
     /// Reads the trees directly. One of `fjall`'s own snapshots would keep every later memtable in
     /// memory for as long as the export lasted; these iterators pin only what exists now.
+    ///
+    /// Each table's rows end in an error unless they are those that were written.
     pub fn export(self: Arc<Self>) -> io::Result<Export> {
         let writing = self.writing.lock();
-        let position = self.position()?;
-        // Which pruned rows are still in a file differs between replicas, and their hashes must not.
-        let first_tokens = self.first_kept(FIRST_TOKENS).map_err(explain)?.to_be_bytes();
-        let first_games = self.first_kept(FIRST_GAMES).map_err(explain)?.to_be_bytes();
-        let trees = Table::ALL.map(|table| {
-            let tree = &self.tables[table as usize].tree;
-            if Table::GAMES.contains(&table) {
-                return tree.range(&first_games[..]..FILLER, self.now(), None);
-            }
-            let from = if table == Table::Tokens { &first_tokens[..] } else { &[] };
-            tree.range(from.., self.now(), None)
+        let Seal { position, digests } = self.seal()?.unwrap_or_default();
+        let kept = self.kept().map_err(explain)?;
+        let tables = Table::ALL.map(|table| {
+            let mut rows = self.rows(table, kept.keys(table), self.now());
+            let mut found = Some(Digest::default());
+            let generation = self.clone();
+            std::iter::from_fn(move || {
+                let _files_stay = &generation;
+                let Some(row) = rows.next() else {
+                    return digests[table as usize].require(found.take()?, table).err().map(Err);
+                };
+                Some(row.map(|(key, value)| {
+                    found.iter_mut().for_each(|found| found.add(&key, &value));
+                    Row { table: table as TableNo, key, value }
+                }))
+            })
         });
         drop(writing);
-        let rows = (0..).zip(trees).flat_map(|(table, rows)| rows.map(move |row| (table, row)));
-        let rows = rows.map(move |(table, row)| {
-            let _files_stay = &self;
+        Ok(Export { position, rows: Box::new(tables.into_iter().flatten()) })
+    }
+
+    fn rows(
+        &self,
+        table: Table,
+        keys: Keys,
+        as_of: SeqNo,
+    ) -> impl Iterator<Item = io::Result<(Bytes, Bytes)>> + Send + use<> {
+        self.tables[table as usize].tree.range(keys, as_of, None).map(|row| {
             let (key, value) = row.into_inner().map_err(|error| explain(error.into()))?;
-            Ok(Row { table, key: key.into(), value: value.into() })
-        });
-        Ok(Export { position, rows: Box::new(rows) })
+            Ok((key.into(), value.into()))
+        })
+    }
+
+    pub fn scan(&self, table: Table, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
+        let keys = self.kept().map_err(explain)?.keys(table);
+        self.rows(table, keys, self.now()).try_for_each(|row| row.map(|(_, value)| visit(&value)))
     }
 
     fn now(&self) -> SeqNo {
@@ -94,8 +145,12 @@ impl Generation {
     }
 
     pub fn position(&self) -> io::Result<Position> {
+        Ok(self.seal()?.unwrap_or_default().position)
+    }
+
+    fn seal(&self) -> io::Result<Option<Seal>> {
         let bytes = self.position.get(POSITION).map_err(explain)?;
-        bytes.map_or(Ok(Position::default()), |bytes| borsh::from_slice(&bytes))
+        bytes.map(|bytes| borsh::from_slice(&bytes)).transpose()
     }
 
     /// Sees the last checkpoint out of memory. `fjall` would let four wait for their turn to be
@@ -115,6 +170,10 @@ impl Generation {
     }
 
     pub fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
+        self.commit(changes, &Seal { position, digests: self.digests_after(changes)? })
+    }
+
+    pub fn commit(&self, changes: &Changes, seal: &Seal) -> io::Result<()> {
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
         for (table, rows) in self.tables.iter().zip(changes) {
             for (key, value) in rows {
@@ -124,21 +183,51 @@ impl Generation {
                 }
             }
         }
-        batch.insert(&self.position, POSITION, borsh::to_vec(&position)?);
+        batch.insert(&self.position, POSITION, borsh::to_vec(seal)?);
         let _writing = self.writing.lock();
         batch.commit().map_err(explain)
     }
 
-    fn first_kept(&self, name: &[u8]) -> fjall::Result<u64> {
-        let key = self.tables[Table::Singles as usize].get(name)?;
-        Ok(key.and_then(|key| key[..].try_into().ok()).map_or(0, u64::from_be_bytes))
+    /// Reads the rows that `changes` replace, delete or prune.
+    fn digests_after(&self, changes: &Changes) -> io::Result<Digests> {
+        let mut digests = self.seal()?.unwrap_or_default().digests;
+        let before = self.kept().map_err(explain)?;
+        let mut after = before;
+        for (name, value) in changes.get(Table::Singles as usize).into_iter().flatten() {
+            after.note(name, value.as_deref());
+        }
+        for (table, digest) in Table::ALL.into_iter().zip(&mut digests) {
+            if let Some((from, to)) = before.first(table).zip(after.first(table))
+                && from < to
+            {
+                let pruned = (Bound::Included(from.into()), Bound::Excluded(to.into()));
+                for row in self.rows(table, pruned, self.now()) {
+                    row.map(|(key, value)| digest.remove(&key, &value))?;
+                }
+            }
+            let rows = changes.get(table as usize).into_iter().flatten();
+            for (key, value) in rows.filter(|(key, _)| after.contains(table, key)) {
+                let old = self.tables[table as usize].get(&key[..]).map_err(explain)?;
+                old.inspect(|old| digest.remove(key, old));
+                value.as_ref().inspect(|value| digest.add(key, value));
+            }
+        }
+        Ok(digests)
+    }
+
+    fn kept(&self) -> fjall::Result<Kept> {
+        let mut kept = Kept::default();
+        for name in [FIRST_TOKENS, FIRST_GAMES] {
+            kept.note(name, self.tables[Table::Singles as usize].get(name)?.as_deref());
+        }
+        Ok(kept)
     }
 
     /// Deletes the files that hold only pruned tokens. The newest stays even so, since `fjall` tells
     /// by it how much of its journal has been flushed.
     pub fn forget_tokens(&self) -> fjall::Result<()> {
-        let (first, tokens) =
-            (self.first_kept(FIRST_TOKENS)?, &self.tables[Table::Tokens as usize]);
+        let first = self.kept()?.first_tokens;
+        let tokens = &self.tables[Table::Tokens as usize];
         if first >= self.forgotten.load(Ordering::Relaxed) + FORGOTTEN_AT_ONCE
             && let Some(last) = tokens.last_key_value()
         {
@@ -152,7 +241,7 @@ impl Generation {
     /// file may be among them. A file with the [`FILLER`] then takes its place. After a kill in
     /// between, the next checkpoint does all this again.
     pub fn forget_games(&self) -> fjall::Result<()> {
-        let first = self.first_kept(FIRST_GAMES)?;
+        let first = self.kept()?.first_games;
         if self.forgotten_games.swap(first, Ordering::Relaxed) < first {
             let flush = |table: &Keyspace| table.rotate_memtable().and_then(|_| self.make_room());
             for table in Table::GAMES.map(|table| &self.tables[table as usize]) {
@@ -165,6 +254,32 @@ impl Generation {
         Ok(())
     }
 
+    /// `fjall` deletes a journal once every table has a file as new as its last write there. A
+    /// compaction may leave a table with no such file, if its last rows were deleted. A file with the
+    /// [`FILLER`] then lets the journals go.
+    pub fn release_journals(&self) -> fjall::Result<()> {
+        if self.database.journal_count() > USUAL_JOURNALS {
+            for table in Table::ALL.into_iter().filter(|&table| loses_rows(table)) {
+                let table = &self.tables[table as usize];
+                // Rows that share a file with the filler could never be pruned.
+                table.rotate_memtable()?;
+                self.make_room()?;
+                table.insert(FILLER, [])?;
+                table.rotate_memtable()?;
+            }
+            self.make_room()?;
+        }
+        Ok(())
+    }
+
+    /// Sorts all that is in memory into files.
+    #[cfg(test)]
+    pub fn flush(&self) {
+        for keyspace in self.tables.iter().chain([&self.position]) {
+            keyspace.rotate_memtable_and_wait().unwrap();
+        }
+    }
+
     /// Has its files deleted once nobody reads them.
     pub fn retire(&self) {
         self.directory.chosen.store(false, Ordering::Relaxed);
@@ -174,6 +289,8 @@ impl Generation {
         let path = &self.directory.path;
         // If what follows fails, the marker may be durable even so, and then the files must stay.
         self.directory.chosen.store(true, Ordering::Relaxed);
+        // `fjall` does not flush the names of its keyspaces' folders.
+        File::open(path.join("keyspaces"))?.sync_all()?;
         File::create(path.join(CHOSEN))?.sync_all()?;
         path.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
     }
@@ -188,7 +305,7 @@ pub fn explain(error: fjall::Error) -> io::Error {
         fjall::Error::Poisoned => {
             io::Error::other("an earlier write to the state failed, perhaps for lack of room")
         }
-        other => io::Error::new(io::ErrorKind::InvalidData, format!("damaged state: {other}")),
+        other => damaged(other),
     }
 }
 
@@ -230,14 +347,17 @@ mod tests {
     fn an_answer_is_not_read_from_the_disk_by_the_first_check_after_a_power_cut() {
         use rustix::fs::{Advice, fadvise};
 
-        use crate::host::StateDisk;
+        use crate::host::{Key, StateDisk};
         use crate::os::FileState;
         use crate::os::footprint::files_under;
 
         let directory = tempfile::tempdir().unwrap();
         let generation = Generation::open(directory.path().join("0"), false).unwrap();
         let answers = &generation.tables[Table::Answers as usize];
-        (0..1000u64).for_each(|no| answers.insert(no.to_be_bytes(), [1; 200]).unwrap());
+        let mut changes = vec![<_>::default(); TABLES];
+        let row = |no: u64| (Key::new(&no.to_be_bytes()), Some(vec![1; 200].into()));
+        changes[Table::Answers as usize] = (0..1000).map(row).collect();
+        generation.checkpoint(&changes, Position::default()).unwrap();
         answers.rotate_memtable_and_wait().unwrap();
         generation.choose().unwrap();
         let files = files_under(answers.path());

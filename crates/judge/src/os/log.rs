@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::{Config, RaftLog, codeq};
 
+use super::directory::create_directory;
 use crate::Position;
 use crate::host::{Flushed, LogDisk, LogEntry, LogState, Vote};
 
@@ -31,7 +32,7 @@ pub struct FileLog {
 
 impl FileLog {
     pub fn open(directory: &Path) -> io::Result<Self> {
-        std::fs::create_dir_all(directory)?;
+        create_directory(directory)?;
         let mut config = Config::new(directory.display());
         config.wal.chunk_max_size = Some(16 << 20);
         config.wal.read_buffer_size = Some(1 << 20);

@@ -1,10 +1,14 @@
 //! The [`host`](crate::host) of a real replica: files, sockets and threads.
 
 mod addresses;
+#[cfg(test)]
+mod damage;
+mod digest;
 mod directory;
 mod footprint;
 mod generation;
 mod gossip;
+mod inspection;
 mod log;
 mod network;
 mod peer_port;

@@ -4,47 +4,89 @@
 //! Creating the file `chosen` there is the one step that installs it. The highest chosen generation
 //! is the state, and every other is deleted when it is no longer read, or at the next start.
 
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{fs, io};
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use tollgate_rules::Table;
 
-use super::generation::{CHOSEN, Generation, explain};
+use super::digest::{Digests, Kept, damaged};
+use super::directory::create_directory;
+use super::generation::{CHOSEN, Generation, Seal, explain};
 use crate::Position;
 use crate::host::{Changes, Export, Row, Staged, StateDisk, TableNo};
 
 /// How much of a snapshot is gathered in memory to make one file.
 const RUN_BYTES: usize = 32 << 20;
 
+/// This file is there until the first generation has been chosen.
+const UNFINISHED: &str = "unfinished";
+/// While this file is there, the state is not opened. It says why.
+const DEVIANT: &str = "deviant";
+/// A process that has been killed may take a moment to let go of its lock.
+const LOCK_PATIENCE: Duration = Duration::from_millis(200);
+
 pub struct FileState {
     directory: PathBuf,
     current: Arc<RwLock<Arc<Generation>>>,
     next_number: AtomicU64,
+    _lock: Lock,
 }
 
 impl FileState {
+    /// Fails unless the rows are exactly those of one checkpoint, and reads them all to find out.
     pub fn open(directory: &Path) -> io::Result<Self> {
-        fs::create_dir_all(directory)?;
+        create_directory(directory)?;
+        let lock = Lock::take(directory)?;
+        let deviant = directory.join(DEVIANT);
+        if deviant.try_exists()? {
+            let why = format!("{} says: {}", deviant.display(), fs::read_to_string(&deviant)?);
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
+        }
         let mut numbers = vec![];
         for entry in fs::read_dir(directory)? {
             numbers.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
         }
         let path = |number: u64| directory.join(number.to_string());
-        let chosen = numbers.iter().copied().filter(|&n| path(n).join(CHOSEN).exists()).max();
+        let mut chosen = None;
+        for &number in &numbers {
+            chosen = chosen.max(path(number).join(CHOSEN).try_exists()?.then_some(number));
+        }
+        let unfinished = directory.join(UNFINISHED);
+        if chosen.is_none() && !numbers.is_empty() && !unfinished.try_exists()? {
+            return Err(damaged(format_args!("no folder in {} is chosen", directory.display())));
+        }
+        let began_at = Instant::now();
+        let found = chosen.map(|number| Generation::reopen(path(number))).transpose()?;
+        tracing::info!("checked the state in {:.1?}", began_at.elapsed());
         for stale in numbers.into_iter().filter(|&number| Some(number) != chosen) {
             fs::remove_dir_all(path(stale))?;
         }
-        let number = chosen.unwrap_or(0);
-        let generation = Generation::open(path(number), chosen.is_some())?;
+        let generation = match found {
+            Some(generation) => generation,
+            None => {
+                File::create(&unfinished)?;
+                lock.0.sync_all()?;
+                let generation = Generation::open(path(0), false)?;
+                generation.commit(&Changes::new(), &Seal::default())?;
+                generation
+            }
+        };
         generation.choose()?;
+        if unfinished.try_exists()? {
+            fs::remove_file(unfinished)?;
+        }
         generation.warm();
         Ok(Self {
             directory: directory.to_owned(),
             current: Arc::new(RwLock::new(Arc::new(generation))),
-            next_number: AtomicU64::new(number + 1),
+            next_number: AtomicU64::new(chosen.unwrap_or(0) + 1),
+            _lock: lock,
         })
     }
 
@@ -64,16 +106,14 @@ impl StateDisk for FileState {
     }
 
     fn scan(&self, table: TableNo, visit: &mut dyn FnMut(&[u8])) -> io::Result<()> {
-        for row in self.current().tables[usize::from(table)].iter() {
-            visit(&row.value().map_err(explain)?);
-        }
-        Ok(())
+        self.current().scan(Table::ALL[usize::from(table)], visit)
     }
 
     fn checkpoint(&self, changes: &Changes, position: Position) -> io::Result<()> {
         let generation = self.current();
         generation.checkpoint(changes, position)?;
         generation.make_room().map_err(explain)?;
+        generation.release_journals().map_err(explain)?;
         generation.forget_games().map_err(explain)?;
         generation.forget_tokens().map_err(explain)
     }
@@ -82,10 +122,46 @@ impl StateDisk for FileState {
         self.current().export()
     }
 
+    fn condemn(&self, why: &str) -> io::Result<()> {
+        fs::write(self.directory.join(DEVIANT), why)?;
+        File::open(&self.directory)?.sync_all()
+    }
+
     fn stage(&self) -> io::Result<Box<dyn Staged>> {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         let generation = Generation::open(self.directory.join(number.to_string()), false)?;
-        Ok(Box::new(Incoming { generation, current: self.current.clone(), run: vec![], bytes: 0 }))
+        Ok(Box::new(Incoming {
+            generation,
+            current: self.current.clone(),
+            run: vec![],
+            bytes: 0,
+            kept: Kept::default(),
+            digests: Digests::default(),
+        }))
+    }
+}
+
+/// Keeps a second process from touching any generation, even one that `fjall` has not locked.
+struct Lock(File);
+
+impl Lock {
+    fn take(directory: &Path) -> io::Result<Self> {
+        let (directory, until) = (File::open(directory)?, Instant::now() + LOCK_PATIENCE);
+        loop {
+            match directory.try_lock() {
+                Ok(()) => return Ok(Self(directory)),
+                Err(TryLockError::Error(error)) => return Err(error),
+                Err(_) if Instant::now() >= until => return Err(explain(fjall::Error::Locked)),
+                Err(_) => thread::sleep(LOCK_PATIENCE / 10),
+            }
+        }
+    }
+}
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        // Closing is not enough while a child process that is being started has a copy.
+        let _ = self.0.unlock();
     }
 }
 
@@ -95,6 +171,9 @@ struct Incoming {
     current: Arc<RwLock<Arc<Generation>>>,
     run: Vec<Row>,
     bytes: usize,
+    /// As the first table says.
+    kept: Kept,
+    digests: Digests,
 }
 
 impl Incoming {
@@ -114,13 +193,22 @@ impl Staged for Incoming {
     fn extend(&mut self, rows: Vec<Row>) -> io::Result<()> {
         let bytes = rows.iter().map(|row| size_of::<Row>() + row.key.len() + row.value.len());
         self.bytes += bytes.sum::<usize>();
+        for Row { table, key, value } in &rows {
+            let table = Table::ALL[usize::from(*table)];
+            if table == Table::Singles {
+                self.kept.note(key, Some(value));
+            }
+            if self.kept.contains(table, key) {
+                self.digests[table as usize].add(key, value);
+            }
+        }
         self.run.extend(rows);
         if self.bytes < RUN_BYTES { Ok(()) } else { self.write_run().map_err(explain) }
     }
 
     fn install(mut self: Box<Self>, position: Position) -> io::Result<()> {
         self.write_run().map_err(explain)?;
-        self.generation.checkpoint(&Changes::new(), position)?;
+        self.generation.commit(&Changes::new(), &Seal { position, digests: self.digests })?;
         self.generation.choose()?;
         let old = std::mem::replace(&mut *self.current.write(), Arc::new(self.generation));
         old.retire();

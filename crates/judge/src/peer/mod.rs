@@ -1,5 +1,6 @@
 //! What replicas ask of one another, over any [`Network`].
 
+mod hashes;
 mod report;
 pub(crate) mod snapshot;
 
@@ -13,11 +14,14 @@ use futures::{Stream, StreamExt};
 use tollgate_protocol::{Root, Signed, encode};
 use tollgate_wire::REPLICAS;
 
+pub(crate) use self::hashes::{Made, Wanted};
 pub use self::report::{Report, Standing, Vouch};
 use crate::host::{Link, Network};
 use crate::proto::{self, HandOver, Nothing, Request, request, response};
 use crate::{Position, ReplicaId};
 
+/// How many replicas must have made a hash for it to count.
+pub(crate) const QUORUM: usize = REPLICAS / 2 + 1;
 /// A peer that takes longer over a small question is as good as down.
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -73,6 +77,13 @@ impl Peers {
 
     pub(crate) async fn want_snapshot(&self, leader: ReplicaId) -> io::Result<()> {
         self.ask(leader, request::Kind::WantSnapshot(Nothing {})).await.map(drop)
+    }
+
+    pub(crate) async fn hashes(&self, peer: ReplicaId, wanted: Wanted) -> io::Result<Made> {
+        match self.ask(peer, request::Kind::Hashes(encode(&wanted).into())).await? {
+            response::Kind::Hashes(made) => borsh::from_slice(&made),
+            _ => Err(unexpected()),
+        }
     }
 
     pub(crate) async fn applied(&self, replica: ReplicaId) -> io::Result<Position> {

@@ -4,13 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
+use tollgate_protocol::Head;
 
 use crate::Host;
 use crate::halt::Halt;
 use crate::host::{Cpu, Export, Pool, Row, Staged};
 use crate::proto::SnapshotPart;
 use crate::proto::snapshot_part::{self, End};
-use crate::state::TABLES;
+use crate::state::{TABLES, head_in};
 
 const PART_BYTES: usize = 256 << 10;
 
@@ -45,25 +46,39 @@ fn read(export: &mut Export) -> io::Result<Vec<snapshot_part::Row>> {
     Ok(rows)
 }
 
-/// Stages a whole snapshot.
-pub async fn receive(
+/// Stages a whole snapshot, if its last head, should it have any, is one to `admit`.
+pub async fn receive<F: Future<Output = io::Result<()>>>(
     mut parts: impl Stream<Item = SnapshotPart> + Unpin,
     host: &Host,
     halt: &Halt,
+    admit: impl FnOnce(Head) -> F,
 ) -> io::Result<(Box<dyn Staged>, End)> {
     let disk = host.state.clone();
     let mut staged = halt.disk(host.cpu.run(Pool::Disk, move || disk.stage()).await?)?;
+    let mut last_head = None;
+    let mut ending =
+        Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the snapshot was cut short"));
     while let Some(SnapshotPart { rows, end }) = parts.next().await {
-        let Some(rows) = rows.into_iter().map(row).collect() else { break };
+        let Some(rows): Option<Vec<_>> = rows.into_iter().map(row).collect() else { break };
+        last_head = rows.iter().filter_map(head_in).chain(last_head).max_by_key(|it| it.number);
         let write = move || staged.extend(rows).map(|()| staged);
         staged = halt.disk(host.cpu.run(Pool::Disk, write).await?)?;
         if let Some(end) = end {
-            return Ok((staged, end));
+            ending = match last_head {
+                Some(head) => admit(head).await.map(|()| end),
+                None => Ok(end),
+            };
+            break;
         }
     }
-    // Deleting what has arrived can take a while.
-    host.cpu.spawn(Pool::Disk, Box::new(move || drop(staged)));
-    Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the snapshot was cut short"))
+    match ending {
+        Ok(end) => Ok((staged, end)),
+        Err(error) => {
+            // Deleting what has arrived can take a while.
+            host.cpu.spawn(Pool::Disk, Box::new(move || drop(staged)));
+            Err(error)
+        }
+    }
 }
 
 pub fn row(snapshot_part::Row { table, key, value }: snapshot_part::Row) -> Option<Row> {

@@ -12,7 +12,7 @@ use tollgate_protocol::{ClusterId, Event, Genesis, Head, Identity, Signed, encod
 use tollgate_rules::{FORMAT, Rules, Store, Table};
 
 use super::{ENTRY_OVERHEAD_BYTES, Effects};
-use crate::host::LogEntry;
+use crate::host::{LogEntry, Row, TableNo};
 
 /// A head closes each such period of log time.
 pub const HEAD_PERIOD_MS: u64 = 1000;
@@ -75,6 +75,13 @@ impl Chain {
         numbers.filter_map(|number| read(store, &head_row(number))).for_each(|it| heads.push(it));
         heads
     }
+}
+
+/// The head that a row of a snapshot holds, if it holds one.
+pub fn head_in(row: &Row) -> Option<Head> {
+    let is_head = row.table == Table::Singles as TableNo
+        && row.key.strip_prefix(CHAIN_ROW).is_some_and(|place| !place.is_empty());
+    is_head.then(|| borsh::from_slice(&row.value).ok())?
 }
 
 fn head_row(number: u64) -> Vec<u8> {

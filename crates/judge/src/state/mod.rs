@@ -25,9 +25,9 @@ use tollgate_protocol::{
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
 pub use self::buffer::Buffer;
-pub(crate) use self::chain::HEAD_PERIOD_MS;
 pub use self::chain::STRETCH_BYTES;
 use self::chain::{Chain, Heads};
+pub(crate) use self::chain::{HEAD_PERIOD_MS, head_in};
 pub(crate) use self::checkpoint::Checkpoint;
 pub(crate) use self::command::Command;
 use self::hashing::Hashes;

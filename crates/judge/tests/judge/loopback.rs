@@ -179,7 +179,7 @@ async fn a_damaged_log_keeps_its_replica_from_starting_and_says_what_to_do() {
     let why = bench.judge.restart(0).unwrap_err();
     assert!(
         matches!(why, Stopped::DiskFailed(_))
-            && why.to_string().contains("empty the data directory")
+            && why.to_string().contains("move the data directory aside and keep it")
     );
 }
 

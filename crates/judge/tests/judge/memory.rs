@@ -124,6 +124,13 @@ pub struct State {
     pub failure: Mutex<Option<ErrorKind>>,
 }
 
+impl State {
+    /// Changes rows behind the replica's back.
+    pub fn alter(&self, change: impl FnOnce(&mut Rows)) {
+        change(&mut self.contents.lock().1);
+    }
+}
+
 impl StateDisk for State {
     fn position(&self) -> io::Result<Position> {
         Ok(self.contents.lock().0)

@@ -8,9 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use tollgate_wire::ReplicaId;
 
-use super::{HASHING, Office, status};
+use super::{Office, status};
 use crate::output::Output;
-use crate::patience::patiently;
 
 /// Save all that the judge has acknowledged so far to a file, without stopping a replica
 #[derive(clap::Args)]
@@ -36,11 +35,6 @@ pub async fn execute(Args { file }: Args, office: &Office, output: Output) -> an
     let draft = tempfile::NamedTempFile::new_in(dir)
         .with_context(|| format!("cannot write in {}", dir.display()))?;
 
-    // A hash is made from a checkpoint, so once it is there, one at least as late is on disk.
-    let failed = "a replica failed; try again";
-    let index = patiently(peers.hash_state(leader)).await?.context(failed)?;
-    let hashed = tokio::time::timeout(HASHING, peers.state_hash(replica, index)).await;
-    hashed.context(failed)?.context(failed)?;
     let (cluster, writer) = (office.cluster.genesis.cluster, BufWriter::new(draft.as_file()));
     let position = peers.back_up(replica, cluster, writer).await.context("no backup was made")?;
 

@@ -10,6 +10,11 @@ use super::{HASHING, Office, replicas, status};
 use crate::output::Output;
 use crate::patience::patiently;
 
+/// Replicas copy one another's states, so a count does not say which are right.
+const DIFFERENT: &str = "the states differ; keep every replica's disk as it is, since the majority \
+    may be copies of one wrong state; a mirror that has run the log names the replicas that are \
+    wrong, and the operator's guide says what to do then";
+
 #[derive(serde::Serialize)]
 struct Report {
     index: u64,
@@ -32,11 +37,7 @@ pub async fn execute(office: &Office, output: Output) -> anyhow::Result<()> {
     output.print(&report)?;
 
     let given: Vec<_> = report.hashes.iter().flatten().collect();
-    ensure!(
-        given.iter().all(|hash| *hash == given[0]),
-        "the states differ; stop each replica that is in the minority, keep its data directory for \
-         a bug report, and start it on an empty one"
-    );
+    ensure!(given.iter().all(|hash| *hash == given[0]), DIFFERENT);
     ensure!(given.len() == report.hashes.len(), "not every replica gave a hash; the rest agree");
     Ok(())
 }

@@ -72,7 +72,10 @@ async fn a_corrupt_log_stops_its_replica_and_emptying_the_disk_mends_it() {
     }
     judges.boot(victim, Disk::Intact);
     let words = judges.last_words(victim).await;
-    assert!(words.contains("the disk has failed") && words.contains("empty the data"), "{words}");
+    assert!(
+        words.contains("the disk has failed") && words.contains("aside and keep it"),
+        "{words}"
+    );
     judges.boot(victim, Disk::Empty);
     traffic.audit(&mut judges, &ALL).await;
 }

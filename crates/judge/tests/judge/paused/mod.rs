@@ -22,6 +22,7 @@ use crate::booth::{Booth, OUTPUT, PROMPT, identity};
 use crate::memory::{Cable, Delays, Log, Processor, State, Switch};
 
 mod clock;
+mod comparison;
 mod disks;
 mod distance;
 mod failover;

@@ -1,0 +1,47 @@
+# L4: one flipped bit in the state's journal gave other verdicts and balances
+
+**How it showed.** One bit was flipped in a row's header in `state/0/0.jnl` of a stopped replica. It started, was ready, and had lost the games of 20 overturned answers.
+Two wiped replicas then took its snapshot, and `operator hashes` advised wiping the two that were right.
+
+**Cause.** `fjall` takes a header that it cannot parse for the end of the journal, and cuts the file in silence. Tables that were already in files kept their later rows.
+The position went back, and the log was applied over rows from its own future. Nothing of ours checked the result, and replicas never compared their hashes unasked.
+
+## The fix
+
+1. **Every checkpoint carries a digest of each table** (`os::digest`): a count, and the sum of the rows' hashes. A checkpoint reads the rows that it replaces, deletes or prunes, and adjusts the sum.
+   Pruned rows are outside the digest, whether or not a file still has them. A snapshot's digests are made as it arrives.
+2. **A store reads every row when it opens,** and refuses to open unless the digests match. An earlier checkpoint that is whole is accepted: it is an old disk, which the rejoin rule covers. A mirror has the same store.
+3. **Every export checks itself** in the same way. So a state that goes wrong under a running replica ends in an error, and is not hashed, sent or backed up.
+4. **Replicas compare hashes every second** (`comparison`): the latest head, and the latest hash of all rows. One that three peers agree against stops, and leaves a file that keeps it from starting.
+5. **A snapshot's last head is held against the peers'** before it is installed. If any peer made another head of that entry, three must have this one.
+6. **A backup** is of an entry at which all replicas hash their rows. It is saved only if three gave the hash of what arrived.
+7. `operator hashes` and the message for a failed disk no longer advise emptying anything.
+
+**Where this falls short of "a quorum's hash".** A snapshot for a lagging replica is vouched for by heads, which cover all results and the ledger, and by its sender's digests. It is not vouched for by a quorum's hash of its rows.
+That hash needs a committed entry, and with two replicas down nothing commits until the snapshot has been installed. For the same reason a snapshot that no peer contradicts is taken from fewer than three.
+Rows that went wrong in the sender's memory, and have changed no result yet, would be copied. The next hash of all rows shows that.
+
+## Tests
+
+`os::damage` builds a state that has been flushed, compacted and pruned, with a sealed journal and an open one. CI damages it in 120 seeded ways. With `DAMAGES=3000`:
+
+| File | Refused | Unharmed | An earlier checkpoint, whole | Wrong rows |
+|---|--:|--:|--:|--:|
+| A journal | 428 | 2 | 70 | 0 |
+| A table's file | 492 | 8 | 0 | 0 |
+| A list of files | 415 | 85 | 0 | 0 |
+| The pointer to that list | 490 | 10 | 0 | 0 |
+| The names of the tables | 500 | 0 | 0 | 0 |
+| `version`, `lock`, `chosen` | 306 | 0 | 194 | 0 |
+
+The damages are a flipped bit, a zeroed sector, a cut, a missing file and a missing folder. The last row's 194 lost the whole generation's folder, and opened empty.
+`paused::comparison` has the tests of 4 to 6.
+
+## What it cost
+
+- **A start reads the whole state,** a thread for each table.
+- A checkpoint reads each row that it writes over, and each row that it prunes.
+- Four small calls a second from each replica, and one more request between peers.
+- The data directory's format is 3. An older one is refused.
+- A backup needs three replicas to finish hashing, where it needed one.
+- Damage to a row that nobody would have read now stops the replica at its start.
