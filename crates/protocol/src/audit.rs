@@ -13,6 +13,10 @@ use crate::{AnswerNo, Credits, LogTime, PartyKey, Root, SequenceNo};
 /// move beside its allowance.
 pub const LONGEST_AUDIT_WAIT_MS: u64 = 7 * 24 * 3_600_000;
 
+/// A party whose [load](crate::AccountView::load) takes longer than this at its declared speed is drawn
+/// for no audit. The other half of the wait is room for the last audit that it was given.
+pub const MOST_SEAT_LOAD_MS: u64 = LONGEST_AUDIT_WAIT_MS / 2;
+
 /// The most seats that one model can have.
 pub const MOST_SEATS: u32 = 4096;
 

@@ -35,8 +35,8 @@ pub use act::{Act, Lane, MAX_ACT_BYTES, Offer};
 pub use answers::Answers;
 pub use audience::{Addressed, Audiences, FIRST_CHALLENGERS, Insider};
 pub use audit::{
-    AuditStatus, AuditView, Entropy, LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEATS, Permit, SeatView,
-    Staffing,
+    AuditStatus, AuditView, Entropy, LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEAT_LOAD_MS, MOST_SEATS,
+    Permit, SeatView, Staffing,
 };
 pub use batch::Batch;
 pub use chain::{Head, RowHasher, Snapshot, TERMS_PER_EPOCH};

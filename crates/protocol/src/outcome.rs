@@ -166,7 +166,7 @@ pub enum Refusal {
         "the pass does not open the claimed state; if the replay is right, challenge the answer"
     )]
     BadPass,
-    /// The model's seats are all taken, or the signer is barred from them.
+    /// The model's seats are all taken, or the signer is barred from them, or has half a week of work in hand.
     #[error("no seat is free for this key; ask the operator for a permit")]
     NoSeat,
     /// A key that has an offer or a pending answer can take no seat, and one with a seat cannot sell.

@@ -175,7 +175,8 @@ pub struct Terms {
     /// How many answers in a million are drawn for an audit.
     pub audit_share_ppm: u32,
     /// While a model has fewer seats than this, any bonded key that sells nothing may take one. Beyond
-    /// that it takes a [permit](crate::Permit). To lower it puts nobody out.
+    /// that it takes a [permit](crate::Permit). To lower it puts nobody out. Open seats cost a
+    /// cheater with many accounts nothing, and pass its lies, so by default there are none.
     pub seat_ration: u32,
     /// What a seat stands to lose on top of `bond`, in prices of its model's longest replay.
     pub seat_bond_replays: u32,
@@ -194,7 +195,7 @@ impl Default for Terms {
             burn_percent: 50,
             offer_lifetime_ms: 3_600_000,
             audit_share_ppm: 0,
-            seat_ration: 64,
+            seat_ration: 0,
             seat_bond_replays: 100,
             audit_wait_ms: LONGEST_AUDIT_WAIT_MS,
         }

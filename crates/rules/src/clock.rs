@@ -146,6 +146,11 @@ impl Clock {
         stretch: Work,
         allowance: Allowance,
     ) -> Debt {
+        if self.owed_moves == 0 {
+            self.schedule.clear(now);
+        }
+        // A server may also challenge, and its picks then take their turn among its dissections.
+        self.schedule.add(now, effort, self.speed);
         self.owed_moves += 1;
         self.backlog.computing_us += u128::from(effort.computing.0);
         self.backlog.delivery_us += u128::from(effort.delivery.0);
@@ -165,11 +170,7 @@ impl Clock {
         stretch: Work,
         Slack { allowance, lag }: Slack,
     ) -> Debt {
-        if self.owed_moves == 0 {
-            self.schedule.clear(now);
-        }
         let debt = self.owe(settings, now, effort, stretch, allowance);
-        self.schedule.add(now, effort, self.speed);
         let done_at = self.schedule.done_at(allowance.left_ms(settings, now), lag);
         let scheduled = done_at.after(self.backlog.margin_ms(settings, self.speed, stretch));
         Debt { deadline: debt.deadline.min(scheduled), ..debt }

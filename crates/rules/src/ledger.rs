@@ -26,7 +26,8 @@ pub(crate) struct AccountNo(pub u32);
 pub(crate) struct Account {
     pub key: PartyKey,
     funds: Funds,
-    /// The fees of its challenges that have been neither lost nor repaid, since it last unstaked.
+    /// The fees of its challenges, and the prices of its pending answers' audits, that have been neither
+    /// lost nor repaid, since it last unstaked.
     fees_advanced: Credits,
     pub clock: Clock,
     pub record: Record,
@@ -222,6 +223,21 @@ impl Ledger {
     /// Pays out of an escrow: to the server, or back to its owner.
     pub fn release(&mut self, payer: AccountNo, to: AccountNo, price: Credits) {
         self.transfer((payer, ESCROWED), (to, BALANCE), price);
+    }
+
+    /// Pays for a drawn audit out of what `server` has locked. That counts as stake until the answer is
+    /// settled, so that no draw takes a server under the least stake.
+    pub fn advance_audit_price(&mut self, server: AccountNo, auditor: AccountNo, price: Credits) {
+        self.award(server, auditor, price);
+        self[server].fees_advanced += price;
+    }
+
+    /// Pays for an answer out of an escrow. What `server` has `advanced` for its audit goes back to its stake.
+    pub fn pay(&mut self, payer: AccountNo, server: AccountNo, price: Credits, advanced: Credits) {
+        let restaked = advanced.min(price);
+        self.transfer((payer, ESCROWED), (server, STAKE), restaked);
+        self.release(payer, server, price - restaked);
+        self[server].write_off_fees(advanced);
     }
 
     pub fn lock(&mut self, party: AccountNo, amount: Credits) {

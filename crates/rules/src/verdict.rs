@@ -104,7 +104,8 @@ impl Court {
     /// The answer is final: the server gets the price, and its collateral back.
     pub fn pay(&mut self, answer: &mut Answer) {
         assert!(answer.window_closes_at <= self.head.now, "nothing is paid for in its window");
-        self.ledger.release(answer.payer(), answer.server, answer.price);
+        let advanced = Self::audit_price_advanced(answer);
+        self.ledger.pay(answer.payer(), answer.server, answer.price, advanced);
         self.ledger.unlock(answer.server, answer.collateral);
         self.ledger[answer.server].record.paid += 1;
         self.head.counts.paid += 1;
@@ -117,6 +118,7 @@ impl Court {
         let burned = answer.collateral.percent(self.head.terms.burn_percent);
         self.ledger.release(answer.payer(), answer.payer(), answer.price);
         self.ledger.burn(answer.server, burned);
+        self.ledger[answer.server].write_off_fees(Self::audit_price_advanced(answer));
         self.ledger[answer.server].record.overturned += 1;
         self.head.counts.overturned += 1;
         self.settle(answer, Status::Overturned(by));

@@ -36,7 +36,12 @@ impl Town {
     /// The server follows `plots[n]` in the answer that is sold with the number `n`, if there is one.
     pub async fn new(settings: Settings, plots: Vec<Plot>) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let judge = LocalJudge::start(directory.path(), settings, Terms::default()).unwrap();
+        let judge = LocalJudge::start(
+            directory.path(),
+            settings,
+            Terms { seat_ration: 64, ..Terms::default() },
+        )
+        .unwrap();
         let client = Client::connect(judge.cluster());
         let operator = client.party(judge.operator().clone());
         operator.register(manifest(&TINY, "tiny")).await.unwrap();

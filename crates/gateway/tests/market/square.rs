@@ -54,7 +54,9 @@ impl Square {
 
     pub async fn open_with(settings: Settings) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let judge = LocalJudge::start(dir.path(), settings, Terms::default()).unwrap();
+        let judge =
+            LocalJudge::start(dir.path(), settings, Terms { seat_ration: 64, ..Terms::default() })
+                .unwrap();
         judge.ready().await;
         let (client, model) = (Client::connect(judge.cluster()), Arc::new(Model::tiny()));
         let manifest = tollgate_player::manifest(&model, "tiny");
@@ -67,7 +69,12 @@ impl Square {
     /// The operator puts no price on work, so that answers may be given away.
     pub async fn allow_free_offers(&self) {
         let (replay_per_work_s, fee_per_work_ms) = (Credits::ZERO, Credits::ZERO);
-        let terms = Box::new(Terms { replay_per_work_s, fee_per_work_ms, ..Terms::default() });
+        let terms = Box::new(Terms {
+            replay_per_work_s,
+            fee_per_work_ms,
+            seat_ration: 64,
+            ..Terms::default()
+        });
         let operator = self.client.party(self.judge.operator().clone());
         let outcome = operator.act(Act::Amend { version: 1, terms }).await;
         assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)));

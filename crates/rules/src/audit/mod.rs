@@ -208,7 +208,7 @@ impl Court {
         if is_ordered {
             self.ledger.release(answer.user, auditor, price);
         } else {
-            self.ledger.award(answer.server, auditor, price);
+            self.ledger.advance_audit_price(answer.server, auditor, price);
             answer.collateral -= price;
         }
         self.ledger[auditor].record.audits_passed += 1;
@@ -216,6 +216,13 @@ impl Court {
         self.spend_allowance(auditor, debt);
         self.advance_audit(answer, Stage::Passed);
         Ok(())
+    }
+
+    /// What the server of `answer` has paid out of its stake for a drawn audit.
+    pub fn audit_price_advanced(answer: &Answer) -> Credits {
+        let is_paid =
+            |audit: &&Audit| matches!(audit.stage, Stage::Passed) && !audit.commission.is_ordered;
+        answer.audit.as_deref().filter(is_paid).map_or(Credits::ZERO, |it| it.commission.price)
     }
 
     /// The auditor has made the move that it owed, by starting a game.

@@ -14,7 +14,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    Credits, Fund, MOST_SEATS, PartyKey, Permit, Refusal, Root, SeatView, Staffing,
+    Credits, Fund, MOST_SEAT_LOAD_MS, MOST_SEATS, PartyKey, Permit, Refusal, Root, SeatView,
+    Staffing,
 };
 
 use crate::answer::Answer;
@@ -156,7 +157,22 @@ impl Court {
             Some(Permit { is_granted: false, .. }) => 0,
             None => self.head.terms.seat_ration,
         };
-        if self.rosters.of(model).len() < ration as usize { Ok(()) } else { Err(Refusal::NoSeat) }
+        let is_free = self.rosters.of(model).len() < ration as usize;
+        if is_free && !self.is_swamped(party) { Ok(()) } else { Err(Refusal::NoSeat) }
+    }
+
+    fn is_swamped(&self, party: AccountNo) -> bool {
+        let account = &self.ledger[party];
+        account.clock.speed.time_for(account.obligations.load()).ms() > MOST_SEAT_LOAD_MS
+    }
+
+    /// No audit is given more than a week. One draw can hand a seat more work than that, before its
+    /// holder could hear of it and leave.
+    pub(super) fn leave_if_swamped(&mut self, party: AccountNo, model: ModelNo) {
+        if self.is_swamped(party) {
+            self.tenure_mut(party, model).is_leaving = true;
+            self.set_seat(party, model, self.seat(party, model));
+        }
     }
 
     /// Refuses a party that would sell while it has a seat, since it could be drawn for its own answers.

@@ -238,7 +238,13 @@ fn a_slow_seat_holds_an_honest_servers_collateral_for_a_week_a_move_at_most() {
     room.amend(|terms| (terms.replay_per_work_s, terms.fee_per_work_ms) = (Credits(1), Credits(0)));
     room.sit(RIVAL);
     let run = Run::honest();
-    let last = (0..50).map(|_| room.sell_with_audit_ordered(&run)).last().unwrap();
+    // Audits alone no longer bring a seat this far behind.
+    for _ in 0..49 {
+        let answer = room.sell(&run);
+        room.challenge(RIVAL, answer);
+        room.make_move(SERVER, answer, &run);
+    }
+    let last = room.sell_with_audit_ordered(&run);
     room.draw();
     let latest = room.rules.now().after(LONGEST_AUDIT_WAIT_MS + SETTINGS.allowance_ms);
     assert_eq!(room.deadline(RIVAL, last), latest);

@@ -101,7 +101,7 @@ impl<S: Store> Courtroom<S> {
     }
 
     pub fn for_model(manifest: &Manifest, store: S, settings: Settings, parties: u32) -> Self {
-        let (operator, terms) = (OPERATOR.key(), Terms::default());
+        let (operator, terms) = (OPERATOR.key(), Terms { seat_ration: 64, ..Terms::default() });
         let genesis =
             Genesis { cluster: CLUSTER, operator, replicas: [JUDGE.key(); _], settings, terms };
         let rules = Rules::open(store, &genesis).unwrap();

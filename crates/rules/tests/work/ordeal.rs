@@ -123,7 +123,7 @@ impl Ordeal<'_> {
         let offer = Offer { name: "n".repeat(64), endpoint: "e".repeat(256), model, tariff };
         self.screen_and_act("offer", SERVER, Act::Offer { version: 1, offer: Some(offer.into()) });
         self.act("unstake", SERVER, Act::Unstake { total: Credits(1) });
-        let terms = Terms::default().into();
+        let terms = Terms { seat_ration: 64, ..Terms::default() }.into();
         self.screen_and_act("amend", OPERATOR, Act::Amend { version: 1, terms });
     }
 

@@ -111,7 +111,7 @@ impl Scenario {
             operator: identities[0].1.key(),
             replicas: replicas.each_ref().map(Identity::key),
             settings: settings(&luck),
-            terms: Terms::default(),
+            terms: Terms { seat_ration: 64, ..Terms::default() },
         };
         // Stalling makes a run several times as long, so most go without.
         let stalls = luck.one_in(4) && genesis.settings.arity > 4;

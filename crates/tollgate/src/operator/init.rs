@@ -71,7 +71,7 @@ pub fn execute(args: Args, dir: &Path, output: Output) -> anyhow::Result<()> {
     let cluster_file = Founding::cluster_path(dir);
     ensure!(!cluster_file.exists(), "{} holds a cluster already; use another --dir", dir.display());
     // A cheater with many accounts could take nearly all open seats, and pass its own lies.
-    let terms = Terms { audit_share_ppm: args.audit_share, seat_ration: 0, ..Terms::default() };
+    let terms = Terms { audit_share_ppm: args.audit_share, ..Terms::default() };
     let window_ms = args.challenge_window.map(|it| it.as_millis().try_into()).transpose()?;
     let challenge_window_ms = window_ms.unwrap_or(terms.usual_challenge_window_ms());
     let horizon_ms = args.horizon.map(|horizon| horizon.as_millis().try_into()).transpose()?;

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use tollgate_catalog::Catalog;
 use tollgate_client::Client;
 use tollgate_cluster::{Layout, Node, Ports, Role, Roster, Supervisor};
-use tollgate_protocol::{Credits, MILLION, Manifest, Terms};
+use tollgate_protocol::{Act, Credits, MILLION, Manifest, Permit, Refusal, Terms};
 use tollgate_wire::Founding;
 
 use super::plan::{Plan, Wishes};
@@ -182,7 +182,7 @@ fn selling(node: Node, listen: SocketAddr) -> Node {
     node.flag("name", name).flag("data", data.display()).flag("listen", listen)
 }
 
-/// Registers the model and issues credits. Each act names a total, so a resumed cluster gets no more.
+/// Registers the model, issues credits and permits the watchers' seats. Each act names a total, so a resumed cluster gets no more.
 async fn endow(
     client: &Client,
     layout: &Layout,
@@ -191,12 +191,24 @@ async fn endow(
 ) -> anyhow::Result<()> {
     let operator = client.party(layout.operator()?);
     operator.register(manifest).await.context("cannot register the model")?;
+    let watchers = parties.iter().filter(|node| node.role == Role::Watcher);
     let parties = parties.iter().map(|node| (node.name.as_str(), STAKE));
     for (name, total) in parties.chain([(USER, USER_CREDITS)]) {
         operator
             .issue(layout.identity(name)?.key(), total)
             .await
             .context("cannot issue credits")?;
+    }
+    for watcher in watchers {
+        let to = layout.identity(&watcher.name)?.key();
+        // A resumed cluster has this version already, and keeps what its operator has decided since.
+        match operator
+            .act(Act::Permit { to, permit: Permit { version: 1, is_granted: true } })
+            .await
+        {
+            Ok(_) | Err(Refusal::Repeated) => {}
+            Err(refusal) => return Err(refusal).context("cannot permit a watcher's seat"),
+        }
     }
     Ok(())
 }

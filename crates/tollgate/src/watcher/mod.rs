@@ -120,6 +120,8 @@ async fn start(
     let bookmark = Arc::new(Bookmark::open(args.data.as_deref(), watch)?);
     let obligations =
         Obligations { client: client.clone(), key: party.key(), side: Side::Challenger };
+    // First, so that no audit can come after the check.
+    seat::leave_others(&party, manifest.root()).await?;
     obligations.check(&manifest, args.share == 0.0).await?;
 
     let has_duties = async || obligations.open().await.is_some();

@@ -8,10 +8,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tollgate_client::Party;
-use tollgate_protocol::{AccountView, LONGEST_AUDIT_WAIT_MS, Refusal, Root, Speed};
+use tollgate_protocol::{AccountView, MOST_SEAT_LOAD_MS, Refusal, Root, Speed};
 
 /// How long a process that is stopping tries to leave its seat.
 const LEAVING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Leaves the seats that `party` has for any model but `model`, whose audits this process could not do.
+pub async fn leave_others(party: &Party, model: Root) -> Result<(), Refusal> {
+    let seats = party.client().account(party.key()).await.into_iter().flat_map(|it| it.seats);
+    for seat in seats.filter(|seat| seat.is_taken && seat.model != model) {
+        party.seat(seat.model, false).await?;
+        tracing::warn!("it has left this key's seat for model {:.16}", seat.model);
+    }
+    Ok(())
+}
 
 pub struct Seat {
     party: Party,
@@ -73,7 +83,7 @@ impl Seat {
             Some("it has lost a game on a step; check this machine, and start it again")
         } else if account.speed > measured {
             Some("it is slower than the speed that it is held to")
-        } else if account.speed.time_for(account.load).ms() > LONGEST_AUDIT_WAIT_MS / 2 {
+        } else if account.speed.time_for(account.load).ms() > MOST_SEAT_LOAD_MS {
             Some("it has days of work in hand, and no audit is given more than a week")
         } else {
             None

@@ -165,6 +165,7 @@ fn a_role_is_ready_only_while_it_can_work_and_stops_cleanly_at_any_point() {
     fs::create_dir(home).unwrap();
     fs::copy(dir.join("cluster.toml"), home.join("cluster.toml")).unwrap();
     join(dir, "seated/me.key");
+    run(dir, "operator audits --ration 1").unwrap();
     let mut seated = Service::start(home, &mut ports, "watcher", "key = 'me.key'");
     let seats = || run(dir, "operator audits").unwrap()["models"][0]["seats"].clone();
     eventually("it has a seat", || (seats() == 1).then_some(()));

@@ -16,15 +16,20 @@ use crate::newcomers::{Service, join, run};
 
 const CLOCKS: &str = "--watchers 0 --challenge-window 1h --response-window 10m";
 
+async fn register_another_model(client: &Client, dir: &Path) -> Image {
+    let tiny = client.models().await.remove(0);
+    let image = Image { root: tokens_root(&[1]), ..tiny.image };
+    let former = Manifest { name: "former".to_owned(), image, ..tiny };
+    client.party(read_key(&Founding::operator_path(dir)).unwrap()).register(former).await.unwrap();
+    image
+}
+
 /// Registers a model called "former", on which `me.key` sells an answer and `rival.key` challenges it.
 async fn dispute_on_another_model(dir: &Path) {
     let client = Client::connect(&Cluster::read(&Founding::cluster_path(dir)).unwrap());
     let party = |path: &Path| client.party(read_key(path).unwrap());
     let [server, watcher] = ["me.key", "rival.key"].map(|file| party(&dir.join(file)));
-    let tiny = client.models().await.remove(0);
-    let image = Image { root: tokens_root(&[1]), ..tiny.image };
-    let former = Manifest { name: "former".to_owned(), image, ..tiny };
-    party(&Founding::operator_path(dir)).register(former).await.unwrap();
+    let image = register_another_model(&client, dir).await;
 
     let tokens = [1, 2];
     let (prompt_root, sampling) = (tokens_root(&tokens), Sampling::GREEDY);
@@ -84,6 +89,25 @@ fn a_party_with_an_empty_disk_refuses_to_leave_another_models_answers_or_games()
     assert!(refusal.contains("1 open game on former"), "{refusal}");
     // A watcher does not answer for what its key has sold.
     Service::start(dir, &mut ports, "watcher", "key = 'me.key'").wait_until("ready");
+}
+
+#[test]
+fn a_watcher_leaves_the_seat_that_its_key_has_for_another_model() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (_local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    run(dir, "operator audits --ration 1").unwrap();
+    Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&Cluster::read(&Founding::cluster_path(dir)).unwrap());
+        let former = register_another_model(&client, dir).await;
+        let watcher = client.party(read_key(&dir.join("me.key")).unwrap());
+        watcher.stake(Credits(5_000_000)).await.unwrap();
+        watcher.seat(former.root, true).await.unwrap();
+    });
+    let seats = || run(dir, "operator audits").unwrap()["models"][1]["seats"].clone();
+    assert_eq!(seats(), 1);
+    Service::start(dir, &mut ports, "watcher", "key = 'me.key'").wait_until("ready");
+    assert_eq!(seats(), 0);
 }
 
 #[test]

@@ -1,0 +1,233 @@
+//! What audits, seats and decoys may cost a party that does everything right.
+
+use tollgate_protocol::{
+    Act, AnswerNo, Credits, Done, FloorSpeed, LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEAT_LOAD_MS,
+    Manifest, Order, Refusal, Settings, Speed, Status, Tariff, Terms,
+};
+use tollgate_rules::MemoryStore;
+
+use crate::auditing::*;
+use crate::courtroom::*;
+use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
+
+const HOUR_MS: u64 = 3_600_000;
+const DAY_MS: u64 = 24 * HOUR_MS;
+/// A replay of a typical `7b-shape` answer, at floor speed.
+const REPLAY_MS: u64 = 810_000;
+
+/// A market as `operator init` makes it, whose model is as dear to replay as `7b-shape`. Only its ticks
+/// are longer, so that weeks can pass.
+fn market_at_7b() -> Courtroom {
+    let floor = FloorSpeed {
+        prefill_ns: 0,
+        decode_ns: 0,
+        move_ns: REPLAY_MS * 1_000_000,
+        ..TOY.manifest.floor
+    };
+    let settings = Settings {
+        challenge_window_ms: HOUR_MS,
+        horizon_ms: 2 * HOUR_MS,
+        max_tick_ms: 1000,
+        ..Settings::default()
+    };
+    let manifest = Manifest { floor, ..TOY.manifest.clone() };
+    let mut room = Courtroom::for_model(&manifest, MemoryStore::default(), settings, 6);
+    room.amend(|terms| terms.audit_share_ppm = MILLION);
+    let plenty = Credits(1 << 50);
+    for party in [SERVER, WATCHER, RIVAL, THIRD] {
+        room.must(OPERATOR, Act::Issue { to: party.key(), total: plenty });
+        room.must(party, Act::Stake { total: plenty });
+    }
+    room.must(SERVER, Act::Declare { version: 1, speed: Speed::new(10_000) });
+    room
+}
+
+/// Audits wait while the model has no seat, so the first seat to come could be given them all before it
+/// can leave. None of its deadlines is more than a week away.
+#[test]
+fn an_honest_auditor_keeps_its_seat_when_it_is_handed_the_audits_that_have_waited() {
+    const SPEED: u64 = 8;
+    let (mut room, truth) = (market_at_7b(), Run::honest());
+    // Three hours' audits of a market that sells two million answers a day, and draws one in twenty.
+    let answers = Vec::from_iter((0..12_500).map(|_| room.sell_and_draw(&truth)));
+    room.must(WATCHER, Act::Declare { version: 1, speed: Speed::new(SPEED) });
+    room.sit(WATCHER);
+    // `tollgate watcher` looks at its load every 2 s, and a draw goes with each tick of 40 ms.
+    for seed in 0..50 {
+        room.rules.draw(AnswerNo(u64::MAX), entropy(seed));
+        room.wait(40);
+    }
+    _ = room.act(WATCHER, &room.seat_act(WATCHER, false));
+
+    // It works in the judge's order, half again as fast as it has declared, and is never cut off.
+    for (done, &answer) in answers.iter().enumerate() {
+        if room.is_auditor(WATCHER, answer) {
+            room.wait(REPLAY_MS / SPEED * 2 / 3);
+            _ = room.act(WATCHER, &pass(answer, &truth));
+            assert!(
+                room.account(WATCHER).record.seats_lost == 0,
+                "it lost its bond after {done} passes in {} days, and {} answers are final unaudited",
+                room.rules.now().0 / DAY_MS,
+                room.overview().counts.unaudited,
+            );
+        }
+    }
+}
+
+/// Audits cost a seat nothing to owe, and count in the deadlines of
+/// the games that it plays with an ordinary bond, which have no limit.
+#[test]
+fn audits_that_a_seat_sits_on_do_not_buy_it_months_for_a_false_challenge() {
+    let (mut room, truth) = (market_at_7b(), Run::honest());
+    room.amend(|terms| terms.audit_share_ppm = 0);
+    let victim = room.sell(&truth);
+    room.amend(|terms| terms.audit_share_ppm = MILLION);
+    room.sit(RIVAL);
+    let audits = Vec::from_iter((0..10_000).map(|_| room.sell_and_draw(&truth)));
+
+    let free_stake = room.account(RIVAL).funds.stake;
+    room.challenge(RIVAL, victim);
+    let at_risk = free_stake - room.account(RIVAL).funds.stake;
+    room.make_move(SERVER, victim, &truth);
+    let given_ms = room.deadline(RIVAL, victim).since(room.rules.now());
+    // A deadline never changes, so it can now do the audits, be paid for them, and keep its seat.
+    for &answer in &audits {
+        _ = room.act(RIVAL, &pass(answer, &truth));
+    }
+    assert_eq!(room.account(RIVAL).record.seats_lost, 0);
+    assert!(
+        given_ms <= LONGEST_AUDIT_WAIT_MS + room.genesis.settings.allowance_ms,
+        "one pick is given {} days, for {at_risk} credits at risk",
+        given_ms / DAY_MS,
+    );
+}
+
+/// A drawn audit is paid out of the server's stake.
+#[test]
+fn a_server_that_loses_no_game_stays_bonded_when_its_audit_is_passed() {
+    let (mut room, truth) = (audited(&[WATCHER]), Run::honest());
+    let min_stake = room.overview().terms.min_stake;
+    room.must(SERVER, Act::Unstake { total: STAKE - min_stake });
+    let answer = room.sell_and_draw(&truth);
+    room.must(WATCHER, pass(answer, &truth));
+    assert!(room.account(SERVER).is_bonded, "while the answer is pending");
+    room.restart();
+    room.close_windows();
+    assert_eq!(room.status(answer), Status::Final);
+    assert!(room.gain(SERVER) > 0);
+    let account = room.account(SERVER);
+    assert!(account.is_bonded && account.funds.stake == min_stake, "{:?}", account.funds);
+}
+
+/// Otherwise a server could pass its stake to an accomplice's seat, and stay bonded.
+#[test]
+fn the_audit_of_an_answer_that_was_sold_for_nothing_stops_counting_as_stake() {
+    let (mut room, truth) = (audited(&[WATCHER]), Run::honest());
+    let min_stake = room.overview().terms.min_stake;
+    room.must(SERVER, Act::Unstake { total: STAKE - min_stake });
+    let tariff = Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO };
+    let order = Order { tariff, ..room.order(task()) };
+    room.must(SERVER, claim(order, &OUTPUT, &truth).pieces(&PROMPT, &OUTPUT).remove(0));
+    room.draw();
+    room.must(WATCHER, pass(AnswerNo(0), &truth));
+    room.close_windows();
+    assert!(!room.account(SERVER).is_bonded);
+}
+
+#[test]
+fn a_swamped_seat_is_drawn_again_only_once_it_has_caught_up_and_asks() {
+    let (mut room, truth) = (market_at_7b(), Run::honest());
+    room.sit(WATCHER);
+    let answers = Vec::from_iter((0..400).map(|_| room.sell_and_draw(&truth)));
+    room.restart();
+    assert_eq!(room.seat(WATCHER).unwrap().audits, MOST_SEAT_LOAD_MS / REPLAY_MS + 1);
+    assert_eq!(room.act(WATCHER, &room.seat_act(WATCHER, true)), Err(Refusal::NoSeat));
+
+    answers[..100].iter().for_each(|&answer| _ = room.must(WATCHER, pass(answer, &truth)));
+    room.sit(WATCHER);
+    room.draw();
+    assert!(room.is_auditor(WATCHER, answers[399]));
+}
+
+/// Known issue W10. A move that a seat's bond backs has a week at most, whatever is ahead of it.
+#[test]
+#[should_panic(expected = "days of work, and is given")]
+fn an_auditors_pick_has_time_for_the_games_that_it_plays_with_bonds_of_their_own() {
+    let (mut room, lie) = (market_at_7b(), Run::lying(7, 2));
+    room.sit(WATCHER);
+    let audited = room.sell_and_draw(&lie);
+    room.challenge(WATCHER, audited);
+    room.amend(|terms| terms.audit_share_ppm = 0);
+    for _ in 0..1000 {
+        let answer = room.sell_and_draw(&lie);
+        room.challenge(WATCHER, answer);
+        room.make_move(SERVER, answer, &lie);
+    }
+    room.make_move(SERVER, audited, &lie);
+    let owed_ms = room.account(WATCHER).owed_work.ms();
+    let given_ms = room.deadline(WATCHER, audited).since(room.rules.now());
+    let [owed, given] = [owed_ms, given_ms].map(|ms| ms / DAY_MS);
+    assert!(given_ms >= owed_ms, "it owes {owed} days of work, and is given {given}");
+}
+
+/// Known issue W14. The server stays silent on its decoys for longer than a challenge window.
+#[test]
+#[should_panic(expected = "disarm a watcher")]
+fn decoys_that_tie_up_a_watchers_stake_cost_their_server_as_much() {
+    let (mut room, lie) = (Courtroom::with(SETTINGS, 5), Run::lying(7, 2));
+    let min_stake = room.overview().terms.min_stake;
+    room.must(WATCHER, Act::Unstake { total: STAKE - min_stake });
+    let tariff = Tariff { prompt_token: Credits::ZERO, output_token: Credits::ZERO };
+    let mut lost = Credits::ZERO;
+    for decoy in (0..).map(AnswerNo) {
+        let order = Order { tariff, ..room.order(task()) };
+        room.must(SERVER, claim(order, &OUTPUT, &lie).pieces(&PROMPT, &OUTPUT).remove(0));
+        if room.act(WATCHER, &Act::challenge(decoy)).is_err() {
+            break;
+        }
+        lost += room.answer(decoy).collateral;
+    }
+    assert!(lost >= min_stake, "{lost} credits disarm a watcher that has {min_stake}");
+}
+
+#[test]
+fn a_servers_deadline_covers_the_picks_that_it_owes_as_a_challenger() {
+    let (mut room, truth, lie) = (market_at_7b(), Run::honest(), Run::lying(7, 2));
+    room.amend(|terms| terms.audit_share_ppm = 0);
+    let lies = Vec::from_iter((0..40).map(|_| room.sell(&lie)));
+    // WATCHER is honest, and sells too.
+    let order = Order { server: WATCHER.key(), ..room.order(task()) };
+    let piece = claim(order, &OUTPUT, &truth).pieces(&PROMPT, &OUTPUT).remove(0);
+    let Done::Claimed(receipt) = room.must(WATCHER, piece) else { panic!("no receipt") };
+    for &answer in &lies {
+        room.challenge(WATCHER, answer);
+        room.make_move(SERVER, answer, &lie);
+    }
+    room.challenge(RIVAL, receipt.answer);
+
+    let owed_ms = room.account(WATCHER).owed_work.ms();
+    let given_ms = room.deadline(WATCHER, receipt.answer).since(room.rules.now());
+    assert!(given_ms >= owed_ms, "it owes {owed_ms} ms of work, and is given {given_ms}");
+}
+
+/// `tollgate up` founds its cluster on the default terms.
+#[test]
+fn under_the_default_terms_no_drawn_lie_becomes_final_beside_an_honest_seat() {
+    let mut room = Courtroom::with(SETTINGS, 67);
+    room.amend(|terms| *terms = Terms::default());
+    room.must(OPERATOR, permit(WATCHER, 1, true));
+    room.sit(WATCHER);
+    let (accomplices, lie) = (Vec::from_iter((RIVAL.0..67).map(Party)), Run::lying(7, 2));
+    let lies = Vec::from_iter((0..200).map(|_| room.sell_with_audit_ordered(&lie)));
+    accomplices.iter().for_each(|&party| _ = room.act(party, &room.seat_act(party, true)));
+    room.draw();
+    for &answer in &lies {
+        accomplices.iter().for_each(|&party| _ = room.act(party, &pass(answer, &lie)));
+        if room.is_auditor(WATCHER, answer) {
+            room.challenge(WATCHER, answer);
+        }
+    }
+    room.close_windows();
+    let stood = lies.iter().filter(|&&answer| room.status(answer) == Status::Final).count();
+    assert_eq!(stood, 0, "so many of 200 lies passed an ordered audit, and are final");
+}

@@ -1,0 +1,79 @@
+//! Known issue X1: each check pays for its dispute's whole list of pages.
+
+use std::collections::BTreeSet;
+
+use tollgate_meter::{LIMIT_NS, Meter};
+use tollgate_protocol::{Act, AnswerNo, Claim, Course, Lengths, Root, Settings, Task};
+use tollgate_rules::{MemoryStore, Observer};
+use tollgate_vm::{Stage, StepBound, tokens_root};
+
+use crate::courtroom::*;
+use crate::toy::{TOY, task};
+
+struct Dearest(Meter, u64);
+
+impl Observer for Dearest {
+    fn loaded(&mut self) {}
+
+    fn checked(&mut self) {
+        self.1 = self.1.max(self.0.lap());
+    }
+}
+
+/// So many challengers each head for a step of their own, on one typical answer of a model that has
+/// the graph of `7b-shape`. The server and they are all in league, and no root is true.
+fn assert_cheap_among_scatterers(arity: u8, crowd: u32) {
+    let nodes = vec![StepBound { base: 1 << 22, per_position: 0 }];
+    let mut manifest = TOY.manifest.clone();
+    manifest.graph.stages = vec![Stage { repeat: 293, nodes }];
+    let (course, lengths) = (Course::new(&manifest.graph, arity), Lengths::plain(1020, 129));
+    let settings = Settings { arity, ..SETTINGS };
+    let mut room = Courtroom::for_model(&manifest, MemoryStore::default(), settings, 3 + crowd);
+    let (prompt, output) = ([5; 1020], [0; 129]);
+    let prompt_root = tokens_root(&prompt);
+    let order = room.order(Task { prompt_len: 1020, prompt_root, max_tokens: 129, ..task() });
+    let (order, root) = (USER.identity().sign(CLUSTER, order), Root::from([1; 32]));
+    for piece in Claim::new(order, &manifest.image, &output, root).pieces(&prompt, &output) {
+        room.must(SERVER, piece);
+    }
+
+    let (answer, mut dissected) = (AnswerNo(0), BTreeSet::new());
+    for (count, party) in (1..).zip((3..3 + crowd).map(Party)) {
+        let mut make = |party: Party, act: Act| {
+            let mut dearest = Dearest(Meter::start(), 0);
+            room.rules.act_observed(party.key(), &act, &mut dearest).unwrap();
+            room.rules.events();
+            assert!(
+                dearest.1 <= LIMIT_NS,
+                "with {count} challengers a check costs {} ns",
+                dearest.1
+            );
+        };
+        make(party, Act::challenge(answer));
+        let (mut interval, mut round, mut turns) = (course.whole(lengths), 0, party.0);
+        while interval.lone_step().is_none() {
+            if dissected.insert(interval) {
+                let roots = course.cuts(interval).map(|_| root).collect();
+                make(SERVER, Act::Dissect { answer, interval, roots });
+            }
+            let segments = u32::from(course.segments(interval));
+            let segment = (turns % segments) as u8;
+            make(party, Act::Pick { answer, round, segment });
+            interval = course.segment(interval, segment).unwrap();
+            (round, turns) = (round + 1, turns / segments);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "challengers a check costs")]
+fn no_check_costs_a_millisecond_among_100_000_challengers_who_scatter() {
+    assert_cheap_among_scatterers(32, 100_000);
+}
+
+/// The brief's market has 30,000 accounts, and its games about 40 rounds.
+#[test]
+#[should_panic(expected = "challengers a check costs")]
+fn no_check_costs_a_millisecond_among_30_000_challengers_who_scatter_at_arity_2() {
+    assert_cheap_among_scatterers(2, 30_000);
+}
