@@ -166,7 +166,7 @@ impl Replica {
         let parts = Arc::new(Parts {
             id,
             identity: config.identity,
-            vetting: Vetting::new(machine.clone(), host.cpu.clone()),
+            vetting: Vetting::new(id, machine.clone(), &host),
             host,
             halt,
             raft,
@@ -205,6 +205,8 @@ impl Replica {
         ));
         let peers = Peers::new(host.network.clone());
         halt.spawn(self.pings.clone().run(self.id, peers, self.leadership.clone()));
+        let (pings, leadership) = (self.pings.clone(), self.leadership.clone());
+        halt.spawn(self.vetting.clone().keep_time(raft.clone(), pings, leadership));
         halt.spawn(self.takeover.clone().run());
         let replica = self.clone();
         halt.spawn(async move { drop(replica.rejoin.run().await) });

@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
 use openraft::storage::{Snapshot, SnapshotMeta};
 use tollgate_protocol::encode;
@@ -100,6 +100,7 @@ impl Replica {
             Asked::Progress(_) | Asked::Ping(_) => {
                 Answer::Committed(raft::log_id(self.machine.applied()).encode())
             }
+            Asked::LogTime(_) => Answer::LogTimeMs(self.machine.now().0),
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
                 self.commit(Commands(encode(&Command::HashState).into())).await?
@@ -128,7 +129,9 @@ impl Replica {
             only!(Asked::Append, requests).scan((), |(), append| ready(Wire::decode(append).ok()));
         let vetting = self.vetting.clone();
         let checked = appends.map(move |append| vetting.check(append)).buffered(CHECKED_AT_ONCE);
-        let appends = checked.scan((), |(), append| ready(append.ok()));
+        let vetting = self.vetting.clone();
+        let timely = checked.and_then(move |checked| vetting.clone().wait_until_due(checked));
+        let appends = timely.scan((), |(), append| ready(append.ok()));
         let replica = self.clone();
         let results =
             self.raft.stream_append(appends.then(move |append| replica.clone().pace(append)));
@@ -253,6 +256,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Forward(_)
         | Asked::ReadIndex(_)
         | Asked::Barrier(_)
+        | Asked::LogTime(_)
         | Asked::Ping(_)
         | Asked::Doubt(_)
         | Asked::Hashes(_)

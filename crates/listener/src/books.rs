@@ -21,7 +21,7 @@ pub enum Owner {
     Stranger(IpAddr),
     /// A bonded party, which has signed a batch on it.
     Party(PartyKey),
-    /// The holder of a replica's certificate.
+    /// A replica.
     Peer,
 }
 

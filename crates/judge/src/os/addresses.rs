@@ -14,12 +14,20 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tollgate_wire::{Addresses, Cluster, Directory, ReplicaSecrets};
+use tonic::Status;
+use tonic::metadata::MetadataMap;
 
 use super::gossip;
+use super::pass::Passes;
 use super::route::{Route, connect};
-use crate::host::Link;
+use crate::host::{Caller, Link};
 use crate::peer::others;
 use crate::{ReplicaId, Stopped};
+
+/// The header in which a replica gives its own address. The operator gives none.
+pub const CALLER: &str = "tollgate-caller";
+/// The header in which it shows its [pass](super::pass).
+pub const PASS: &str = "tollgate-pass";
 
 const REREAD: Duration = Duration::from_millis(500);
 /// Longer than a leader is believed in after its last heartbeat.
@@ -29,6 +37,9 @@ const SHUT_OUT_FOR: Duration = Duration::from_secs(2);
 pub struct AddressBook {
     routes: watch::Sender<Vec<Route>>,
     turned_away: Mutex<Option<Instant>>,
+    /// Whose key file this process holds, and where that replica was when it started.
+    own: (ReplicaId, String),
+    pub passes: Passes,
 }
 
 impl AddressBook {
@@ -37,7 +48,46 @@ impl AddressBook {
         let peers = 0..cluster.replicas.len() as ReplicaId;
         let routes =
             peers.map(|peer| connect(cluster, secrets, peer)).collect::<io::Result<_>>()?;
-        Ok(Self { routes: watch::Sender::new(routes), turned_away: Mutex::default() })
+        Ok(Self {
+            routes: watch::Sender::new(routes),
+            turned_away: Mutex::default(),
+            own: (secrets.replica, cluster.replicas[secrets.replica as usize].parties.clone()),
+            passes: Passes::draw(),
+        })
+    }
+
+    /// `message` for `peer`, in this replica's name.
+    pub fn as_replica<T>(&self, peer: ReplicaId, message: T) -> tonic::Request<T> {
+        let mut request = tonic::Request::new(message);
+        for (header, value) in [(CALLER, &self.own.1), (PASS, &self.passes.for_peer(peer))] {
+            if let Ok(value) = value.parse() {
+                request.metadata_mut().insert(header, value);
+            }
+        }
+        request
+    }
+
+    /// Who has made a call with these `headers`.
+    pub async fn identify(&self, headers: &MetadataMap) -> Result<Caller, Status> {
+        let Some(address) = headers.get(CALLER) else { return Ok(Caller::Operator) };
+        let address = address.to_str().unwrap_or_default();
+        let listed = (0..)
+            .zip(&*self.routes.borrow())
+            .find_map(|(id, route)| (route.at.parties == address).then(|| (id, route.clone())));
+        let Some((id, Route { channels: [control, ..], pass, .. })) = listed else {
+            return Err(Status::permission_denied(format!(
+                "I know of no replica at {address}; if that one has been replaced, stop it, \
+                 and if it is the replacement, start it with the newest cluster file"
+            )));
+        };
+        let shown = headers.get(PASS).map_or(&[][..], |pass| pass.as_bytes());
+        match pass.matches(shown, self.own.0, control).await {
+            Some(true) => Ok(Caller::Replica(id)),
+            Some(false) => Err(Status::permission_denied(format!(
+                "another process answers for replica {id}; if you have been replaced, stop"
+            ))),
+            None => Err(Status::unavailable(format!("I cannot call replica {id} back"))),
+        }
     }
 
     /// Notes that a peer has refused to deal with this process.
@@ -53,12 +103,6 @@ impl AddressBook {
 
     pub fn route(&self, replica: ReplicaId) -> Option<Route> {
         self.routes.borrow().get(replica as usize).cloned()
-    }
-
-    /// Which replica is at `address`.
-    pub fn replica_at(&self, address: &str) -> Option<ReplicaId> {
-        let routes = self.routes.borrow();
-        (0..).zip(&*routes).find(|(_, route)| route.at.parties == address).map(|(id, _)| id)
     }
 
     /// Ends once no replica is at `address`.
@@ -81,8 +125,10 @@ impl AddressBook {
         let own = self.routes.borrow()[secrets.replica as usize].at.clone();
         let control =
             |peer| self.routes.borrow()[peer as usize].channels[Link::Control as usize].clone();
-        let gossips =
-            others(secrets.replica).map(|peer| gossip::with(move || control(peer), &directory));
+        let book = &*self;
+        let gossips = others(secrets.replica).map(|peer| {
+            gossip::with(move || control(peer), move |news| book.as_replica(peer, news), &directory)
+        });
         let take_up = async {
             loop {
                 let cluster = directory.cluster();

@@ -15,11 +15,16 @@ use crate::proto::peer_client::PeerClient;
 const INTERVAL: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Swaps news for ever with the peer that `channel` leads to at the time.
-pub async fn with(channel: impl Fn() -> Channel, directory: &Directory) {
+/// Swaps news for ever with the peer that `channel` leads to at the time. Each call is in this
+/// replica's name, so the peer has called back before there is an election to hold.
+pub async fn with(
+    channel: impl Fn() -> Channel,
+    sign: impl Fn(Relocations) -> tonic::Request<Relocations>,
+    directory: &Directory,
+) {
     loop {
         let mut client = PeerClient::new(channel());
-        if let Ok(Ok(reply)) = timeout(CALL_TIMEOUT, client.gossip(tell(directory))).await {
+        if let Ok(Ok(reply)) = timeout(CALL_TIMEOUT, client.gossip(sign(tell(directory)))).await {
             hear(directory, reply.into_inner()).await;
         }
         sleep(INTERVAL).await;

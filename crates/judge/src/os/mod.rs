@@ -11,6 +11,7 @@ mod gossip;
 mod inspection;
 mod log;
 mod network;
+mod pass;
 mod peer_port;
 mod reserve;
 mod route;

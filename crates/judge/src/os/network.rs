@@ -1,20 +1,24 @@
 //! Replica to replica, by gRPC over mutual TLS.
 
+use std::convert::Infallible;
 use std::future::ready;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Once};
 use std::task::{Context, Poll};
 
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tollgate_listener::{Listener, Owner, Tab};
 use tollgate_wire::{Cluster, Directory, ReplicaSecrets};
-use tonic::metadata::AsciiMetadataValue;
+use tonic::body::Body;
+use tonic::metadata::MetadataMap;
+use tonic::server::NamedService;
 use tonic::transport::{Channel, Server, ServerTlsConfig};
 use tonic::{Code, Status, Streaming};
 
-use super::addresses::AddressBook;
+use super::addresses::{AddressBook, CALLER};
 use super::gossip;
 use super::peer_port;
 use super::route::{MAX_FRAME_BYTES, PING, PING_TIMEOUT, Route, WINDOW_BYTES};
@@ -22,13 +26,13 @@ use crate::host::{Caller, Link, Network};
 use crate::peer::Peers;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::peer_server::{Peer, PeerServer};
-use crate::proto::{Relocations, Request, Response};
+use crate::proto::{Asker, PassHash, Relocations, Request, Response};
 use crate::{Replica, ReplicaId};
 
 /// All the unfinished claims are one row.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
-/// The header in which a replica gives its own address. The operator gives none.
-const CALLER: &str = "tollgate-caller";
+/// The most in a message from anyone but a replica. Decoded, one can take many times its length.
+const MAX_OPERATORS_BYTES: usize = 16 << 10;
 /// The header in which every caller says how it reads the log. A replica of another release could
 /// start on an empty disk, apply the same entries by other rules, and differ without knowing it.
 const FORMAT: &str = "tollgate-format";
@@ -37,7 +41,7 @@ const OUR_FORMAT: u64 = (super::directory::FORMAT as u64) << 32 | tollgate_rules
 /// Calls to the replicas in an [`AddressBook`].
 pub struct GrpcNetwork {
     book: Arc<AddressBook>,
-    caller: Option<AsciiMetadataValue>,
+    caller: Option<ReplicaId>,
     /// Raft retries several times a second, and the reason for a refusal needs saying only once.
     shut_out: Arc<Once>,
 }
@@ -45,7 +49,6 @@ pub struct GrpcNetwork {
 impl GrpcNetwork {
     /// Calls on behalf of the replica `caller`, or of the operator.
     pub fn new(book: Arc<AddressBook>, caller: Option<ReplicaId>) -> Self {
-        let caller = caller.and_then(|caller| book.route(caller)?.at.parties.parse().ok());
         Self { book, caller, shut_out: Arc::new(Once::new()) }
     }
 }
@@ -65,14 +68,14 @@ impl Network for GrpcNetwork {
         link: Link,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
-        let Some(Route { at, channels }) = self.book.route(peer) else {
+        let Some(Route { at, channels, .. }) = self.book.route(peer) else {
             return stream::iter([Err(io::Error::other("there is no such replica"))]).boxed();
         };
-        let mut request = tonic::Request::new(Outgoing(requests));
+        let mut request = match self.caller {
+            Some(_) => self.book.as_replica(peer, Outgoing(requests)),
+            None => tonic::Request::new(Outgoing(requests)),
+        };
         request.metadata_mut().insert(FORMAT, OUR_FORMAT.into());
-        if let Some(caller) = &self.caller {
-            request.metadata_mut().insert(CALLER, caller.clone());
-        }
         let (book, shut_out) = (self.book.clone(), self.shut_out.clone());
         let explain = move |status: Status| {
             if status.code() == Code::PermissionDenied {
@@ -124,12 +127,46 @@ pub async fn serve_peers(
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
-        .add_service(
-            PeerServer::new(Service { replica, book, directory })
-                .max_decoding_message_size(MAX_MESSAGE_BYTES),
-        )
+        .add_service(Porter(Arc::new(Service { replica, book, directory })))
         .serve_with_incoming(peer_port::admitted(listener, &cluster, &secrets))
         .await
+}
+
+/// Finds out who calls, before any of the call's messages is read.
+#[derive(Clone)]
+struct Porter(Arc<Service>);
+
+type Identified = Result<Caller, Status>;
+
+impl NamedService for Porter {
+    const NAME: &'static str = PeerServer::<Service>::NAME;
+}
+
+impl tower::Service<hyper::Request<Body>> for Porter {
+    type Response = hyper::Response<Body>;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Self::Response, Infallible>>;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, mut request: hyper::Request<Body>) -> Self::Future {
+        let service = self.0.clone();
+        async move {
+            let headers = MetadataMap::from_headers(request.headers().clone());
+            let caller: Identified = service.book.identify(&headers).await;
+            let most_bytes = if let Ok(Caller::Replica(_)) = caller {
+                Tab::of(request.extensions()).identify(Owner::Peer);
+                MAX_MESSAGE_BYTES
+            } else {
+                MAX_OPERATORS_BYTES
+            };
+            request.extensions_mut().insert(caller);
+            PeerServer::from_arc(service).max_decoding_message_size(most_bytes).call(request).await
+        }
+        .boxed()
+    }
 }
 
 struct Service {
@@ -146,37 +183,36 @@ impl Peer for Service {
         &self,
         request: tonic::Request<Relocations>,
     ) -> Result<tonic::Response<Relocations>, Status> {
-        Tab::of(request.extensions()).identify(Owner::Peer);
         gossip::hear(&self.directory, request.into_inner()).await;
         Ok(tonic::Response::new(gossip::tell(&self.directory)))
+    }
+
+    async fn introduce(
+        &self,
+        asker: tonic::Request<Asker>,
+    ) -> Result<tonic::Response<PassHash>, Status> {
+        Ok(tonic::Response::new(self.book.passes.hash_for(asker.into_inner())))
     }
 
     async fn exchange(
         &self,
         requests: tonic::Request<Streaming<Request>>,
     ) -> Result<tonic::Response<Self::ExchangeStream>, Status> {
-        Tab::of(requests.extensions()).identify(Owner::Peer);
         if requests.metadata().get(FORMAT) != Some(&OUR_FORMAT.into()) {
             return Err(Status::failed_precondition(
                 "I run a release with another format; run the same one",
             ));
         }
-        let caller = requests.metadata().get(CALLER);
-        let caller = caller.map(|address| address.to_str().unwrap_or_default().to_owned());
+        let caller =
+            requests.extensions().get::<Identified>().cloned().expect("it has come by `Porter`")?;
+        let address = requests.metadata().get(CALLER).and_then(|it| it.to_str().ok());
+        let vacated = address.map(|address| self.book.vacated(address.to_owned()));
         let requests = requests.into_inner().scan((), |(), request| ready(request.ok()));
-        let responses = match caller.map(|address| (self.book.replica_at(&address), address)) {
-            None => self.replica.exchange(Caller::Operator, requests.boxed()),
-            Some((Some(id), address)) => {
-                let requests = requests.take_until(self.book.vacated(address));
-                self.replica.exchange(Caller::Replica(id), requests.boxed())
-            }
-            Some((None, address)) => {
-                return Err(Status::permission_denied(format!(
-                    "I know of no replica at {address}; if that one has been replaced, stop it, \
-                     and if it is the replacement, start it with the newest cluster file"
-                )));
-            }
+        let requests = match vacated {
+            Some(vacated) => requests.take_until(vacated).boxed(),
+            None => requests.boxed(),
         };
+        let responses = self.replica.exchange(caller, requests);
         Ok(tonic::Response::new(
             responses.map_err(|error| Status::unavailable(error.to_string())).boxed(),
         ))
@@ -195,4 +231,27 @@ async fn a_caller_of_another_format_is_turned_away() {
         request.metadata_mut().insert(FORMAT, format.into());
         assert_eq!(call(channel.clone(), request).await.err().map(|it| it.code()), refusal);
     }
+}
+
+/// The thief has every key file, and every address that is in the cluster file.
+#[tokio::test]
+async fn a_key_file_alone_gets_only_the_operators_calls_whatever_address_it_gives() {
+    use crate::proto::{Nothing, request::Kind};
+
+    let directory = tempfile::tempdir().unwrap();
+    let judge = crate::LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
+    judge.ready().await;
+    let book = Arc::new(AddressBook::new(judge.cluster(), judge.secrets(1)).unwrap());
+    let peers = |caller| Peers::new(Arc::new(GrpcNetwork::new(book.clone(), caller)));
+    let (operator, poser) = (peers(None), peers(Some(1)));
+    // A replica's call that any replica answers at once.
+    let ping = || Kind::Ping(Nothing {});
+    operator.wait(0, Kind::RollCall(Nothing {})).await.unwrap();
+    assert!(operator.wait(0, ping()).await.unwrap_err().to_string().contains("only a replica"));
+    let refusal = poser.wait(0, ping()).await.unwrap_err().to_string();
+    assert!(refusal.contains("another process") || refusal.contains("call replica 1 back"));
+
+    let news = Relocations { relocations: vec![<_>::default(); MAX_OPERATORS_BYTES] };
+    let [channel, ..] = book.route(0).unwrap().channels;
+    assert_eq!(PeerClient::new(channel).gossip(news).await.unwrap_err().code(), Code::OutOfRange);
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tollgate_wire::{Addresses, Cluster, ReplicaSecrets, peer_channel};
 use tonic::transport::{Channel, Endpoint};
 
+use super::pass::Expected;
 use super::peer_port;
 use crate::ReplicaId;
 
@@ -22,6 +23,7 @@ pub struct Route {
     pub at: Addresses,
     /// One for each [`Link`](crate::host::Link), connected when first used and after each failure.
     pub channels: [Channel; 3],
+    pub pass: Expected,
 }
 
 pub fn connect(cluster: &Cluster, secrets: &ReplicaSecrets, peer: ReplicaId) -> io::Result<Route> {
@@ -40,5 +42,5 @@ pub fn connect(cluster: &Cluster, secrets: &ReplicaSecrets, peer: ReplicaId) -> 
     let key = peer_port::ticket_key(cluster, secrets, peer);
     let channel = || peer_channel(cluster, secrets, peer, key.clone(), tune);
     let channels = [channel()?, channel()?, channel()?];
-    Ok(Route { at, channels })
+    Ok(Route { at, channels, pass: Expected::default() })
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
-use tollgate_protocol::{Root, Signed, encode};
+use tollgate_protocol::{LogTime, Root, Signed, encode};
 use tollgate_wire::REPLICAS;
 
 pub(crate) use self::hashes::{Made, Wanted};
@@ -95,6 +95,13 @@ impl Peers {
         match self.ask(replica, request::Kind::Ping(Nothing {})).await? {
             response::Kind::Done(_) => Ok(None),
             answer => position(answer).map(Some),
+        }
+    }
+
+    pub(crate) async fn log_time(&self, replica: ReplicaId) -> io::Result<LogTime> {
+        match self.ask(replica, request::Kind::LogTime(Nothing {})).await? {
+            response::Kind::LogTimeMs(ms) => Ok(LogTime(ms)),
+            _ => Err(unexpected()),
         }
     }
 

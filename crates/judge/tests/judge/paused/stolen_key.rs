@@ -138,6 +138,40 @@ async fn a_follower_stores_no_entry_that_is_forged_or_malformed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_cannot_move_log_time_faster_than_a_followers_own_clock() {
+    let bench = Bench::new().await;
+    sleep(10 * SECOND).await;
+    let [.., thief, follower] = bench.roles();
+    let (before, began) = (follower.now(), tokio::time::Instant::now());
+    // An hour at once, and then a second at a time.
+    for count in [90_000].into_iter().chain([25; 100]) {
+        let append = Kind::Append(follower.append(thief.id, ticks(count)));
+        follower.answers(Caller::Replica(thief.id), append).await;
+        sleep(MOMENT / 100).await;
+    }
+    let gained_ms = follower.now().since(before);
+    assert!(gained_ms < began.elapsed().as_millis() as u64 * 17 / 16 + 3000, "{gained_ms} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_that_were_cut_off_for_long_catch_up_from_the_leader_alone() {
+    // So few entries that none is purged meanwhile.
+    let settings = Settings { max_tick_ms: 500, ..Settings::default() };
+    let bench = Bench::with(Genesis { settings, ..genesis() }).await;
+    sleep(10 * SECOND).await;
+    let [leader, first, second, third, fourth] = bench.roles();
+    [first, second].iter().for_each(|node| bench.unplug(node.id));
+    sleep(8 * SECOND).await;
+    assert!(leader.log.state().purged <= first.log.state().last);
+    [third, fourth].iter().for_each(|node| bench.unplug(node.id));
+    for node in [first, second] {
+        bench.switch.send_modify(|plugged| _ = plugged.insert(node.id, node.replica.clone()));
+    }
+    sleep(3 * SECOND).await;
+    assert!(first.now() > third.now() && second.now() > third.now());
+}
+
+#[tokio::test(start_paused = true)]
 async fn nobody_leads_or_campaigns_in_anothers_name_and_the_operator_does_neither() {
     let bench = Bench::new().await;
     let [leader, thief, .., follower] = bench.roles();
@@ -178,4 +212,27 @@ async fn an_entry_that_does_not_decode_is_not_blamed_on_the_disk() {
     assert!(position.index <= leader.log.state().last.index);
     let restarted = boot(&bench.switch, follower.id, log, follower.state.clone()).await;
     assert!(matches!(restarted.replica.stopped().await, Stopped::Broken(_)));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one replica's word committed an entry")]
+async fn a_follower_applies_nothing_that_no_quorum_holds() {
+    let bench = Bench::new().await;
+    let [.., thief, follower] = bench.roles();
+    let before = follower.reading("acts");
+    let append = follower.append(thief.id, acts(issue(&identity(98)).for_the_log()));
+    follower.answers(Caller::Replica(thief.id), Kind::Append(append)).await;
+    sleep(MOMENT / 10).await;
+    assert!(follower.reading("acts") == before, "one replica's word committed an entry");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one key made a receipt")]
+async fn one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed() {
+    let bench = Bench::new().await;
+    let claim = bench.booth.claim(bench.server.key(), 0);
+    let mut receipt = bench.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body;
+    receipt.id = bench.booth.claim(bench.server.key(), 1).order.id(genesis().cluster);
+    let forged = replica_identity(4).sign(genesis().cluster, receipt);
+    assert!(genesis().replica_that_signed(&forged).is_none(), "one key made a receipt");
 }
