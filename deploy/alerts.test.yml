@@ -96,6 +96,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="ReplicaCutOff"}', value: 1}
 
+  - name: replicas that are half alive, and parties that cannot get in
+    interval: 30s
+    input_series:
+      - {series: 'tollgate_judge_lag_seconds{instance="hung"}', values: 0+30x20}
+      - {series: 'tollgate_judge_links_broken{instance="narrow"}', values: 1+0x20}
+      - {series: 'tollgate_judge_uncalled_held_clock_seconds{instance="deaf"}', values: 0+30x20}
+      - {series: 'tollgate_judge_absence_held_clock_seconds{instance="leader"}', values: 0+30x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="ReplicaLagging"}', value: 1}
+          - {labels: '{alertname="ReplicaLinksBroken"}', value: 2}
+          - {labels: '{alertname="PartiesCutOff"}', value: 1}
+
   - name: an overloaded leader
     interval: 1m
     input_series:

@@ -143,6 +143,30 @@ groups:
           summary: "{{ $labels.instance }} hears no leader"
           action: Stop no other replica, and check this one's network.
 
+      - alert: ReplicaLagging
+        expr: tollgate_judge_lag_seconds > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind its leader"
+          action: Stop no other replica, and check this one's disk and network.
+
+      - alert: ReplicaLinksBroken
+        expr: tollgate_judge_links_broken == 1 or rate(tollgate_judge_uncalled_held_clock_seconds[2m]) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Large messages do not pass both ways between {{ $labels.instance }} and its peers"
+          action: Check its firewall, and the MTU of its paths.
+
+      - alert: PartiesCutOff
+        expr: rate(tollgate_judge_absence_held_clock_seconds[2m]) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Most bonded parties have fallen silent at once, so {{ $labels.instance }} holds log time"
+          action: Check the way from outside to every replica's port for parties. The clock is not held for ever.
+
       - alert: LogTimeSlow
         expr: rate(tollgate_judge_log_time_seconds[2m]) < 0.5 and tollgate_judge_leading == 1
         for: 5m

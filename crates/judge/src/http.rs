@@ -1,6 +1,7 @@
 //! Plain HTTP, for operators, probes and scripts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -19,6 +20,8 @@ use crate::{Reading, Replica, Role, Status};
 const MAX_GAMES: usize = 10_000;
 /// What stands in for the games of an answer that has been pruned.
 const PRUNED: &str = "any games that it had have been pruned; a mirror's explorer keeps them";
+/// A replica that lags by more is not ready.
+const LONGEST_LAG: Duration = Duration::from_secs(5);
 /// Turns to gather an answer's games, which can come to megabytes.
 static GATHERING: Semaphore = Semaphore::const_new(16);
 
@@ -70,8 +73,12 @@ pub(crate) fn probes(replica: &Replica, book: Arc<AddressBook>) -> Probes {
     probes.ready_when(move || match probed.status() {
         _ if book.is_shut_out() => Err("a peer has this replica at another address".to_owned()),
         Status { waiting_because: Some(why), .. } => Err(format!("rejoining: {why}")),
+        Status { is_cut_off: true, .. } => {
+            Err("no quorum can exchange large messages with it".to_owned())
+        }
         Status { leader: None, .. } => Err("there is no leader".to_owned()),
         Status { is_unheard: true, .. } => Err("it cannot call the leader".to_owned()),
+        Status { lag, .. } if lag > LONGEST_LAG => Err(format!("it lags by {} s", lag.as_secs())),
         _ => Ok(()),
     });
     for (place, Reading { name, help, is_total, .. }) in readings(replica).enumerate() {
@@ -97,7 +104,8 @@ fn in_base_unit(name: String) -> (String, f64) {
 }
 
 fn readings(replica: &Replica) -> impl Iterator<Item = Reading> {
-    let Status { role, term, leader, applied, now, readings, .. } = replica.status();
+    let Status { role, term, leader, applied, now, readings, lag, is_unheard, is_cut_off, .. } =
+        replica.status();
     let level = |name, help, value| Reading { name, help, is_total: false, value };
     let levels = [
         level("leading", "1 while this replica leads", (role == Role::Leader).into()),
@@ -107,6 +115,16 @@ fn readings(replica: &Replica) -> impl Iterator<Item = Reading> {
             (role == Role::Rejoining).into(),
         ),
         level("has_leader", "1 while it hears a leader that has a quorum", leader.is_some().into()),
+        level(
+            "lag_ms",
+            "How long ago the leader may have had what this replica lacks",
+            lag.as_millis() as u64,
+        ),
+        level(
+            "links_broken",
+            "1 while its calls to the leader go unanswered, or it has given way for want of a quorum's",
+            (is_unheard || is_cut_off).into(),
+        ),
         level("term", "Raft's term, which grows with every election", term),
         level("applied", "The index of the last entry applied", applied),
         level("log_time_ms", "Log time", now.0),

@@ -8,6 +8,8 @@
 //! | `peer`, `serve`, `proto` | what replicas ask of each other, and how they answer |
 //! | `pings`, `takeover` | who can be reached, how far away they are, and replacing a leader that is gone |
 //! | `vetting` | what a follower checks before it takes a leader's entries |
+//! | `soundings`, `abdication` | whether batches can reach the leader, and giving way if they cannot |
+//! | `attendance` | whether parties can get in |
 //! | `rejoin` | what a replica may do after it boots |
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; its hash chain; checkpoints and snapshots |
@@ -27,6 +29,8 @@
 //! No two modules depend on each other, however indirectly. Each part holds handles on the parts
 //! below it, and only `serve` and the last row know of the whole [`Replica`].
 
+mod abdication;
+mod attendance;
 mod backup;
 mod comparison;
 mod config;
@@ -55,6 +59,7 @@ mod rejoin;
 mod replica;
 mod serve;
 mod solo;
+mod soundings;
 mod state;
 mod takeover;
 mod ticker;

@@ -6,7 +6,8 @@
 //!   while they wait for it. So it names no leader in its pulse while its ping is unanswered.
 //! - **How far a follower lags.** It finds that out once for all its parties, so that none of them
 //!   need compare it with other replicas. A leader that has lost its quorum may have been replaced, so
-//!   the time since then counts as lag.
+//!   the time since then counts as lag. So does the time since a ping fell due, whether or not it was
+//!   sent: the thread that pings can hang on a disk.
 //! - **Whether the leader is gone,** as opposed to busy or waiting for its disk.
 //! - **How far away a quorum is,** apart from the time that disks take.
 
@@ -15,7 +16,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -25,6 +26,7 @@ use tollgate_wire::REPLICAS;
 use crate::ReplicaId;
 use crate::peer::{Peers, others};
 use crate::raft::Leadership;
+use crate::soundings::Soundings;
 use crate::state::Machine;
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -37,13 +39,14 @@ const LEAST_TIMEOUT: Duration = Duration::from_millis(125);
 const BEAT: Duration = Duration::from_millis(25);
 
 pub(crate) struct Pings {
+    pub soundings: Arc<Soundings>,
     machine: Arc<Machine>,
     /// Under the present leader, by peer.
     records: Mutex<[Record; REPLICAS]>,
     /// In log time, which stands still if it is the leader that has stopped, or this replica.
     asking_leader_since: Mutex<Option<LogTime>>,
     is_leader_overdue: watch::Sender<bool>,
-    /// When the leader was asked, and what it had applied, if this replica may not have got as far.
+    /// When the leader was due to be asked, and what it had applied, if this replica may not have got as far.
     /// The last has no index until it is answered.
     ahead: Mutex<VecDeque<(Instant, Option<u64>)>>,
     /// When a leader said that it had no quorum, if none has since said that it has.
@@ -57,8 +60,9 @@ struct Record {
 }
 
 impl Pings {
-    pub fn new(machine: Arc<Machine>) -> Arc<Self> {
+    pub fn new(id: ReplicaId, machine: Arc<Machine>) -> Arc<Self> {
         Arc::new(Self {
+            soundings: Soundings::new(id, machine.clone()).into(),
             machine,
             records: Mutex::default(),
             asking_leader_since: Mutex::default(),
@@ -68,10 +72,12 @@ impl Pings {
         })
     }
 
-    /// Whether log time has gone on for too long without an answer from the leader.
+    /// Whether log time has gone on for too long without an answer from the leader, to a ping or to
+    /// a [sounding](crate::soundings).
     pub fn is_unheard(&self, now: LogTime) -> bool {
         let most_ms = self.machine.genesis.settings.tolerated_lag_ms();
-        self.asking_leader_since.lock().is_some_and(|since| now.since(since) > most_ms)
+        let since = [*self.asking_leader_since.lock(), self.soundings.sounding_since()];
+        since.into_iter().flatten().any(|since| now.since(since) > most_ms)
     }
 
     /// How long ago the leader may have had something that this replica still lacks.
@@ -110,7 +116,10 @@ impl Pings {
             let leader = leadership.borrow_and_update().leader;
             let pinging = async {
                 match leader {
-                    Some(leader) if leader != id => self.ping_leader(&peers, leader).await,
+                    Some(leader) if leader != id => {
+                        let sounding = self.soundings.sound_leader(&peers, leader);
+                        join(self.ping_leader(&peers, leader), sounding).await;
+                    }
                     Some(_) => {
                         *self.stranded_since.lock() = None;
                         join_all(others(id).map(|peer| self.ping_follower(&peers, peer))).await;
@@ -126,6 +135,7 @@ impl Pings {
             *self.records.lock() = Default::default();
             self.ahead.lock().clear();
             self.handle_wait_over();
+            self.soundings.handle_wait_over();
         }
     }
 
@@ -137,14 +147,15 @@ impl Pings {
     }
 
     async fn ping_leader(&self, peers: &Peers, leader: ReplicaId) {
+        self.ahead.lock().push_back((Instant::now(), None));
         loop {
             *self.asking_leader_since.lock() = Some(self.machine.now());
-            self.ahead.lock().push_back((Instant::now(), None));
             tokio::select! {
                 biased;
                 index = self.ping(peers, leader) => self.handle_leader_s_answer(index),
                 () = self.time_out(leader) => {}
             }
+            self.ahead.lock().push_back((Instant::now() + PAUSE, None));
             sleep(PAUSE).await;
         }
     }
@@ -200,6 +211,51 @@ impl Record {
         self.round_trips.extend(round_trip);
         if self.round_trips.len() > SAMPLES {
             self.round_trips.pop_front();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LocalJudge;
+
+    async fn until(holds: impl Fn() -> bool) {
+        let waiting = async {
+            while !holds() {
+                sleep(BEAT).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), waiting).await.expect("it never came about");
+    }
+
+    #[tokio::test]
+    async fn a_follower_that_has_stopped_pinging_lags() {
+        let directory = tempfile::tempdir().unwrap();
+        let judge = LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
+        let leader = judge.ready().await;
+        let follower = judge.replica((leader + 1) % REPLICAS as ReplicaId).unwrap();
+        let pings = Pings::new(follower.id, follower.machine.clone());
+        tokio::select! {
+            () = pings.ping_leader(&follower.handover.peers, leader) => {}
+            () = until(|| pings.records.lock()[leader as usize].is_answering) => {}
+        }
+        until(|| pings.lag() > 10 * PAUSE).await;
+    }
+
+    #[tokio::test]
+    async fn a_replica_whose_raft_hangs_on_its_disk_names_no_leader() {
+        for offset in [0, 1] {
+            let directory = tempfile::tempdir().unwrap();
+            let judge =
+                LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
+            let hung = judge.replica((judge.ready().await + offset) % REPLICAS as u64).unwrap();
+            let (_hanging, ended) = crossbeam_channel::bounded::<()>(0);
+            for _ in 0..hung.host.consensus.metrics().num_workers() {
+                let ended = ended.clone();
+                hung.host.consensus.spawn(async move { ended.recv() });
+            }
+            until(|| hung.status().leader.is_none()).await;
         }
     }
 }

@@ -4,6 +4,7 @@
 use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -14,6 +15,7 @@ use tollgate_wire::{
     Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
 };
 
+use crate::abdication::Abdication;
 use crate::comparison::Comparison;
 use crate::halt::{Halt, Stopped};
 use crate::handover::Handover;
@@ -57,6 +59,10 @@ pub struct Status {
     pub leader: Option<ReplicaId>,
     /// Whether its calls to that leader go unanswered, so that it is of no use to parties.
     pub is_unheard: bool,
+    /// Whether it has given up the lead because no quorum can exchange large messages with it.
+    pub is_cut_off: bool,
+    /// How long ago the leader may have had something that it still lacks.
+    pub lag: Duration,
     /// The index of the last entry applied.
     pub applied: u64,
     /// Log time as of that entry.
@@ -92,6 +98,7 @@ pub struct Parts {
     pub(crate) publisher: Arc<Publisher>,
     pub(crate) vetting: Vetting,
     pulses: Pulses,
+    muffler: raft::Muffler,
     pub(crate) leadership: watch::Receiver<Leadership>,
 }
 
@@ -113,12 +120,15 @@ impl Replica {
         });
         let machine = Arc::new(machine.await.map_err(|error| Stopped::Broken(error.to_string()))??);
         let transfers = raft::Transfers::default();
-        let raft = raft::start(id, &host, machine.clone(), transfers.clone(), &halt).await?;
+        let muffler = raft::Muffler::default();
+        let raft =
+            raft::start(id, &host, machine.clone(), transfers.clone(), muffler.clone(), &halt)
+                .await?;
 
         let (leading, leadership) = watch::channel(Leadership::default());
         let rejoin =
             Arc::new(Rejoin::new(id, host.boot, raft.clone(), peers.clone(), machine.clone()));
-        let pings = Pings::new(machine.clone());
+        let pings = Pings::new(id, machine.clone());
         let intake = Arc::new(Intake::new(
             &config,
             &host,
@@ -180,6 +190,7 @@ impl Replica {
             pings,
             publisher,
             pulses,
+            muffler,
             leadership,
         });
         let replica = Self { parts, party: None };
@@ -194,6 +205,7 @@ impl Replica {
         retention_bytes: u64,
     ) {
         let Parts { host, halt, raft, machine, .. } = &*self.parts;
+        halt.spawn(raft::expire_leadership(raft.clone(), leading.clone()));
         let _consensus = host.consensus.enter();
         halt.spawn(raft::watch_leadership(raft.clone(), leading, halt.clone()));
         halt.spawn(raft::compact(
@@ -204,6 +216,15 @@ impl Replica {
             retention_bytes,
         ));
         let peers = Peers::new(host.network.clone());
+        let abdication = Abdication {
+            id: self.id,
+            raft: raft.clone(),
+            peers: peers.clone(),
+            soundings: self.pings.soundings.clone(),
+            leadership: self.leadership.clone(),
+            muffler: self.muffler.clone(),
+        };
+        halt.spawn(abdication.run());
         halt.spawn(self.pings.clone().run(self.id, peers, self.leadership.clone()));
         let (pings, leadership) = (self.pings.clone(), self.leadership.clone());
         halt.spawn(self.vetting.clone().keep_time(raft.clone(), pings, leadership));
@@ -256,6 +277,8 @@ impl Replica {
             term,
             leader,
             is_unheard: self.pings.is_unheard(now),
+            is_cut_off: self.muffler.is_cut_off(),
+            lag: self.pings.lag(),
             applied,
             now,
             readings: [self.machine.meters.read(), self.intake.readings().into()].concat(),

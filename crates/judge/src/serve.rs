@@ -101,6 +101,10 @@ impl Replica {
                 Answer::Committed(raft::log_id(self.machine.applied()).encode())
             }
             Asked::LogTime(_) => Answer::LogTimeMs(self.machine.now().0),
+            Asked::Sounding(it) => Answer::Echo(self.pings.soundings.handle_sounding(it)?),
+            Asked::Survey(_) => {
+                Answer::Reached(self.pings.soundings.survey(&self.handover.peers).await)
+            }
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
                 self.commit(Commands(encode(&Command::HashState).into())).await?
@@ -252,7 +256,9 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         Asked::Campaign(campaign) => is_own(campaign.vote),
         Asked::Succession(succession) => is_own(succession.vote),
         Asked::Snapshot(SnapshotPart { end: Some(end), .. }) => is_own(end.vote),
+        Asked::Sounding(sounding) => caller == Caller::Replica(sounding.caller),
         Asked::Snapshot(_)
+        | Asked::Survey(_)
         | Asked::Forward(_)
         | Asked::ReadIndex(_)
         | Asked::Barrier(_)

@@ -16,6 +16,7 @@ use tollgate_protocol::{PartyKey, Query, Reply};
 use tollgate_wire::{Opening, Ticket};
 
 use super::caller::Caller;
+use super::hearing::Heard;
 use super::seats::Seat;
 use super::shares::Place;
 use super::{Door, calls};
@@ -23,6 +24,9 @@ use crate::reads::Asker;
 use crate::state::Machine;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A party that is paused for less keeps its connections.
+const PING_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Half of what a client waits for a dial, so that a handshake which is begun is still wanted.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -116,6 +120,7 @@ impl Door {
         ticket: Option<Ticket>,
         caller: &Arc<Caller>,
     ) -> Option<()> {
+        let began = Instant::now();
         let stream = timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket)).await.ok()?.ok()?;
         self.replica.machine.meters.handshakes.add(1);
         if let Some(ticket) = ticket {
@@ -123,10 +128,17 @@ impl Door {
             let mut key = caller.key.lock();
             *key = key.or_else(|| self.tickets.confirm(&ticket));
         }
+        let attendance = &self.replica.pings.soundings.attendance;
+        let line = caller.key.lock().map(|party| attendance.admit(party, began.elapsed()));
+        let ping_period = line.as_ref().map(|line| line.ping_period);
         let ((stream, open_calls), caller) = (charge_tables(stream, &caller.tab), caller.clone());
         let service = service_fn(move |call| calls::answer(call, caller.clone(), &open_calls));
         let (executor, calls) = in_one_task();
-        let http2 = tollgate_wire::http2_server(executor);
+        let mut http2 = tollgate_wire::http2_server(executor);
+        if ping_period.is_some() {
+            http2.keep_alive_interval(ping_period).keep_alive_timeout(PING_TIMEOUT);
+        }
+        let stream = Heard { socket: stream, line };
         calls.beside(http2.serve_connection(TokioIo::new(stream), service)).await;
         Some(())
     }

@@ -11,11 +11,13 @@
 //! | `shares` | divides handshakes and queries among owners |
 //! | `seats` | says which parties must wait when there are too many |
 //! | `connection`, `calls` | serve one connection, and charge it for the memory that it holds |
+//! | `hearing` | notices which parties fall silent |
 //! | `probe` | holds the leader's clock while a bonded party could not get in |
 
 mod caller;
 mod calls;
 mod connection;
+mod hearing;
 mod lobby;
 mod probe;
 mod seats;
@@ -99,6 +101,7 @@ impl Door {
         halt.spawn(self.clone().report());
         halt.spawn(self.clone().probe(socket.local_addr()?));
         halt.spawn(self.clone().hold_clock_while_crowded());
+        halt.spawn(self.clone().call_roll());
         socket.set_nonblocking(true)?;
         let _lobby = lobby.enter();
         #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]

@@ -5,6 +5,8 @@
 //! and holds the clock whenever that takes too long. Nothing that a caller does holds the clock by
 //! itself. To stop it, one must really keep bonded parties out.
 //!
+//! The probe does not leave the machine. A fault further out shows in [attendance](crate::attendance).
+//!
 //! Followers' ports do not matter. The leader serves all that they do, and a client leaves a follower
 //! whose pulses are late, which travel with its feeds and replies.
 
@@ -14,10 +16,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tollgate_wire::{Pace, TicketKey};
 
 use super::Door;
+use crate::attendance::{BEAT, Reserve, Turnout};
 
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
 /// The clock runs for this long into a probe. With the pause, it is the most that a jam can cost.
@@ -73,6 +76,27 @@ impl Door {
                 })
                 .await;
             }
+        }
+    }
+
+    /// Keeps track of which parties are heard. As leader, holds the clock while most have fallen silent.
+    pub(super) async fn call_roll(self: Arc<Self>) {
+        let (replica, machine) = (&self.replica, &self.replica.machine);
+        let soundings = &replica.pings.soundings;
+        let mut reserve = Reserve::new(&machine.genesis.settings);
+        let (mut hold, mut beat_at) = (None, Instant::now());
+        loop {
+            // A follower's news is not left until the next beat.
+            let _ = timeout_at(beat_at, soundings.absences.notified()).await;
+            if Instant::now() >= beat_at {
+                beat_at = Instant::now() + BEAT;
+                soundings.attendance.handle_beat(machine.now(), |it| machine.hints.was_bonded(it));
+                let held_ms = hold.as_ref().map_or(0, |_| BEAT.as_millis() as u64);
+                machine.meters.absence_held_clock_ms.add(held_ms);
+            }
+            let leads = replica.leadership.borrow().leader == Some(replica.id);
+            let holds = reserve.holds(if leads { soundings.turnout() } else { Turnout::default() });
+            hold = holds.then(|| hold.unwrap_or_else(|| replica.intake.sequencer.stop_clock()));
         }
     }
 

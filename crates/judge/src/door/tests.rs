@@ -542,3 +542,58 @@ async fn an_address_gets_few_streams_of_the_log_and_each_is_charged_for_a_part()
     streams.pop();
     while open().await.is_none() {}
 }
+
+/// Carries connections to `address`, and drops their packets while `is_cut`. Gives its own address.
+async fn cable_to(address: String, is_cut: tokio::sync::watch::Receiver<bool>) -> String {
+    let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let own = socket.local_addr().unwrap().to_string();
+    let carry = async |mut caller, address, mut is_cut: tokio::sync::watch::Receiver<bool>| {
+        let mut door = TcpStream::connect::<String>(address).await.ok()?;
+        let mut carrying = std::pin::pin!(tokio::io::copy_bidirectional(&mut caller, &mut door));
+        loop {
+            is_cut.wait_for(|&is_cut| !is_cut).await.ok()?;
+            tokio::select! {
+                biased;
+                changed = is_cut.changed() => changed.ok()?,
+                ended = &mut carrying => return ended.ok(),
+            }
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((caller, _)) = socket.accept().await {
+            tokio::spawn(carry(caller, address.clone(), is_cut.clone()));
+        }
+    });
+    own
+}
+
+#[tokio::test]
+async fn log_time_stands_still_while_the_parties_are_cut_off_though_a_cheater_gets_in() {
+    let (bench, parties) = (Bench::new().await, [(); 3].map(|()| new_identity()));
+    bench.bond(&parties).await;
+    let (cluster, is_cut) = (bench.judge.cluster(), tokio::sync::watch::Sender::new(false));
+    let [cheater, honest @ ..] = &parties;
+    let mut lines = vec![cluster.as_party(cheater).dial(0).await.unwrap()];
+    for (replica, party) in (1..).zip(honest) {
+        let door = cluster.replicas[replica as usize].parties.clone();
+        let address = cable_to(door, is_cut.subscribe()).await;
+        let key = TicketKey::of_party(party, cluster.genesis.replicas[replica as usize]);
+        lines.push(cluster.dial_at(replica, &address, key).await.unwrap());
+    }
+    let replicas = || bench.doors.iter().map(|door| &door.replica);
+    until(|| replicas().take(3).all(|it| it.pings.soundings.attendance.settled_lines() == 1)).await;
+
+    is_cut.send_replace(true);
+    let held_ms =
+        || replicas().map(|it| it.machine.meters.absence_held_clock_ms.get()).sum::<u64>();
+    // On a busy machine, an earlier hold may have been for a moment's silence.
+    loop {
+        let (before, began_at) = (held_ms(), bench.now());
+        until(|| held_ms() >= before + 4000).await;
+        if bench.now() == began_at {
+            break;
+        }
+    }
+    is_cut.send_replace(false);
+    bench.wait_for_clock().await;
+}

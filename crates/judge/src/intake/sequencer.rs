@@ -136,6 +136,8 @@ impl Sequencer {
             proposed_at: Instant::now(),
             refused_at: None,
             ticked_at: None,
+            called_at: None,
+            untrusted_since: None,
             pipeline: Pipeline::default(),
         };
         let _closing = Closing(proposer.shared.clone());
@@ -180,6 +182,10 @@ struct Proposer {
     refused_at: Option<Instant>,
     /// When the last tick was proposed.
     ticked_at: Option<Instant>,
+    /// When a quorum had last called, as far as the ticker has been told.
+    called_at: Option<Instant>,
+    /// Since when the clock has waited for a quorum's call without that being counted.
+    untrusted_since: Option<Instant>,
     pipeline: Pipeline,
 }
 
@@ -257,7 +263,22 @@ impl Proposer {
         is_due.then(|| self.draws.next(before))
     }
 
+    fn note_calls(&mut self) {
+        let called_at = self.pings.soundings.quorum_called_at();
+        if std::mem::replace(&mut self.called_at, called_at) != called_at {
+            self.ticker.handle_quorum_call();
+        }
+        let held_ms = self.untrusted_since.map_or(0, |since| since.elapsed().as_millis() as u64);
+        self.shared.machine.meters.uncalled_held_clock_ms.add(held_ms);
+        let since = self
+            .untrusted_since
+            .map_or_else(Instant::now, |it| it + Duration::from_millis(held_ms));
+        let is_held = self.ticked_at.is_some() && !self.ticker.is_trusted();
+        self.untrusted_since = is_held.then_some(since);
+    }
+
     async fn propose_entry(&mut self, term: u64) -> bool {
+        self.note_calls();
         for (flow, _) in self.arrears() {
             self.shared.signatures.expedite(flow);
             self.shared.queue.expedite(flow);
@@ -341,6 +362,8 @@ impl Proposer {
     fn stand_down(&mut self) -> Instant {
         let now = Instant::now();
         self.ticker.poll(now.into_std(), None, None);
+        self.called_at = self.pings.soundings.quorum_called_at();
+        self.untrusted_since = None;
         self.shared.queue.clear();
         self.pipeline = Pipeline::default();
         self.flights.iter_mut().for_each(|flight| flight.fates.clear());

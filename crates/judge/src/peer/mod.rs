@@ -105,6 +105,22 @@ impl Peers {
         }
     }
 
+    /// Ends once `peer` has echoed, on the link that carries entries and batches.
+    pub(crate) async fn sound(&self, peer: ReplicaId, sounding: proto::Sounding) -> io::Result<()> {
+        match self.wait_on(peer, Link::Log, request::Kind::Sounding(sounding)).await? {
+            response::Kind::Echo(_) => Ok(()),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// One bit for each replica that echoes `peer`.
+    pub(crate) async fn survey(&self, peer: ReplicaId) -> io::Result<u64> {
+        match self.wait(peer, request::Kind::Survey(Nothing {})).await? {
+            response::Kind::Reached(reached) => Ok(reached),
+            _ => Err(unexpected()),
+        }
+    }
+
     pub(crate) async fn doubt(
         &self,
         peer: ReplicaId,
@@ -129,9 +145,18 @@ impl Peers {
         peer: ReplicaId,
         question: request::Kind,
     ) -> io::Result<response::Kind> {
+        self.wait_on(peer, Link::Control, question).await
+    }
+
+    async fn wait_on(
+        &self,
+        peer: ReplicaId,
+        link: Link,
+        question: request::Kind,
+    ) -> io::Result<response::Kind> {
         // Read to the end: dropping an HTTP/2 stream early resets it, and many resets cost the
         // connection.
-        let responses = self.exchange(peer, Link::Control, stream::iter([question]));
+        let responses = self.exchange(peer, link, stream::iter([question]));
         responses.collect::<Vec<_>>().await.into_iter().next().ok_or_else(unexpected)?
     }
 

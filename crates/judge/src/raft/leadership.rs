@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, RaftMetrics};
 use tokio::sync::watch;
 
 use super::handle::Raft;
+use super::types::Types;
 use crate::ReplicaId;
 use crate::halt::{Halt, Stopped};
 
@@ -40,16 +41,30 @@ pub(crate) async fn watch_leadership(
             return halt
                 .stop(Stopped::Broken(format!("Raft stopped: {:?}", metrics.running_state)));
         }
-        let leads = metrics.current_leader == Some(metrics.id);
-        let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
-        let leader =
-            metrics.current_leader.filter(|_| heard.is_some_and(|at| at.elapsed() <= 2 * LEASE));
-        let now = Leadership { term: metrics.current_term, leader };
-        if leadership.send_if_modified(|known| std::mem::replace(known, now) != now) {
-            match leader {
-                Some(leader) => tracing::info!("replica {leader} leads in term {}", now.term),
-                None => tracing::info!("no leader in term {}", now.term),
-            }
+        publish(&metrics, &leadership);
+    }
+}
+
+/// Names no leader once Raft has not heard one for too long. It belongs on another runtime than Raft's,
+/// whose only thread may be hanging on a disk.
+pub(crate) async fn expire_leadership(raft: Raft, leadership: watch::Sender<Leadership>) {
+    loop {
+        tokio::time::sleep(LEASE / 4).await;
+        publish(&raft.metrics().borrow_watched(), &leadership);
+    }
+}
+
+/// `metrics` stay borrowed meanwhile, so older ones never follow newer.
+fn publish(metrics: &RaftMetrics<Types>, leadership: &watch::Sender<Leadership>) {
+    let leads = metrics.current_leader == Some(metrics.id);
+    let heard = if leads { metrics.last_quorum_acked } else { metrics.last_leader_contact };
+    let leader =
+        metrics.current_leader.filter(|_| heard.is_some_and(|at| at.elapsed() <= 2 * LEASE));
+    let now = Leadership { term: metrics.current_term, leader };
+    if leadership.send_if_modified(|known| std::mem::replace(known, now) != now) {
+        match leader {
+            Some(leader) => tracing::info!("replica {leader} leads in term {}", now.term),
+            None => tracing::info!("no leader in term {}", now.term),
         }
     }
 }

@@ -21,7 +21,6 @@ use std::fmt;
 use std::sync::Arc;
 
 use openraft::SnapshotPolicy;
-use tokio::sync::watch;
 
 use self::applier::Applier;
 pub(crate) use self::applier::SnapshotData;
@@ -29,11 +28,12 @@ pub(crate) use self::compaction::{Transfers, compact};
 pub(crate) use self::convert::{Wire, log_id, members, position, vote};
 pub(crate) use self::handle::{Raft, committed, is_replicating};
 use self::leadership::LEASE;
-pub(crate) use self::leadership::{Leadership, watch_leadership};
+pub(crate) use self::leadership::{Leadership, expire_leadership, watch_leadership};
 use self::log::LogStore;
 use self::patience::Patience;
 pub(crate) use self::responder::{Delays, Landing, Responder};
 use self::runtime::Seeded;
+pub(crate) use self::stall::Muffler;
 pub(crate) use self::types::{Commands, Types};
 use crate::halt::{Halt, Stopped};
 use crate::peer::Peers;
@@ -46,6 +46,7 @@ pub(crate) async fn start(
     host: &Host,
     machine: Arc<Machine>,
     transfers: Transfers,
+    muffler: Muffler,
     halt: &Halt,
 ) -> Result<Raft, Stopped> {
     let broken = |error: &dyn fmt::Display| Stopped::Broken(error.to_string());
@@ -53,8 +54,8 @@ pub(crate) async fn start(
     let applier = Applier::new(machine.clone());
     let patience = Patience::default();
     let log = LogStore::new(host, patience.clone(), halt.clone());
-    let (stuck, is_stuck) = watch::channel(false);
-    let network = Arc::new(stall::Muffled { network: host.network.clone(), is_stuck });
+    let network =
+        Arc::new(stall::Muffled { network: host.network.clone(), muffler: muffler.clone() });
     let peers = network::Connector::new(Peers::new(network), host, transfers, patience, halt);
     let starting = Seeded::scope(host.boot, Raft::new(id, settings, peers, log, applier));
     let starting = host.consensus.spawn(starting);
@@ -62,7 +63,7 @@ pub(crate) async fn start(
         Stopped::DiskFailed(format!("the log and the state do not fit together: {error}"))
     })?;
     let _consensus = host.consensus.enter();
-    halt.spawn(stall::watch_state(raft.clone(), machine.progress(), stuck));
+    halt.spawn(stall::watch_state(raft.clone(), machine.progress(), muffler));
     Ok(raft)
 }
 

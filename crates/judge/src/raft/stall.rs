@@ -1,4 +1,4 @@
-//! A replica that cannot apply entries must not lead.
+//! A replica that cannot apply entries must not lead. Nor must one that is [cut off](crate::abdication).
 //!
 //! Raft's heartbeats need neither the state's disk nor the rules' thread. If one of those hangs, the
 //! leader keeps its followers loyal while nothing is acknowledged and log time stands still. So for
@@ -24,10 +24,36 @@ const BEAT: Duration = Duration::from_millis(100);
 /// Several times the longest save, and the stores' longest write stall.
 const STUCK_BEATS: u32 = 20;
 
-/// The network, unless the replica is stuck.
+/// Keeps Raft from calling anybody, while there is a reason.
+#[derive(Clone, Default)]
+pub struct Muffler(watch::Sender<Reasons>);
+
+#[derive(Default)]
+struct Reasons {
+    is_stuck: bool,
+    is_cut_off: bool,
+}
+
+impl Reasons {
+    fn any(&self) -> bool {
+        self.is_stuck || self.is_cut_off
+    }
+}
+
+impl Muffler {
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.0.send_modify(|reasons| reasons.is_cut_off = is_cut_off);
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.0.borrow().is_cut_off
+    }
+}
+
+/// The network, unless the replica is muffled.
 pub struct Muffled {
     pub network: Arc<dyn Network>,
-    pub is_stuck: watch::Receiver<bool>,
+    pub muffler: Muffler,
 }
 
 impl Network for Muffled {
@@ -37,21 +63,17 @@ impl Network for Muffled {
         link: Link,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
-        if *self.is_stuck.borrow() {
-            return stream::iter([Err(io::Error::other("this replica is stuck"))]).boxed();
+        let mut reasons = self.muffler.0.subscribe();
+        if reasons.borrow().any() {
+            return stream::iter([Err(io::Error::other("this replica must not lead"))]).boxed();
         }
-        let mut is_stuck = self.is_stuck.clone();
-        let stuck = async move { drop(is_stuck.wait_for(|&is_stuck| is_stuck).await) };
-        self.network.exchange(peer, link, requests).take_until(stuck).boxed()
+        let muffled = async move { drop(reasons.wait_for(Reasons::any).await) };
+        self.network.exchange(peer, link, requests).take_until(muffled).boxed()
     }
 }
 
-/// Keeps `is_stuck` current.
-pub async fn watch_state(
-    raft: Raft,
-    progress: watch::Receiver<Progress>,
-    is_stuck: watch::Sender<bool>,
-) {
+/// Muffles the replica whenever it is stuck.
+pub async fn watch_state(raft: Raft, progress: watch::Receiver<Progress>, muffler: Muffler) {
     let (mut last_applied, mut beats) = (0, 0u32);
     loop {
         tokio::time::sleep(BEAT).await;
@@ -60,7 +82,7 @@ pub async fn watch_state(
         let is_waiting = applied == last_applied && applied < committed;
         (last_applied, beats) = (applied, if is_waiting { beats.saturating_add(1) } else { 0 });
         let stuck = beats >= STUCK_BEATS;
-        if is_stuck.send_if_modified(|was| std::mem::replace(was, stuck) != stuck) {
+        if muffler.0.send_if_modified(|it| std::mem::replace(&mut it.is_stuck, stuck) != stuck) {
             match stuck {
                 true => tracing::warn!("stuck at entry {applied}, and not leading; check the disk"),
                 false => tracing::info!("applying entries again"),

@@ -4,6 +4,9 @@
 //! to detect an outage as it happens. Log time moves only by entries that commit, a little each. A
 //! tick that has had time to come back and has not holds up the next, so whatever stops commits stops
 //! the clock. On one site that leaves one tick in flight, and between sites a round trip's worth.
+//!
+//! Commits show only that the leader can call a quorum. A batch needs the other direction too, so each
+//! time that a quorum has [called the leader](crate::soundings), it is trusted with a little more log time.
 
 #[cfg(test)]
 mod model;
@@ -17,6 +20,10 @@ const STALL: Duration = Duration::from_millis(1000);
 const GRACE: Duration = Duration::from_millis(500);
 /// Further than this, log time runs slow. A sender's least credit would not keep up with it.
 const LONGEST_DISTANCE: Duration = Duration::from_millis(200);
+/// How much log time may pass after a quorum has called. It is counted in log time, so a judge that
+/// is slow in everything is not slowed further. It is also long enough for followers whose calls
+/// go unanswered to [notice](tollgate_protocol::Settings::tolerated_lag_ms) before the clock stops.
+const TRUST_MS: u64 = 900;
 
 /// Decides a replica's ticks.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -29,6 +36,8 @@ pub struct Ticker {
     distance: Duration,
     /// Whether the last tick to settle took about as long as the distance explains.
     is_prompt: bool,
+    /// What is left of [`TRUST_MS`].
+    trust_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -51,7 +60,18 @@ impl Ticker {
             in_flight: VecDeque::new(),
             distance: Duration::ZERO,
             is_prompt: false,
+            trust_ms: 0,
         }
+    }
+
+    /// A quorum has called this replica, as their leader.
+    pub fn handle_quorum_call(&mut self) {
+        self.trust_ms = TRUST_MS;
+    }
+
+    /// Whether a quorum has called lately enough for another tick.
+    pub fn is_trusted(&self) -> bool {
+        self.trust_ms > 0
     }
 
     /// The network takes at least `distance` to reach a quorum and come back.
@@ -75,8 +95,11 @@ impl Ticker {
         self.reign = leading.map(|term| {
             self.reign.filter(|reign| reign.term == term).unwrap_or(Reign::graced(term, now))
         });
+        if leading.is_none() {
+            self.trust_ms = 0;
+        }
         let is_under_way = |&oldest: &Instant| self.is_prompt && now < oldest + self.distance;
-        let is_clear = self.in_flight.front().is_none_or(is_under_way);
+        let is_clear = self.in_flight.front().is_none_or(is_under_way) && self.is_trusted();
         let reign = self.reign.as_mut().filter(|_| is_clear)?;
         let elapsed = now.saturating_duration_since(reign.counted);
         if elapsed > STALL + Duration::from_millis(self.max_step_ms) && !reign.graced {
@@ -92,7 +115,9 @@ impl Ticker {
         let left_over = Duration::from_nanos(u64::from(elapsed.subsec_nanos() % 1_000_000));
         *reign = Reign { term: reign.term, counted: now - left_over, graced: false };
         self.in_flight.push_back(now);
-        Some(u64::try_from(elapsed.as_millis()).unwrap_or(u64::MAX).min(self.max_step_ms))
+        let step_ms = elapsed.as_millis().min(self.max_step_ms.into()) as u64;
+        self.trust_ms = self.trust_ms.saturating_sub(step_ms);
+        Some(step_ms)
     }
 
     /// The oldest tick in flight has been applied, or has failed.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::{GRACE, Ticker};
+use super::{GRACE, TRUST_MS, Ticker};
 
 const MAX_STEP_MS: u64 = 40;
 const INTERVAL: Duration = Duration::from_millis(MAX_STEP_MS / 2);
@@ -20,6 +20,7 @@ const BATCHES_GO_FIRST: &str = "at most one tick overtakes an admitted batch";
 const FEW_IN_FLIGHT: &str = "at most a step and a round trip of log time are in flight";
 const GRACE_IS_GIVEN: &str = "a new leader lets clients reconnect";
 const NEVER_FROZEN: &str = "neither a flood nor a slow judge stops the clock";
+const DEAF_STOPS: &str = "a leader that nobody can call soon stops the clock";
 
 /// How the model drives the ticker. All but the first are mistakes.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,6 +33,8 @@ enum Rule {
     Retry,
     /// Take the quorum to be further away than it is.
     Overestimate,
+    /// Take a commit to show that a quorum can call the leader.
+    TrustCommits,
 }
 
 struct Scope {
@@ -89,6 +92,7 @@ impl World {
             _ => oldest,
         };
         let replica = &mut self.replicas[id];
+        replica.ticker.handle_quorum_call();
         let Some(step_ms) = replica.ticker.poll(self.now, replica.leading, oldest) else {
             return false;
         };
@@ -115,6 +119,23 @@ impl World {
             self.queue = vec![(self.now, 0)];
             self.poll(self.leader(), rule)
         })
+    }
+
+    /// The log time that the leader adds from now on, if its ticks commit and nobody can call it.
+    fn ticked_while_deaf_ms(&self, rule: Rule) -> u64 {
+        let Replica { mut ticker, leading, ticks } = self.replicas[self.leader()].clone();
+        ticks.iter().for_each(|_| ticker.handle_settled(self.now));
+        let turn = Duration::from_millis(MAX_STEP_MS);
+        let tick = |turns| {
+            let now = self.now + GRACE + turn * turns;
+            let step_ms = ticker.poll(now, leading, None)?;
+            ticker.handle_settled(now);
+            if rule == Rule::TrustCommits {
+                ticker.handle_quorum_call();
+            }
+            Some(step_ms)
+        };
+        (0..2 * (TRUST_MS / MAX_STEP_MS) as u32).filter_map(tick).sum()
     }
 }
 
@@ -205,6 +226,9 @@ impl Model for Scope {
                 })
             }),
             Property::<Self>::always(GRACE_IS_GIVEN, |_, world| !world.ticked_in_grace),
+            Property::<Self>::always(DEAF_STOPS, |scope, world| {
+                world.ticked_while_deaf_ms(scope.rule) < TRUST_MS + MAX_STEP_MS
+            }),
             Property::<Self>::always(NEVER_FROZEN, |scope, world| {
                 [INTERVAL, OUTAGE].map(|turn| world.clone().ticks_in_a_flood(turn, scope.rule))
                     == [true; 2]
@@ -261,6 +285,11 @@ fn ticks_that_wait_for_an_empty_queue_let_a_flood_stop_the_clock() {
 #[test]
 fn ticks_that_overlap_for_longer_than_a_round_trip_put_too_much_time_in_flight() {
     breaks(Rule::Overestimate, FEW_IN_FLIGHT);
+}
+
+#[test]
+fn a_leader_that_trusts_its_own_commits_runs_the_clock_while_nobody_can_call_it() {
+    breaks(Rule::TrustCommits, DEAF_STOPS);
 }
 
 #[test]

@@ -28,6 +28,7 @@ mod distance;
 mod failover;
 mod handover;
 mod intake;
+mod links;
 mod partitions;
 mod pipeline;
 mod readings;
@@ -48,6 +49,7 @@ struct Node {
     state: Arc<State>,
     cpu: Arc<Processor>,
     is_mute: Arc<AtomicBool>,
+    loss: links::Loss,
 }
 
 struct Bench {
@@ -88,11 +90,16 @@ async fn boot_at(
 ) -> Node {
     let (log, cpu) = (Arc::new(log), Arc::new(Processor::default()));
     let is_mute = Arc::<AtomicBool>::default();
+    let loss = links::Loss::default();
     let host = Host {
         draw_secret: [7; 32],
         log: log.clone(),
         state: state.clone(),
-        network: Arc::new(Cable { switch: switch.clone(), id, is_mute: is_mute.clone(), delays }),
+        network: Arc::new(links::Lossy {
+            network: Cable { switch: switch.clone(), id, is_mute: is_mute.clone(), delays },
+            id,
+            loss: loss.clone(),
+        }),
         cpu: cpu.clone(),
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
@@ -105,7 +112,7 @@ async fn boot_at(
     };
     let replica = Replica::start(config, host).await.unwrap();
     switch.send_modify(|plugged| _ = plugged.insert(id, replica.clone()));
-    Node { id, replica, log, state, cpu, is_mute }
+    Node { id, replica, log, state, cpu, is_mute, loss }
 }
 
 struct Dialer(Switch);

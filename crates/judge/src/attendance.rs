@@ -1,0 +1,384 @@
+//! Whether parties can get in, judged by those that were in.
+//!
+//! Five replicas that are cut off from everyone else see nothing wrong with each other. But a party
+//! that leaves closes its connection, and one that is cut off falls silent. A bonded party is
+//! **present** while any replica hears it. It is **absent** if none does and it fell silent lately.
+//!
+//! A few absences are those parties' own trouble, for which they have allowances. When more are absent
+//! than present, the fault is more likely the judge's, and the leader holds the clock.
+//!
+//! - A market that everybody has left has no absences, and settles.
+//! - A silent cheater holds nothing while one other bonded party is present.
+//! - A cheater that alone can still reach the judge does not outweigh two who cannot.
+//! - A crowd can feign an outage by falling silent. So the judge has a [`Reserve`] for these holds,
+//!   as a party has an allowance.
+//!
+//! Absences are forgotten in log time. So they last while the clock is held, under any leader, and
+//! those who drop out one by one never add up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+use tollgate_protocol::{LogTime, PartyKey, Settings};
+
+/// Silence is counted in these, so that a replica which was paused or starved does not blame its parties.
+pub const BEAT: Duration = Duration::from_millis(50);
+/// A line is silent after a [rest](Settings::rest_ms), or after this if that is longer.
+const SHORTEST_SILENCE: Duration = Duration::from_millis(300);
+/// The longest between two pings of a line.
+const LONGEST_PERIOD: Duration = Duration::from_secs(1);
+/// With every so many lines that a replica has, it pings new ones less often.
+const QUICK_LINES: usize = 64;
+/// For how much log time a party that has fallen silent counts as absent.
+const MISSED_MS: u64 = 3000;
+/// A roll that is older shows nobody to be present.
+const FRESH: Duration = Duration::from_secs(1);
+/// How long parties have to come back after an outage, once enough of them have.
+const LONGEST_GRACE: Duration = Duration::from_secs(3);
+/// Holds in a market with short windows must still outlast a mistake at a router.
+const LEAST_RESERVE: Duration = Duration::from_secs(60);
+/// A reserve grows back by one part in so many of the time for which the clock runs.
+const REFILL: u32 = 10;
+
+/// The parties at one replica, each by the first bytes of its key.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Roll {
+    pub present: Arc<[u64]>,
+    pub absent: Arc<[u64]>,
+}
+
+impl Roll {
+    /// What it still shows after `age`, in which `log_ms` of log time have passed.
+    pub fn aged(&self, age: Duration, log_ms: u64) -> Self {
+        Self {
+            present: if age <= FRESH { self.present.clone() } else { Arc::default() },
+            absent: if log_ms <= MISSED_MS { self.absent.clone() } else { Arc::default() },
+        }
+    }
+}
+
+/// How many parties are present at some replica, and how many of the rest are missed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Turnout {
+    present: usize,
+    absent: usize,
+}
+
+impl Turnout {
+    /// Nobody is counted unless somebody is missed.
+    pub fn of(rolls: impl Iterator<Item = Roll>) -> Self {
+        let rolls = Vec::from_iter(rolls);
+        let absent = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.absent));
+        if absent.is_empty() {
+            return Self::default();
+        }
+        let present = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.present));
+        Self { present: present.len(), absent: absent.difference(&present).count() }
+    }
+}
+
+/// The lines that parties have to this replica.
+pub(crate) struct Attendance {
+    silence: Duration,
+    register: Mutex<Register>,
+    roll: Mutex<(Instant, Roll)>,
+    losses: Notify,
+}
+
+#[derive(Default)]
+struct Register {
+    lines: Vec<Entry>,
+    /// When each absent party fell silent.
+    missed: BTreeMap<u64, LogTime>,
+}
+
+struct Entry {
+    party: PartyKey,
+    line: Weak<Line>,
+    silent_beats: u32,
+    quiet_beats: u32,
+    beats: u32,
+    /// Whether it has stayed, and answered pings. Otherwise its silence means nothing.
+    is_settled: bool,
+}
+
+/// One connection. Its party has left once it is dropped.
+pub(crate) struct Line {
+    /// How long it may be quiet before it must be pinged.
+    pub ping_period: Duration,
+    has_spoken: AtomicBool,
+}
+
+impl Line {
+    pub fn handle_bytes(&self) {
+        self.has_spoken.store(true, Relaxed);
+    }
+}
+
+impl Attendance {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            silence: Duration::from_millis(settings.rest_ms()).max(SHORTEST_SILENCE),
+            register: Mutex::default(),
+            roll: (Instant::now(), Roll::default()).into(),
+            losses: Notify::new(),
+        }
+    }
+
+    /// `party` has finished a handshake, which took `round_trip`.
+    pub fn admit(&self, party: PartyKey, round_trip: Duration) -> Arc<Line> {
+        let mut register = self.register.lock();
+        let crowding = 1 + (register.lines.len() / QUICK_LINES) as u32;
+        let ping_period = (self.silence / 3 * crowding).min(LONGEST_PERIOD);
+        let silence = ping_period + self.silence * 2 / 3 + round_trip.min(LONGEST_PERIOD);
+        let line = Arc::new(Line { ping_period, has_spoken: true.into() });
+        register.lines.push(Entry {
+            party,
+            line: Arc::downgrade(&line),
+            silent_beats: silence.div_duration_f32(BEAT).round() as u32,
+            quiet_beats: 0,
+            beats: 0,
+            is_settled: false,
+        });
+        line
+    }
+
+    /// Calls the roll.
+    pub fn handle_beat(&self, now: LogTime, is_bonded: impl Fn(PartyKey) -> bool) {
+        let Register { lines, missed } = &mut *self.register.lock();
+        let (mut present, mut has_losses) = (vec![], false);
+        lines.retain_mut(|entry| {
+            let Some(line) = entry.line.upgrade() else { return false };
+            entry.count_beat(line.has_spoken.swap(false, Relaxed));
+            if entry.quiet_beats <= entry.silent_beats && is_bonded(entry.party) {
+                let name = u64::from_le_bytes(std::array::from_fn(|at| entry.party.0[at]));
+                if entry.quiet_beats < entry.silent_beats {
+                    present.push(name);
+                } else if entry.is_settled {
+                    missed.insert(name, now);
+                    has_losses = true;
+                }
+            }
+            true
+        });
+        present.sort_unstable();
+        present.dedup();
+        missed.retain(|name, &mut at| {
+            now.since(at) <= MISSED_MS && present.binary_search(name).is_err()
+        });
+        let roll = Roll { present: present.into(), absent: missed.keys().copied().collect() };
+        *self.roll.lock() = (Instant::now(), roll);
+        if has_losses {
+            self.losses.notify_one();
+        }
+    }
+
+    pub fn roll(&self) -> Roll {
+        let (called_at, roll) = &*self.roll.lock();
+        roll.aged(called_at.elapsed(), 0)
+    }
+
+    #[cfg(test)]
+    pub fn settled_lines(&self) -> usize {
+        self.register.lock().lines.iter().filter(|entry| entry.is_settled).count()
+    }
+
+    /// Waits until a party has fallen silent.
+    pub async fn loss(&self) {
+        self.losses.notified().await;
+    }
+}
+
+impl Entry {
+    fn count_beat(&mut self, has_spoken: bool) {
+        self.beats = self.beats.saturating_add(1);
+        self.quiet_beats = if has_spoken { 0 } else { self.quiet_beats.saturating_add(1) };
+        self.is_settled |= has_spoken && self.beats > self.silent_beats;
+    }
+}
+
+/// How long a leader may yet hold the clock for absent parties.
+pub(crate) struct Reserve {
+    /// For when some are present, and kept waiting. It is as long as an allowance.
+    partial: Bucket,
+    /// For when nobody is. It is as long as a challenge window too.
+    total: Bucket,
+    grace: Duration,
+    was_holding: bool,
+    was_empty: bool,
+    updated_at: Instant,
+}
+
+struct Bucket {
+    size: Duration,
+    spent: Duration,
+}
+
+impl Reserve {
+    pub fn new(settings: &Settings) -> Self {
+        let bucket = |size| Bucket { size, spent: Duration::ZERO };
+        let allowance = Duration::from_millis(settings.allowance_ms).max(LEAST_RESERVE);
+        let window = Duration::from_millis(settings.challenge_window_ms).max(10 * LEAST_RESERVE);
+        Self {
+            partial: bucket(allowance),
+            total: bucket(allowance.max(window)),
+            grace: Duration::ZERO,
+            was_holding: false,
+            was_empty: false,
+            updated_at: Instant::now(),
+        }
+    }
+
+    /// Whether to hold the clock from now until the next call.
+    pub fn holds(&mut self, Turnout { present, absent }: Turnout) -> bool {
+        let passed = std::mem::replace(&mut self.updated_at, Instant::now()).elapsed();
+        if self.was_holding {
+            self.bucket().spent += passed;
+        } else {
+            for bucket in [&mut self.partial, &mut self.total] {
+                bucket.spent = bucket.spent.min(bucket.size).saturating_sub(passed / REFILL);
+            }
+        }
+        let is_outage = absent > present;
+        self.was_empty = is_outage && present == 0;
+        // A moment's silence earns only a moment's grace.
+        self.grace = match is_outage && self.was_holding {
+            true => (self.grace + passed).min(LONGEST_GRACE),
+            false => self.grace.saturating_sub(passed),
+        };
+        let is_left = self.bucket().spent + BEAT <= self.bucket().size;
+        self.was_holding = is_left && (is_outage || !self.grace.is_zero());
+        self.was_holding
+    }
+
+    fn bucket(&mut self) -> &mut Bucket {
+        if self.was_empty { &mut self.total } else { &mut self.partial }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    /// Two replicas, and a clock that runs unless it is held.
+    struct Market {
+        replicas: [Attendance; 2],
+        reserve: Reserve,
+        now: LogTime,
+        /// The lines that answer.
+        heard: Vec<Arc<Line>>,
+        silent: Vec<Arc<Line>>,
+    }
+
+    impl Market {
+        /// Each of `parties` has been at the first replica for a while. Party 0 is not bonded.
+        async fn of(parties: impl IntoIterator<Item = u8>) -> Self {
+            let settings =
+                Settings { allowance_ms: 120_000, challenge_window_ms: 0, ..Settings::default() };
+            let mut market = Self {
+                replicas: [(); 2].map(|()| Attendance::new(&settings)),
+                reserve: Reserve::new(&settings),
+                now: LogTime(0),
+                heard: vec![],
+                silent: vec![],
+            };
+            parties.into_iter().for_each(|party| market.connect(party, 0));
+            market.held_in(2 * SECOND).await;
+            market
+        }
+
+        fn connect(&mut self, party: u8, replica: usize) {
+            self.heard.push(self.replicas[replica].admit(PartyKey([party; 32]), Duration::ZERO));
+        }
+
+        /// The last `count` lines fall silent.
+        fn cut(&mut self, count: usize) {
+            self.silent.extend(self.heard.drain(self.heard.len() - count..));
+        }
+
+        /// For how many whole seconds of the next `span` the clock is held.
+        async fn held_in(&mut self, span: Duration) -> u64 {
+            let mut held = Duration::ZERO;
+            for _ in 0..span.as_millis() / BEAT.as_millis() {
+                self.heard.iter().for_each(|line| line.handle_bytes());
+                for replica in &self.replicas {
+                    replica.handle_beat(self.now, |party| party.0[0] > 0);
+                }
+                match self.reserve.holds(Turnout::of(self.replicas.iter().map(Attendance::roll))) {
+                    true => held += BEAT,
+                    false => self.now = self.now.after(BEAT.as_millis() as u64),
+                }
+                tokio::time::advance(BEAT).await;
+            }
+            held.as_secs()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_clock_waits_for_parties_that_are_all_cut_off_and_gives_them_time_to_return() {
+        let mut market = Market::of(1..=3).await;
+        market.cut(3);
+        assert_eq!(market.held_in(2 * MINUTE).await, 119);
+        market.silent.clear();
+        assert_eq!(market.held_in(2 * MINUTE).await, 120);
+        (1..=2).for_each(|party| market.connect(party, 1));
+        assert_eq!(market.held_in(MINUTE).await, LONGEST_GRACE.as_secs() - 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cheater_that_alone_gets_in_does_not_start_the_clock_however_many_lines_it_has() {
+        let mut market = Market::of([0, 1, 1, 1, 2, 3]).await;
+        market.cut(2);
+        assert_eq!(market.held_in(MINUTE).await, 59);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nothing_is_held_for_those_who_leave_or_move_or_for_strangers_or_a_minority() {
+        let mut market = Market::of(1..=3).await;
+        market.heard.clear();
+        assert_eq!(market.held_in(MINUTE).await, 0);
+
+        let mut market = Market::of(1..=3).await;
+        market.cut(3);
+        (1..=3).for_each(|party| market.connect(party, 1));
+        assert_eq!(market.held_in(MINUTE).await, 0);
+
+        let mut market = Market::of([0, 0]).await;
+        market.cut(2);
+        assert_eq!(market.held_in(MINUTE).await, 0);
+
+        let mut market = Market::of(1..=8).await;
+        for _ in 1..8 {
+            market.cut(1);
+            assert_eq!(market.held_in(10 * SECOND).await, 0);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_market_whose_last_party_has_vanished_settles_in_the_end() {
+        let mut market = Market::of([1]).await;
+        market.cut(1);
+        assert_eq!(market.held_in(20 * MINUTE).await, 600);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_keeps_falling_silent_costs_one_allowance_and_then_a_tenth_of_the_time() {
+        let (mut market, mut held) = (Market::of([1]).await, 0);
+        for _ in 0..100 {
+            (2..10).for_each(|party| market.connect(party, 0));
+            held += market.held_in(2 * SECOND).await;
+            market.cut(8);
+            held += market.held_in(10 * SECOND).await;
+        }
+        assert!(held <= 120 + 1200 / 10, "{held} s");
+        assert!(market.now > LogTime(950_000), "{:?}", market.now);
+    }
+}

@@ -1,0 +1,165 @@
+//! Links that are half broken: open one way only, or to small packets only.
+
+use prost::Message;
+use tollgate_judge::host::{Link, Network};
+use tollgate_judge::{Request, Response};
+use tollgate_wire::Pace;
+
+use super::*;
+
+const MTU: usize = 1280;
+
+/// A message of a call, on its way.
+#[derive(Clone, Copy)]
+pub struct Packet {
+    caller: ReplicaId,
+    from: ReplicaId,
+    to: ReplicaId,
+    link: Link,
+    bytes: usize,
+}
+
+/// Says which messages are lost.
+pub type Loss = Arc<parking_lot::Mutex<Option<Box<dyn Fn(Packet) -> bool + Send>>>>;
+
+/// As with TCP, a message is sent again until it arrives, and those behind it wait.
+pub struct Lossy<N> {
+    pub network: N,
+    pub id: ReplicaId,
+    pub loss: Loss,
+}
+
+async fn arrival<T>(loss: Loss, packet: Packet, message: T) -> T {
+    while loss.lock().as_ref().is_some_and(|is_lost| is_lost(packet)) {
+        sleep(MOMENT).await;
+    }
+    message
+}
+
+impl<N: Network> Network for Lossy<N> {
+    fn exchange(
+        &self,
+        peer: ReplicaId,
+        link: Link,
+        requests: BoxStream<'static, Request>,
+    ) -> BoxStream<'static, std::io::Result<Response>> {
+        let there = Packet { caller: self.id, from: self.id, to: peer, link, bytes: 0 };
+        let loss = self.loss.clone();
+        let requests = requests
+            .then(move |it| arrival(loss.clone(), Packet { bytes: it.encoded_len(), ..there }, it));
+        let loss = self.loss.clone();
+        let back = move |it: std::io::Result<Response>| {
+            let bytes = it.as_ref().map_or(0, Response::encoded_len);
+            arrival(loss.clone(), Packet { from: peer, to: there.from, bytes, ..there }, it)
+        };
+        self.network.exchange(peer, link, requests.boxed()).then(back).boxed()
+    }
+}
+
+impl Bench {
+    fn lose(&self, is_lost: impl Fn(Packet) -> bool + Copy + Send + 'static) {
+        self.nodes.iter().for_each(|node| *node.loss.lock() = Some(Box::new(is_lost)));
+    }
+
+    fn latest(&self) -> LogTime {
+        self.nodes.iter().map(Node::now).max().unwrap()
+    }
+
+    /// Checks that the leader holds the clock and gives way, and may lead again once it is mended.
+    async fn replaces_its_leader(&self, is_lost: impl Fn(Packet) -> bool + Copy + Send + 'static) {
+        let ([sick, ..], term, began_at) = (self.roles(), self.term(), self.latest());
+        self.lose(is_lost);
+        tokio::spawn(sick.submit(self.server.identity(), picks(), 1).count());
+        sleep(3 * SECOND).await;
+        assert!(self.latest().since(began_at) < 1000, "the clock ran");
+        sleep(4 * SECOND).await;
+        assert!(self.term() > term, "the leader stayed");
+
+        // It does not come back even when the lead is free.
+        let heir = self.nodes.iter().find(|it| it.replica.status().role == Role::Leader).unwrap();
+        self.unplug(heir.id);
+        sleep(3 * SECOND).await;
+        let (term, began_at) = (self.term(), self.latest());
+        timeout(5 * SECOND, self.sell(0)).await.expect("the others serve");
+        sleep(20 * SECOND).await;
+        assert!(self.latest().since(began_at) > 19_000);
+        assert_eq!(self.term(), term);
+        assert!(sick.replica.status().is_cut_off);
+
+        self.lose(|_| false);
+        sleep(10 * SECOND).await;
+        let leader = self.roles()[0];
+        assert_eq!(leader.replica.hand_over(Some(sick.id)).await.unwrap(), sick.id);
+        timeout(5 * SECOND, self.sell(1)).await.expect("it serves again");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_nobody_can_call_holds_the_clock_and_gives_way() {
+    let bench = Bench::new().await;
+    let leader = bench.roles()[0].id;
+    bench.replaces_its_leader(move |it| it.to == leader && it.caller != leader).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_gets_no_large_packet_holds_the_clock_and_gives_way() {
+    let bench = Bench::new().await;
+    let leader = bench.roles()[0].id;
+    bench.replaces_its_leader(move |it| it.to == leader && it.bytes > MTU).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_large_packets_are_lost_gives_way() {
+    let bench = Bench::new().await;
+    let leader = bench.roles()[0].id;
+    bench.replaces_its_leader(move |it| it.from == leader && it.bytes > MTU).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_entries_alone_are_lost_gives_way() {
+    let bench = Bench::new().await;
+    let leader = bench.roles()[0].id;
+    bench.replaces_its_leader(move |it| it.caller == leader && it.link == Link::Log).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_whose_batches_cannot_reach_the_leader_name_none_and_stop_nobody() {
+    let bench = Bench::new().await;
+    let ([leader, narrow @ .., _, _], term, began_at) =
+        (bench.roles(), bench.term(), bench.latest());
+    let (leader, ids) = (leader.id, narrow.map(|node| node.id));
+    bench.lose(move |it| ids.contains(&it.from) && it.to == leader && it.bytes > MTU);
+    sleep(SECOND).await;
+    for node in narrow {
+        let pulses: Vec<_> = node.replica.pulses(Pace::Quick).take(100).collect().await;
+        assert!(pulses.iter().all(|pulse| pulse.leader.is_none()), "{pulses:?}");
+    }
+    assert!(bench.latest().since(began_at) > 19_000);
+    assert_eq!(bench.term(), term);
+
+    bench.lose(|_| false);
+    sleep(SECOND).await;
+    assert!(narrow.iter().all(|node| !node.replica.status().is_unheard));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_holds_the_clock_and_stays_if_no_other_replica_would_do_better() {
+    let bench = Bench::new().await;
+    let (term, began_at) = (bench.term(), bench.latest());
+    bench.lose(|it| it.bytes > MTU);
+    sleep(30 * SECOND).await;
+    assert!(bench.latest().since(began_at) < 1000, "the clock ran");
+    assert_eq!(bench.term(), term);
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_slow_disks_cause_no_election_and_no_wait_for_a_quorums_call() {
+    for flush_time in [450, 2000, 5000].map(Duration::from_millis) {
+        let bench = Bench::new().await;
+        let term = bench.term();
+        bench.nodes.iter().for_each(|node| *node.log.flush_time.lock() = flush_time);
+        sleep(60 * SECOND).await;
+        assert_eq!(bench.term(), term, "{flush_time:?}");
+        assert!(bench.nodes.iter().all(|node| node.reading("uncalled_held_clock_ms") == 0));
+    }
+}

@@ -1,0 +1,42 @@
+# W1: the clock ran while nobody could reach the judge
+
+## How it showed
+
+- Connections *to* the leader were dropped, and those that it opened still worked. It kept the lead, log time ran, and 45 right answers fell by timeout.
+- All five replicas were cut off from the parties, and not from each other. Log time ran, and 20 and 25 right answers fell in two runs.
+
+## Cause
+
+A tick needed only a commit, which uses connections that the leader opens. The leader's probe of its own port never leaves its machine.
+
+## The fix
+
+**Soundings.** Five times a second each follower sends the leader 2 KiB, on the connection that carries its batches, and has it echoed. Each time that two followers have done so,
+the ticker may add 900 ms. The limit is in log time, so a judge that is slow in everything is not slowed further. A leader that goes without [gives way](bug-C4-narrow-leader.md).
+
+**Attendance.** The door pings each connection that has a ticket. A bonded party that closes its connection has left. One that stops answering is *absent* for the next 3 s of log time, unless another replica hears it.
+Followers report both lists in their soundings, so a new leader knows what the old one knew. The leader holds the clock while more keys are absent than present, and for up to 3 s afterwards.
+
+| Option | Why not |
+|---|---|
+| Hold while no bonded party is connected | An idle market never settles, and one cheater that still gets in starts the clock |
+| Hold only while a move is owed | A watcher owes nothing until it has heard of the lie |
+| Hold while any party is absent | Every silent cheater could stop the clock |
+| Read TCP's own acknowledgements, and send no pings | A proxy acknowledges for a party that is gone |
+
+A crowd that falls silent looks exactly like an outage that spares a few cheaters. So these holds draw on a reserve, which [the security notes](../docs/security.md#not-covered) give.
+
+## Tests
+
+`a_leader_that_nobody_can_call_holds_the_clock_and_gives_way`, `log_time_stands_still_while_the_parties_are_cut_off_though_a_cheater_gets_in`, those in `judge::attendance`, and a new property of the ticker's model.
+Both faults were run again on real processes in network namespaces, under load, and every promise held.
+
+## What it costs
+
+- About 80 kB a second at the leader, and 8 bytes in each sounding for each bonded party at that follower (calculated).
+- Three pings a second for a connection with a ticket, or ten if the response window is 3 s or less. That falls to one as a replica fills.
+- With three followers unable to call the leader, log time now stops, though parties might reach the leader directly.
+- Keys that outnumber the other connected ones can hold the clock for one allowance, and then slow it by a tenth. If the last party vanishes, settlement waits for up to a challenge window, or until another connects.
+- The peers' protocol has two new requests.
+
+The simulator has no door, so it does not cover attendance.
