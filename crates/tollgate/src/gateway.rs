@@ -107,6 +107,18 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
         )
         .await;
 
+        // Only one gateway at a time can listen at an address.
+        let remember = || {
+            let folder =
+                Catalog::from_env().cache()?.join("gateways").join(args.listen.to_string());
+            gateway.remember_in(folder.clone()).with_context(|| folder.display().to_string())
+        };
+        if let Err(error) = remember() {
+            tracing::warn!(
+                "retries with no Idempotency-Key will pay again after a restart: {error:#}"
+            );
+        }
+
         let (busy, counted, known) = (gateway.clone(), gateway.clone(), gateway.clone());
         probes.gauge("servers", "Servers that offer the model and answer", move || {
             counted.servers() as f64

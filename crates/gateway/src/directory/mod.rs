@@ -91,6 +91,8 @@ pub struct Lottery {
     named: Option<Vec<PartyKey>>,
     shunned: Vec<PartyKey>,
     lengths: Lengths,
+    /// No server that could ask more is drawn.
+    budget: Option<Credits>,
     tolerance: f64,
 }
 
@@ -113,7 +115,18 @@ impl Directory {
             None => None,
         };
         let (shunned, tolerance) = (vec![], state.random.random());
-        Ok(Lottery { directory: self.clone(), named, shunned, lengths, tolerance })
+        Ok(Lottery { directory: self.clone(), named, shunned, lengths, budget: None, tolerance })
+    }
+
+    /// The route with no server, by which a purchase can only find what has been bought before.
+    pub fn no_route(&self, lengths: Lengths) -> Lottery {
+        let (named, shunned) = (Some(vec![]), vec![]);
+        Lottery { directory: self.clone(), named, shunned, lengths, budget: None, tolerance: 0.0 }
+    }
+
+    /// The most that any of its servers asks for an answer of these lengths.
+    pub fn highest_price(&self, lengths: Lengths) -> Credits {
+        self.ceiling.price(lengths)
     }
 
     /// What `server` calls itself, or else its key.
@@ -211,7 +224,11 @@ impl State {
 
     fn candidates_of(&self, lottery: &Lottery) -> impl Iterator<Item = &Entry> {
         let candidates = self.candidates(lottery.named.as_deref());
-        candidates.filter(|entry| !lottery.shunned.contains(&entry.listing.server))
+        candidates.filter(|Entry { listing, .. }| {
+            let price = listing.tariff.price(lottery.lengths);
+            !lottery.shunned.contains(&listing.server)
+                && lottery.budget.is_none_or(|budget| price <= budget)
+        })
     }
 
     /// Anyone can take any name, so a name that two servers share chooses neither, and what reads as
@@ -241,6 +258,19 @@ impl State {
         let best = ranked.iter().map(|(standing, _)| *standing).min();
         ranked.retain(|(standing, _)| Some(*standing) == best);
         ranked.iter().map(|(_, entry)| (entry.listing.server, draw.weight(entry))).collect()
+    }
+}
+
+impl Lottery {
+    /// What its cheapest server asks, if it has any.
+    pub fn lowest_price(&self) -> Option<Credits> {
+        let state = self.directory.state.lock();
+        state.candidates_of(self).map(|entry| entry.listing.tariff.price(self.lengths)).min()
+    }
+
+    /// The same route, without the servers that ask more than `budget`.
+    pub fn within(self, budget: Credits) -> Self {
+        Self { budget: Some(budget), ..self }
     }
 }
 

@@ -10,8 +10,9 @@ use axum::response::{IntoResponse, Response, Sse};
 use futures::{StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
 use tollgate_catalog::Decoder;
-use tollgate_protocol::{Identity, Lengths, Sampling, Token};
+use tollgate_protocol::{Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::error::ApiError;
@@ -19,7 +20,7 @@ use super::nonces::Ticket;
 use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::Stopper;
-use super::{Gateway, logprobs};
+use super::{Gateway, budget, logprobs};
 use crate::buyer::{Bought, Failure, Purchase};
 use crate::directory::Lottery;
 
@@ -38,6 +39,8 @@ pub struct Input {
 pub struct Completion {
     gateway: Arc<Gateway>,
     ticket: Ticket,
+    /// Why nothing can be ordered for a retry that finds no answer.
+    unorderable: Option<ApiError>,
     heading: Heading,
     include_usage: bool,
     /// Only if the response is streamed.
@@ -57,7 +60,7 @@ type Step = Result<(Vec<String>, Option<Completion>), ApiError>;
 
 impl Completion {
     /// Sets the purchase going.
-    pub fn start(
+    pub async fn start(
         gateway: Arc<Gateway>,
         request: Request,
         Input { prompt, steering }: Input,
@@ -68,6 +71,13 @@ impl Completion {
         let endpoint = request.endpoint;
         let lengths = lengths(&gateway, endpoint, prompt.len(), request.max_tokens)?;
         let lengths = Lengths { steering: steering.len() as u32, ..lengths };
+        let (servers, unorderable) = match route(&gateway, &request, user.key(), lengths).await {
+            Ok(servers) => (servers, None),
+            // A retry needs neither a server nor credits if the judge has its answer.
+            Err(error) if ticket.is_retry => (gateway.directory.no_route(lengths), Some(error)),
+            Err(error) => return Err(error),
+        };
+        ticket.save().await;
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
         let Request { temperature_q16, top_p_q16, seed, .. } = request;
         let echo = (request.echo)
@@ -84,7 +94,7 @@ impl Completion {
             stop: stop_tokens(&gateway, &request),
             max_tokens: lengths.output,
             logprobs: request.logprobs,
-            servers: gateway.directory.route(request.only.as_deref(), lengths)?,
+            servers,
             retry_for: RETRY_FOR,
             stream: sender,
             audit: request.audit.then_some(gateway.audit_timeout),
@@ -107,6 +117,7 @@ impl Completion {
             echo,
             gateway,
             ticket,
+            unorderable,
             heading,
             tokens,
         })
@@ -160,11 +171,14 @@ impl Completion {
                     | Failure::Challenged { .. }
                     | Failure::Unaudited { .. })
         ) {
-            self.ticket.finish();
+            self.ticket.finish().await;
         }
         // An answer that was bought in place of one that failed its audit has another id.
         self.heading.id = result.as_ref().map_or(self.heading.id, |bought| bought.receipt.id);
-        result.map_err(|failure| ApiError::of_purchase(self.heading.id, &failure))
+        result.map_err(|failure| match (&failure, self.unorderable.take()) {
+            (Failure::Unserved, Some(error)) => error.of_retry(self.heading.id),
+            _ => ApiError::of_purchase(self.heading.id, &failure),
+        })
     }
 
     fn text(&mut self, tokens: &[Token]) -> String {
@@ -192,14 +206,41 @@ impl Completion {
     }
 }
 
+/// The servers that the request allows and its user can afford.
+async fn route(
+    gateway: &Gateway,
+    request: &Request,
+    user: PartyKey,
+    lengths: Lengths,
+) -> Result<Lottery, ApiError> {
+    let Gateway { client, buyer, directory, budgets, .. } = gateway;
+    let servers = directory.route(request.only.as_deref(), lengths)?;
+    let mut audit = Credits::ZERO;
+    if request.audit
+        && let Ok(overview) = timeout(budget::PATIENCE, client.overview()).await
+    {
+        audit = tollgate_rules::audit_price(overview.terms, buyer.manifest(), lengths);
+    }
+    let limit = budgets.limit(client, user, directory.highest_price(lengths) + audit).await;
+    let Some(available) = limit else { return Ok(servers) };
+    let needed = servers.lowest_price().unwrap_or_default() + audit;
+    if available < needed {
+        return Err(ApiError::unfunded(needed, available));
+    }
+    Ok(servers.within(available - audit))
+}
+
 async fn buy(
     gateway: Arc<Gateway>,
     purchase: Purchase<Lottery>,
     is_retry: bool,
     _permit: OwnedSemaphorePermit,
 ) -> Result<Bought, Failure> {
-    let buyer = &gateway.buyer;
+    let (buyer, user) = (&gateway.buyer, purchase.user.key());
     let result = if is_retry { buyer.buy_again(purchase).await } else { buyer.buy(purchase).await };
+    if let Err(Failure::Declined(Decline::Unfunded { .. })) = result {
+        gateway.budgets.doubt(user);
+    }
     (gateway.on_purchase)(&result);
     result
 }

@@ -7,7 +7,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerId, Decline, Refusal};
+use tollgate_protocol::{AnswerId, Credits, Decline, Refusal};
 
 use crate::buyer::Failure;
 use crate::directory::NoRoute;
@@ -53,7 +53,10 @@ impl ApiError {
         };
         let about_answer = format!("answer {id}: {failure}");
         match failure {
-            Failure::Declined(decline) => Self::of_decline(decline),
+            Failure::Declined(decline) => {
+                let error = Self::of_decline(decline);
+                Self { message: format!("answer {id}: {}; {PAY_ONCE}", error.message), ..error }
+            }
             Failure::Unserved | Failure::JudgeAway => {
                 Self::unavailable("unserved", format!("{about_answer}; {PAY_ONCE}"))
             }
@@ -79,14 +82,27 @@ impl ApiError {
         }
     }
 
+    /// A 402, for a request that has ordered nothing.
+    pub fn unfunded(needed: Credits, available: Credits) -> Self {
+        let lack = Decline::Unfunded { needed, available };
+        let message = format!("{lack}; lower max_tokens, or ask the operator for credits");
+        Self::new(StatusCode::PAYMENT_REQUIRED, "insufficient_quota", message)
+    }
+
+    /// The same error, for what may be a retry of the purchase of answer `id`.
+    pub fn of_retry(self, id: AnswerId) -> Self {
+        let earlier = format!("an earlier try's order may yet be claimed, as answer {id}");
+        Self {
+            message: format!("{} (nothing was ordered now, but {earlier})", self.message),
+            ..self
+        }
+    }
+
+    /// A server that declines an order can still claim it.
     fn of_decline(decline: &Decline) -> Self {
         let retry_after = decline.retry_after();
         match decline {
-            Decline::Unfunded { .. } => Self::new(
-                StatusCode::PAYMENT_REQUIRED,
-                "insufficient_quota",
-                format!("{decline}; lower max_tokens, or ask the operator for credits"),
-            ),
+            Decline::Unfunded { .. } => Self::unavailable("unserved", decline),
             Decline::Capped { .. } => Self {
                 retry_after,
                 ..Self::new(StatusCode::TOO_MANY_REQUESTS, "rate_limit_exceeded", decline)

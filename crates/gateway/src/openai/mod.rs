@@ -1,15 +1,19 @@
 //! The OpenAI API in front of a [`Buyer`].
 
 mod account;
+mod budget;
 mod completion;
 mod error;
 mod logprobs;
 mod nonces;
 mod reply;
 mod request;
+mod saved;
 mod stop;
 
 use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +31,7 @@ use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Tab};
 use tollgate_protocol::{Identity, Tariff};
 
+use self::budget::Budgets;
 use self::completion::{Completion, Input};
 use self::error::ApiError;
 use self::nonces::Nonces;
@@ -63,7 +68,8 @@ pub struct Config {
     pub on_purchase: Observer,
 }
 
-/// Turns OpenAI requests into purchases. It has no disk: all that it needs again, the judge has.
+/// Turns OpenAI requests into purchases. All that it needs again the judge has, but for the nonces of
+/// unfinished requests that had no `Idempotency-Key`.
 pub struct Gateway {
     client: Client,
     buyer: Buyer,
@@ -72,6 +78,7 @@ pub struct Gateway {
     users: BTreeMap<[u8; 32], Identity>,
     directory: Directory,
     nonces: Nonces,
+    budgets: Budgets,
     audit_timeout: Duration,
     requests: Arc<Semaphore>,
     /// For parsing and tokenising, which can take a core for a second.
@@ -88,6 +95,7 @@ impl Gateway {
         Arc::new(Self {
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
             nonces: Nonces::new(seed),
+            budgets: Budgets::default(),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS)),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             client,
@@ -97,6 +105,12 @@ impl Gateway {
             audit_timeout,
             on_purchase,
         })
+    }
+
+    /// Keeps those nonces in `folder` from now on, and takes up any that an earlier gateway left there.
+    /// No other running gateway may have the same folder.
+    pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
+        self.nonces.remember_in(folder)
     }
 
     /// The API, under `/v1`.
@@ -196,7 +210,7 @@ async fn complete(
     // Only this future holds the ticket, so it is free for a retry the moment the client hangs up.
     let key = headers.get("idempotency-key").map(|key| key.as_bytes());
     let ticket = gateway.nonces.ticket(&user, key.filter(|key| !key.is_empty()), &body);
-    Completion::start(gateway, request, input, user, ticket, permit)?.respond().await
+    Completion::start(gateway, request, input, user, ticket, permit).await?.respond().await
 }
 
 async fn models(

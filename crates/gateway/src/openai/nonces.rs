@@ -5,12 +5,16 @@
 //! whose result never reached their client, and gives each to the next request that is the same.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tollgate_protocol::{Identity, PartyKey, encode};
+
+use super::saved;
 
 /// How many unfinished purchases are remembered. Beyond that, the user who has the most loses its
 /// oldest, so that one user's failures cannot make another pay twice.
@@ -32,6 +36,8 @@ struct State {
     unfinished: VecDeque<Unfinished>,
     /// How many of those each user has, if any.
     counts: BTreeMap<PartyKey, usize>,
+    /// Where those are [`saved`], and the ones under way.
+    folder: Option<PathBuf>,
 }
 
 #[derive(Debug)]
@@ -48,19 +54,25 @@ impl State {
         self.unfinished.push_back(purchase);
         if self.unfinished.len() > REMEMBERED {
             let most = self.counts.iter().max_by_key(|(_, count)| **count).map(|(user, _)| *user);
-            self.take(|it| Some(it.user) == most);
+            self.forget(|it| Some(it.user) == most);
         }
     }
 
-    /// Forgets the oldest purchase that is `wanted`, and gives its nonce.
-    fn take(&mut self, wanted: impl Fn(&Unfinished) -> bool) -> Option<Nonce> {
+    fn forget(&mut self, unwanted: impl Fn(&Unfinished) -> bool) {
+        if let Some((record, folder)) = self.take(unwanted).zip(self.folder.as_ref()) {
+            drop(saved::remove(saved::path(folder, &record)));
+        }
+    }
+
+    /// Takes out the oldest purchase that is `wanted`.
+    fn take(&mut self, wanted: impl Fn(&Unfinished) -> bool) -> Option<saved::Record> {
         let place = self.unfinished.iter().position(wanted)?;
-        let Unfinished { user, nonce, .. } = self.unfinished.remove(place)?;
+        let Unfinished { user, fingerprint, nonce, .. } = self.unfinished.remove(place)?;
         match self.counts.get_mut(&user)? {
             1 => drop(self.counts.remove(&user)),
             count => *count -= 1,
         }
-        Some(nonce)
+        Some((user, fingerprint, nonce))
     }
 }
 
@@ -78,7 +90,18 @@ impl Nonces {
     pub fn new(seed: [u8; 32]) -> Self {
         let fresh = blake3::Hasher::new_keyed(&seed).finalize_xof();
         let (unfinished, counts) = Default::default();
-        Self(Arc::new(Mutex::new(State { fresh, unfinished, counts })))
+        Self(Arc::new(Mutex::new(State { fresh, unfinished, counts, folder: None })))
+    }
+
+    /// Their time starts again, since no retry could reach a gateway that was away.
+    pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
+        let records = saved::read(&folder)?;
+        let mut state = self.0.lock();
+        state.folder = Some(folder);
+        for (user, fingerprint, nonce) in records {
+            state.remember(Unfinished { user, fingerprint, nonce, left_at: Instant::now() });
+        }
+        Ok(())
     }
 
     pub fn ticket(&self, user: &Identity, idempotency_key: Option<&[u8]>, body: &[u8]) -> Ticket {
@@ -89,9 +112,9 @@ impl Nonces {
         let fingerprint = secret_hash(user, "request", body);
         let mut state = self.0.lock();
         while state.unfinished.front().is_some_and(|it| it.left_at.elapsed() > RETRIED_WITHIN) {
-            state.take(|_| true);
+            state.forget(|_| true);
         }
-        let earlier = state.take(|it| it.fingerprint == fingerprint);
+        let earlier = state.take(|it| it.fingerprint == fingerprint).map(|(.., nonce)| nonce);
         let mut nonce = Nonce::default();
         state.fresh.fill(&mut nonce);
         Ticket {
@@ -109,8 +132,23 @@ impl Ticket {
     }
 
     /// The client has heard how the purchase ended, so the same request again means a new one.
-    pub fn finish(&mut self) {
+    pub async fn finish(&mut self) {
+        if let Some(path) = self.path() {
+            saved::remove(path).await;
+        }
         self.unfinished = None;
+    }
+
+    /// Lets a retry take the purchase up even if the gateway restarts.
+    pub async fn save(&self) {
+        if let Some(path) = self.path() {
+            saved::write(path).await;
+        }
+    }
+
+    fn path(&self) -> Option<PathBuf> {
+        let (user, fingerprint, state) = self.unfinished.as_ref()?;
+        Some(saved::path(state.lock().folder.as_ref()?, &(*user, *fingerprint, self.nonce)))
     }
 }
 
@@ -140,8 +178,8 @@ fn secret_hash<const N: usize>(user: &Identity, purpose: &str, bytes: &[u8]) -> 
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_the_same_users_same_request_takes_up_an_unfinished_purchase() {
+    #[tokio::test]
+    async fn only_the_same_users_same_request_takes_up_an_unfinished_purchase() {
         let (ann, bob) = (Identity::from_secret([1; 32]), Identity::from_secret([2; 32]));
         let nonces = Nonces::new([0; 32]);
         let abandoned = nonces.ticket(&ann, None, b"hi").nonce;
@@ -150,7 +188,7 @@ mod tests {
 
         let mut retry = nonces.ticket(&ann, None, b"hi");
         assert_eq!((retry.nonce, retry.is_retry), (abandoned, true));
-        retry.finish();
+        retry.finish().await;
         drop(retry);
         assert_ne!(nonces.ticket(&ann, None, b"hi").nonce, abandoned);
     }

@@ -1,0 +1,56 @@
+//! Unfinished purchases on disk, so that a retry with no key is the same purchase after a restart.
+//!
+//! Each is an empty file, whose name says all. It is there before the first order goes out, and gone
+//! before the response does. Nothing is flushed: that would cost every request a wait for the disk, to
+//! guard only against a machine that loses power and is back before its clients give up.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use tollgate_protocol::PartyKey;
+
+/// No client still waits for a purchase that was last tried so long ago.
+const STALE_AFTER: Duration = Duration::from_secs(24 * 3600);
+
+/// The user, the fingerprint of its request, and the nonce.
+pub type Record = (PartyKey, [u8; 32], [u8; 16]);
+
+pub fn path(folder: &Path, (user, fingerprint, nonce): &Record) -> PathBuf {
+    folder.join(hex::encode([&user.0[..], fingerprint, nonce].concat()))
+}
+
+fn record(name: &[u8]) -> Option<Record> {
+    let bytes = hex::decode(name).ok()?;
+    let (user, rest) = bytes.split_first_chunk()?;
+    let (fingerprint, nonce) = rest.split_first_chunk()?;
+    Some((PartyKey(*user), *fingerprint, nonce.try_into().ok()?))
+}
+
+/// Makes `folder` if need be, and reads what it holds.
+pub fn read(folder: &Path) -> io::Result<Vec<Record>> {
+    fs::create_dir_all(folder)?;
+    let mut records = vec![];
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let Some(record) = record(entry.file_name().as_encoded_bytes()) else { continue };
+        if entry.metadata()?.modified()?.elapsed().is_ok_and(|age| age > STALE_AFTER) {
+            fs::remove_file(entry.path())?;
+        } else {
+            records.push(record);
+        }
+    }
+    Ok(records)
+}
+
+/// A disk that fails stops no purchase, since memory still serves until a restart.
+pub async fn write(path: PathBuf) {
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(|| fs::write(path, [])).await {
+        tracing::warn!(%error, "cannot save a purchase; its retry would pay again after a restart");
+    }
+}
+
+/// It goes ahead whether or not anyone waits for it.
+pub fn remove(path: PathBuf) -> impl Future {
+    tokio::task::spawn_blocking(|| fs::remove_file(path))
+}

@@ -1,0 +1,25 @@
+# W22: refused and charged, and retries that missed their answer
+
+**How it showed.** A request got 402, and its server then claimed the order that it had declined: the balance fell by 988. A keyed retry got 503 or 400 once its
+server was unlisted, though the judge held its answer. A retry with no key paid twice after its gateway had restarted.
+
+**Cause.** The gateway read the balance only after a server had complained, with the order already signed. It wanted a route before it asked the judge.
+And it kept unfinished purchases only in memory.
+
+**Fix.**
+
+- The balance is read before anything is signed, unless a reading of the last five seconds covers the request. Only that check gives 402. If the balance goes after it,
+  the reply is a 503. Every error that follows an order gives the answer's id and says how to pay once.
+- A retry with no server, or no credits, still asks the judge, and fails only if the judge has no such answer.
+- A purchase with no key is an empty file in the cache from before its first order until just before its response. A gateway that starts takes up the files of its address.
+
+**Tests.** gateway `a_request_that_is_refused_for_lack_of_credits_is_not_charged`, `a_request_whose_order_stands_is_told_to_retry`,
+`a_retry_gets_the_answer_that_was_paid_for_though_its_server_has_gone` and `a_retry_with_no_key_pays_once_though_its_gateway_has_restarted`.
+
+**Cost.** One query for each user in five seconds, or for each request of a user who is nearly out of credits, and one more for an audit. A slow judge can add two seconds
+to each. A request with no key makes and removes a file. None of this was timed.
+
+**What has no cure.** Take two clients with no key. One gets its response and asks the same again, for a second sample. The other's response is lost on the way, and it retries.
+The gateway receives the same bytes at the same times from both, so it must treat them alike. Either the second pays twice, or the first never gets a new answer. A second gateway is
+in the same position. `a_retry_with_no_key_pays_once_though_the_response_was_lost_on_its_way` is marked as expected to fail.
+The files are not flushed, so a power cut can lose them. And an order cannot be withdrawn: one that ended in 429 or 503 may be claimed until it expires, and only a retry gets its text.
