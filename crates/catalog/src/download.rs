@@ -61,10 +61,11 @@ pub(crate) const GEMMA3: Download = Download {
 };
 
 impl Download {
-    /// The path of the GGUF file. It is checked on its way into the cache, and so not on every use.
+    /// The path of the GGUF file. It is checked on every use, and fetched again if it has rotted: with
+    /// one bit changed it would be imported as another model.
     pub fn gguf(&self, cache: &Path) -> Result<PathBuf, Error> {
         let open = |path: &Path| match path.metadata()?.len() == self.bytes {
-            true => Ok(path.to_owned()),
+            true => check(path, self.sha256).map(|()| path.to_owned()),
             false => Err(io::ErrorKind::InvalidData.into()),
         };
         let entry =
@@ -138,5 +139,25 @@ fn check(draft: &Path, sha256: &str) -> io::Result<()> {
     match hex::encode(hasher.finalize()) {
         found if found == sha256 => Ok(()),
         found => Err(io::Error::other(format!("the file's SHA-256 is {found}, not {sha256}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_download_with_a_flipped_bit_is_not_used() {
+        let sha256: &str = hex::encode(Sha256::digest("model")).leak();
+        // The directory that this names cannot be copied, so nothing is fetched.
+        let variable = "CARGO_MANIFEST_DIR";
+        let download = Download { variable, sha256, bytes: 5, parts: &[], ..SMOLLM2 };
+        let cache = tempfile::tempdir().unwrap();
+        let file = cache.path().join(format!("smollm2-download/{sha256}.gguf"));
+        fs::create_dir(file.parent().unwrap()).unwrap();
+        fs::write(&file, "model").unwrap();
+        assert_eq!(download.gguf(cache.path()).unwrap(), file);
+        fs::write(&file, "modem").unwrap();
+        assert!(matches!(download.gguf(cache.path()), Err(Error::Download { .. })));
     }
 }

@@ -11,6 +11,7 @@ use std::ops::RangeInclusive;
 
 use serde_json::Value;
 use tollgate_model::fixed::ACTIVATION_BITS;
+use tollgate_model::spec::automaton::START;
 use tollgate_model::spec::steering::{MAX_BIASES, Settings, Steering};
 use tollgate_vm::Token;
 
@@ -134,6 +135,13 @@ impl Preferences {
         }
         Ok(self.logit_bias.iter().map(|(&token, &bias)| (token, activation(bias))).collect())
     }
+}
+
+/// Whether `text` is the whole of an output that the `steering` of an order allows.
+pub fn fits(steering: &[u32], text: impl IntoIterator<Item = u8>) -> bool {
+    Steering::new(steering).as_ref().and_then(Steering::automaton).is_none_or(|automaton| {
+        automaton.accepts(text.into_iter().fold(START, |state, byte| automaton.step(state, byte)))
+    })
 }
 
 fn activation(value: f64) -> i32 {

@@ -55,28 +55,56 @@ const MAX_WORK: usize = 8 << 20;
 type Schema = Map<String, Value>;
 
 pub fn to_regex(root: &Value) -> Result<String, Error> {
-    Writer { root, work: 0, depth: 0 }.value(root)
+    Writer { root, work: 0, depth: 0, is_rebased: false }.value(root)
 }
 
 struct Writer<'a> {
     root: &'a Value,
     work: usize,
     depth: usize,
+    /// Whether it is within a part that has its own `$id`, where a `$ref` is not into the root.
+    is_rebased: bool,
 }
 
-impl Writer<'_> {
+impl<'a> Writer<'a> {
     fn value(&mut self, schema: &Value) -> Result<String, Error> {
         if self.depth == MAX_DEPTH {
             return Err(unsupported(format!("recursion, or more than {MAX_DEPTH} levels")));
         }
         self.depth += 1;
+        let was_rebased = self.is_rebased;
+        self.is_rebased |= self.has_own_id(schema);
         let regex = match schema {
             Value::Bool(true) => free_value(FREE_DEPTH),
             Value::Object(schema) => self.keywords(schema)?,
             _ => return Err(unsupported("a part that is neither an object nor true")),
         };
+        self.is_rebased = was_rebased;
         self.depth -= 1;
         self.spend(regex)
+    }
+
+    /// An `$id` that is only a fragment changes no reference.
+    fn has_own_id(&self, part: &Value) -> bool {
+        !std::ptr::eq(part, self.root)
+            && part["$id"].as_str().is_some_and(|id| !id.starts_with('#'))
+    }
+
+    /// The part that a `$ref` names.
+    fn target(&mut self, reference: &Value) -> Result<&'a Value, Error> {
+        let nowhere = || unsupported("a $ref to no part of itself");
+        let pointer = reference.as_str().and_then(|it| it.strip_prefix('#')).ok_or_else(nowhere)?;
+        if self.is_rebased || pointer.contains('%') {
+            return Err(unsupported("a $ref with a %, or under an $id that is not the root's"));
+        }
+        self.work += pointer.len();
+        let target = self.root.pointer(pointer).ok_or_else(nowhere)?;
+        let mut part = self.root;
+        for step in pointer.split('/').skip(1) {
+            part = part.pointer(&format!("/{step}")).ok_or_else(nowhere)?;
+            self.is_rebased |= self.has_own_id(part);
+        }
+        Ok(target)
     }
 
     fn spend(&mut self, regex: String) -> Result<String, Error> {
@@ -96,10 +124,8 @@ impl Writer<'_> {
         };
         if let Some(reference) = schema.get("$ref") {
             only(&["$ref"])?;
-            let pointer = reference.as_str().and_then(|it| it.strip_prefix('#'));
-            self.work += pointer.map_or(0, str::len);
-            let target = pointer.and_then(|pointer| self.root.pointer(pointer));
-            self.value(target.ok_or_else(|| unsupported("a $ref to no part of itself"))?)
+            let target = self.target(reference)?;
+            self.value(target)
         } else if schema.contains_key("anyOf") {
             only(&["anyOf"])?;
             either(list(schema, "anyOf")?.iter().map(|option| self.value(option)))
@@ -121,6 +147,9 @@ impl Writer<'_> {
         let types = if schema.contains_key("type") { types(schema)? } else { TYPES.to_vec() };
         let mut options = Vec::new();
         for value in values {
+            if has_rounded_integer(value) {
+                return Err(unsupported("a constant with a number beyond 64 bits"));
+            }
             let regex = self.spend(escape(&value.to_string()))?;
             options.extend(types.iter().any(|name| has_type(value, name)).then_some(Ok(regex)));
         }
@@ -206,6 +235,18 @@ fn types(schema: &Schema) -> Result<Vec<&str>, Error> {
         })
     });
     known.collect::<Option<_>>().ok_or_else(|| unsupported("a type that JSON does not have"))
+}
+
+/// A whole number that fits no 64 bits has been read as the nearest float, and its digits are gone.
+fn has_rounded_integer(value: &Value) -> bool {
+    match value {
+        Value::Number(number) if number.is_f64() => {
+            number.as_f64().is_some_and(|it| it.abs() >= i64::MAX as f64)
+        }
+        Value::Array(items) => items.iter().any(has_rounded_integer),
+        Value::Object(members) => members.values().any(has_rounded_integer),
+        _ => false,
+    }
 }
 
 fn has_type(value: &Value, name: &str) -> bool {

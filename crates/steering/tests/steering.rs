@@ -146,6 +146,27 @@ fn a_dead_end_ends_the_output() {
 }
 
 #[test]
+fn a_schema_that_would_be_misread_is_refused() {
+    let inner = r##"{"$id": "https://example.org/inner", "$defs": {"v": {"const": 1}, "w": {"$ref": "#/$defs/v"}},
+        "items": {"$ref": "#/$defs/v"}}"##;
+    let bundle =
+        |to| format!(r##"{{"$defs": {{"v": {{"const": 2}}, "inner": {inner}}}, "$ref": "{to}"}}"##);
+    let read = |text: &str| compile(Constraint::Schema(serde_json::from_str(text).unwrap()));
+    for text in [
+        r#"{"enum": [123456789012345678901234567890]}"#,
+        r#"{"const": {"a": [-9223372036854775809]}}"#,
+        r##"{"$defs": {"a b": {"const": 1}, "a%20b": {"const": 2}}, "$ref": "#/$defs/a%20b"}"##,
+        &bundle("#/$defs/inner"),
+        &bundle("#/$defs/inner/$defs/w"),
+    ] {
+        assert!(matches!(read(text), Err(Error::Schema(_))), "{text}");
+    }
+    assert!(matches(&read(&bundle("#/$defs/inner/$defs/v")).unwrap(), b"1"));
+    let named = r##"{"$id": "root", "$defs": {"v": {"const": 1}}, "items": {"$id": "#a", "$ref": "#/$defs/v"}}"##;
+    assert!(matches(&read(named).unwrap(), b"[1]"));
+}
+
+#[test]
 fn what_is_not_supported_is_named_in_one_line() {
     let schema = Constraint::Schema;
     for (constraint, named) in [

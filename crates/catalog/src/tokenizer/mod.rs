@@ -166,6 +166,14 @@ impl Tokenizer {
         Ok(text + &decoder.finish())
     }
 
+    /// How a text spells `token` out, if it is a control token or another that is never merged.
+    pub fn literal(&self, token: Token) -> Option<&str> {
+        match &self.encoder {
+            Encoder::Bytes => None,
+            Encoder::Trained(encoder) => encoder.literal(token),
+        }
+    }
+
     /// The bytes that each token stands for.
     pub(crate) fn pieces(&self) -> &[Box<[u8]>] {
         &self.pieces

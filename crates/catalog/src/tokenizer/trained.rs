@@ -22,6 +22,8 @@ pub(super) struct TrainedEncoder {
     /// Finds the tokens that are never split or merged, as indexes into `literal_tokens`.
     literals: AhoCorasick,
     literal_tokens: Vec<Token>,
+    /// How each of those is written.
+    literal_texts: Vec<String>,
     index: HashMap<Box<str>, Token>,
     rules: Rules,
 }
@@ -103,10 +105,13 @@ impl TrainedEncoder {
             matches!(vocabulary.kinds[token as usize], Kind::Control | Kind::Literal)
                 && !text.is_empty()
         };
-        let (literal_tokens, literal_texts): (Vec<Token>, Vec<&String>) =
-            (0..).zip(&vocabulary.texts).filter(is_literal).unzip();
+        let (literal_tokens, literal_texts): (Vec<Token>, Vec<String>) = (0..)
+            .zip(&vocabulary.texts)
+            .filter(is_literal)
+            .map(|(token, text)| (token, text.clone()))
+            .unzip();
         let literals = (AhoCorasick::builder().match_kind(MatchKind::LeftmostLongest))
-            .build(literal_texts)
+            .build(&literal_texts)
             .map_err(damaged)?;
         let index = vocabulary.index();
         let token = |text: String| index.get(text.as_str()).copied();
@@ -124,7 +129,11 @@ impl TrainedEncoder {
                 pairs: vocabulary.pairs(&index)?,
             })),
         };
-        Ok(Self { literals, literal_tokens, index, rules })
+        Ok(Self { literals, literal_tokens, literal_texts, index, rules })
+    }
+
+    pub fn literal(&self, token: Token) -> Option<&str> {
+        Some(&self.literal_texts[self.literal_tokens.binary_search(&token).ok()?])
     }
 
     pub fn encode(&self, text: &str) -> Result<Vec<Token>, TextError> {

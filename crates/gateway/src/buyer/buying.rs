@@ -33,6 +33,8 @@ pub struct Buying<'a, R> {
     last_expiry: LogTime,
     /// Whether some server may be running an earlier order still.
     is_in_doubt: bool,
+    /// Whether an order has gone out before the present one, or may have.
+    has_ordered: bool,
 }
 
 /// How an order to one server ended.
@@ -52,11 +54,21 @@ impl<'a, R: Route> Buying<'a, R> {
         let (client, user) = (buyer.client.clone(), purchase.user.clone());
         let evidence = Evidence { client, user, id: buyer.id(purchase), excerpts: vec![] };
         let (streamed, last_expiry) = (vec![], LogTime(0));
-        Ok(Self { buyer, purchase, task, evidence, streamed, last_expiry, is_in_doubt: false })
+        Ok(Self {
+            buyer,
+            purchase,
+            task,
+            evidence,
+            streamed,
+            last_expiry,
+            is_in_doubt: false,
+            has_ordered: false,
+        })
     }
 
     /// If it `is_retry`, the judge may have the answer already.
     pub async fn run(mut self, is_retry: bool) -> Result<Bought, Failure> {
+        self.has_ordered = is_retry;
         if is_retry && let Some(bought) = self.ask_judge().await? {
             return Ok(bought);
         }
@@ -111,6 +123,7 @@ impl<'a, R: Route> Buying<'a, R> {
         let started = Instant::now();
         let excerpts_before = self.evidence.excerpts.len();
         let result = self.order_and_verify(listing).await;
+        self.has_ordered = true;
         let has_streamed = self.evidence.excerpts.len() > excerpts_before;
         let service = service(&result, has_streamed);
         self.purchase.servers.ended(listing.server, service, started.elapsed());
@@ -130,6 +143,12 @@ impl<'a, R: Route> Buying<'a, R> {
         Err(match self.order_from(listing).await? {
             Attempt::Confirmed(signed, output, logprobs) if output.starts_with(&self.streamed) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
+                // A receipt names no server, so this one could be passing on another's.
+                if self.has_ordered {
+                    let view =
+                        patiently(self.buyer.client.answer(AnswerRef::Id(receipt.id))).await?;
+                    view.filter(|view| view.server == server).ok_or(Failure::Unserved)?;
+                }
                 return Ok(Bought {
                     server,
                     output,

@@ -69,7 +69,7 @@ pub struct Purchase<R = Vec<Listing>> {
 /// An answer whose claim the judge holds, and whose claimed tokens are the ones delivered.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bought {
-    /// The server that delivered the last of it, or that the judge names.
+    /// The server that claimed it.
     pub server: PartyKey,
     /// The whole output.
     pub output: Vec<Token>,

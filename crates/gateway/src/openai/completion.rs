@@ -16,6 +16,7 @@ use tollgate_protocol::{Credits, Decline, Identity, Lengths, PartyKey, Sampling,
 use tollgate_vm::MAX_STOP_TOKENS;
 
 use super::error::ApiError;
+use super::logprobs::Echo;
 use super::nonces::Ticket;
 use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
@@ -51,8 +52,10 @@ pub struct Completion {
     decoder: Decoder,
     stopper: Stopper,
     has_spoken: bool,
-    /// With `echo`, the prompt's text until it has been sent, and its first token.
-    echo: Option<(String, Token)>,
+    echo: Option<Echo>,
+    /// The echo, until it has been sent.
+    unsent: String,
+    steering: Vec<u32>,
 }
 
 /// Some of a stream's events, and the completion if more are to come.
@@ -80,8 +83,13 @@ impl Completion {
         ticket.save().await;
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
         let Request { temperature_q16, top_p_q16, seed, .. } = request;
-        let echo = (request.echo)
-            .then(|| (gateway.tokenizer.decode(&prompt).unwrap_or_default(), prompt[0]));
+        let echo = request.echo.then(|| Echo {
+            text: match &request.prompt {
+                Prompt::Text(text) => text.clone(),
+                _ => gateway.tokenizer.decode(&prompt).unwrap_or_default(),
+            },
+            tokens: prompt.clone(),
+        });
         let purchase = Purchase {
             nonce: ticket.nonce,
             prompt,
@@ -109,6 +117,8 @@ impl Completion {
         };
         Ok(Self {
             stop_tokens: purchase.stop.clone(),
+            steering: purchase.steering.clone(),
+            unsent: echo.as_ref().map(|echo| echo.text.clone()).unwrap_or_default(),
             purchase: tokio::spawn(buy(gateway.clone(), purchase, ticket.is_retry, permit)),
             include_usage: request.include_usage,
             decoder: Decoder::default(),
@@ -185,7 +195,7 @@ impl Completion {
         let tokenizer = &self.gateway.tokenizer;
         let decode = |&token| self.decoder.push(tokenizer, token).unwrap_or_default();
         let text = self.stopper.push(&tokens.iter().map(decode).collect::<String>());
-        self.echo.as_mut().map(|(prompt, _)| std::mem::take(prompt)).unwrap_or_default() + &text
+        std::mem::take(&mut self.unsent) + &text
     }
 
     /// The text that was held back, and how the completion ended.
@@ -193,14 +203,17 @@ impl Completion {
         let rest = self.stopper.push(&std::mem::take(&mut self.decoder).finish());
         let has_stopped = self.stopper.has_stopped()
             || bought.output.last().is_some_and(|last| self.stop_tokens.contains(last));
-        let finish_reason = if has_stopped { "stop" } else { "length" };
+        // A constrained run also stops where its model cannot spell what must come next.
+        let pieces = bought.output.iter().filter(|token| !self.stop_tokens.contains(token));
+        let text =
+            pieces.flat_map(|&token| self.gateway.tokenizer.piece(token).unwrap_or_default());
+        let fits = tollgate_steering::fits(&self.steering, text.copied());
+        let finish_reason = if has_stopped && fits { "stop" } else { "length" };
         let provider = self.gateway.directory.name(bought.server);
         let (tokenizer, scored) = (&self.gateway.tokenizer, &bought.logprobs);
         let logprobs = (!scored.is_empty()).then(|| match self.heading.endpoint {
             Endpoint::Chat => logprobs::of_chat(tokenizer, scored),
-            Endpoint::Text => {
-                logprobs::of_text(tokenizer, self.echo.as_ref().map(|it| it.1), scored)
-            }
+            Endpoint::Text => logprobs::of_text(tokenizer, self.echo.as_ref(), scored),
         });
         (rest + &self.stopper.flush(), Ending { finish_reason, provider, logprobs, bought })
     }
@@ -295,7 +308,9 @@ fn stop_tokens(gateway: &Gateway, request: &Request) -> Vec<Token> {
     let tokenizer = &gateway.tokenizer;
     let single = |stop: &String| {
         let last = tokenizer.encode(stop).ok()?.pop()?;
-        (tokenizer.decode(&[last]).ok()? == *stop).then_some(last)
+        // A control token has no text in which its name could be found later.
+        (tokenizer.literal(last) == Some(stop) || tokenizer.decode(&[last]).ok()? == *stop)
+            .then_some(last)
     };
     let own = match request.endpoint {
         _ if request.ignore_eos => Vec::new(),

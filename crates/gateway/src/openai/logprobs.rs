@@ -1,8 +1,11 @@
 //! Log-probabilities, in the shapes of the two endpoints. They are the server's word, and say so.
 
 use serde_json::{Map, Value, json};
-use tollgate_catalog::Tokenizer;
+use tollgate_catalog::{Decoder, Tokenizer};
 use tollgate_protocol::{Logprob, Token};
+
+/// How far ahead a token is looked for in a prompt, if it is not where the last one ended.
+const MOST_SKIPPED_BYTES: usize = 64;
 
 /// `scored` has a list for each token: that token first, and then its rivals.
 pub fn of_chat(tokenizer: &Tokenizer, scored: &[Vec<Logprob>]) -> Value {
@@ -18,13 +21,18 @@ pub fn of_chat(tokenizer: &Tokenizer, scored: &[Vec<Logprob>]) -> Value {
     json!({"content": Vec::from_iter(scored.iter().map(with_rivals)), "refusal": null, "unchecked": true})
 }
 
-/// With `echo`, the `first` token of the prompt comes before those that are `scored`, and has no probability.
-pub fn of_text(tokenizer: &Tokenizer, first: Option<Token>, scored: &[Vec<Logprob>]) -> Value {
-    let tokens = first.into_iter().chain(scored.iter().map(|list| list[0].token));
-    let tokens: Vec<_> = tokens.map(|token| spelt(tokenizer, token)).collect();
-    let offsets = tokens
-        .iter()
-        .scan(0, |offset, text| Some(std::mem::replace(offset, *offset + text.chars().count())));
+/// A prompt that is given back before its completion.
+pub struct Echo {
+    pub text: String,
+    pub tokens: Vec<Token>,
+}
+
+/// With an `echo`, the prompt's first token comes before those that are `scored`, and has no probability.
+pub fn of_text(tokenizer: &Tokenizer, echo: Option<&Echo>, scored: &[Vec<Logprob>]) -> Value {
+    let first = echo.map(|echo| echo.tokens[0]);
+    let tokens = Vec::from_iter(first.into_iter().chain(scored.iter().map(|list| list[0].token)));
+    let offsets = offsets(tokenizer, echo, &tokens[echo.map_or(0, |echo| echo.tokens.len())..]);
+    let tokens: Vec<_> = tokens.iter().map(|&token| spelt(tokenizer, token)).collect();
     let column = |cell: &dyn Fn(&Vec<Logprob>) -> Value| {
         Vec::from_iter(first.map(|_| Value::Null).into_iter().chain(scored.iter().map(cell)))
     };
@@ -34,12 +42,39 @@ pub fn of_text(tokenizer: &Tokenizer, first: Option<Token>, scored: &[Vec<Logpro
         Map::from_iter(pairs).into()
     };
     json!({
-        "text_offset": Vec::from_iter(offsets),
+        "text_offset": offsets,
         "tokens": tokens,
         "token_logprobs": column(&|list| nats(&list[0]).into()),
         "top_logprobs": column(&rivals),
         "unchecked": true,
     })
+}
+
+/// For each token, how many characters of the response's text come before it.
+fn offsets(tokenizer: &Tokenizer, echo: Option<&Echo>, output: &[Token]) -> Vec<usize> {
+    let (mut rest, prompt) = echo.map_or(("", &[][..]), |it| (&it.text[..], &it.tokens[..]));
+    let (mut offsets, mut offset, mut decoder) = (vec![], 0, Decoder::default());
+    for &token in prompt {
+        offsets.push(offset);
+        let decoded = decoder.push(tokenizer, token).unwrap_or_default();
+        let text = tokenizer.literal(token).unwrap_or(&decoded);
+        // The tokenizer may have added a start token or a space, or dropped or composed a character.
+        let at_start = [text, text.strip_prefix(' ').unwrap_or(text)]
+            .into_iter()
+            .find(|it| rest.starts_with(it));
+        let near = &rest[..rest.floor_char_boundary(decoded.len() + MOST_SKIPPED_BYTES)];
+        let width = at_start.map(str::len).or_else(|| Some(near.find(&decoded)? + decoded.len()));
+        let (passed, after) = rest.split_at(width.unwrap_or(0));
+        offset += passed.chars().count();
+        rest = after;
+    }
+    offset += rest.chars().count();
+    let mut decoder = Decoder::default();
+    for &token in output {
+        offsets.push(offset);
+        offset += decoder.push(tokenizer, token).unwrap_or_default().chars().count();
+    }
+    offsets
 }
 
 fn spelt(tokenizer: &Tokenizer, token: Token) -> String {

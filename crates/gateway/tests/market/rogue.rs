@@ -22,6 +22,7 @@ pub struct Deal {
     pub prompt: Vec<Token>,
     /// What an honest server would answer.
     pub truth: Vec<Token>,
+    pub wants_logprobs: bool,
     model: Arc<Model>,
 }
 
@@ -55,7 +56,7 @@ where
 {
     fn sell(
         &self,
-        PlacedOrder { order, .. }: PlacedOrder,
+        PlacedOrder { order, logprobs, .. }: PlacedOrder,
         prompt: Vec<Token>,
     ) -> BoxStream<'static, Delivery> {
         if order.body.expires_at == LogTime(0) {
@@ -63,8 +64,14 @@ where
             return stream::iter([Delivery::Declined(Decline::Expiring { needed_ms: 1 })]).boxed();
         }
         let truth = run(&self.model, &order.body.task, &prompt).1.output().to_vec();
-        let deal =
-            Deal { party: self.party.clone(), order, prompt, truth, model: self.model.clone() };
+        let deal = Deal {
+            party: self.party.clone(),
+            order,
+            prompt,
+            truth,
+            wants_logprobs: logprobs.is_some(),
+            model: self.model.clone(),
+        };
         (self.script)(deal).map(stream::iter).flatten_stream().boxed()
     }
 }

@@ -91,6 +91,11 @@ impl<'a> Steering<'a> {
         words
     }
 
+    /// What the output must fit, if anything.
+    pub fn automaton(&self) -> Option<&Automaton<'a>> {
+        self.automaton.as_ref()
+    }
+
     /// The state that `tokens` lead to. Without an automaton it never changes.
     pub fn advance(&self, spellings: Spellings, state: u32, tokens: &[Token]) -> u32 {
         let Some(automaton) = &self.automaton else { return state };

@@ -78,9 +78,17 @@ impl Fields {
 /// Whether leaving this field out would mean the same. Clients send many settings at their
 /// defaults, and labels that are not settings at all.
 fn changes_nothing(name: &str, value: &Value) -> bool {
-    let is_empty = *value == Value::Null || *value == json!([]) || *value == json!({});
-    is_empty
+    value.is_null()
         || match name {
+            // Not any field that is empty: an empty schema asks for JSON.
+            "tools"
+            | "functions"
+            | "tool_calls"
+            | "annotations"
+            | "stop_token_ids"
+            | "bad_words"
+            | "chat_template_kwargs"
+            | "extra_body" => *value == json!([]) || *value == json!({}),
             "user" | "metadata" | "safety_identifier" | "prompt_cache_key" => true,
             "parallel_tool_calls" => true,
             "n" | "best_of" => value == 1,

@@ -34,6 +34,8 @@ fn a_setting_that_cannot_be_honoured_is_an_error_that_names_it() {
         (json!({"response_format": {"type": "json_object"}, "stop": "}"}), "stop"),
         (json!({"structured_outputs": {"regex": "("}}), "structured_outputs.regex"),
         (json!({"structured_outputs": {"grammar": "a"}}), "structured_outputs.grammar"),
+        (json!({"structured_outputs": {"json": {}}}), "structured_outputs.json"),
+        (json!({"guided_json": {}}), "guided_json"),
         (json!({"temperature": 2.1}), "temperature"),
         (json!({"top_p": "all"}), "top_p"),
         (json!({"seed": 1.5}), "seed"),

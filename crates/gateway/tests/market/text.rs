@@ -1,0 +1,66 @@
+//! Text under a tokenizer that has control tokens, and that adds a start token and a space.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tollgate_gateway::openai::{Config, Gateway};
+use tollgate_protocol::{Delivery, Logprob, Token};
+
+use crate::hostile::post;
+use crate::specimen::{F32, Specimen};
+use crate::square::{PLENTY, Square, TARIFF};
+
+const START: Token = 1;
+const END: Token = 2;
+const H: Token = 4;
+
+/// The choice that a request with the `extra` fields gets, if its server claims `output`.
+async fn choice(output: &'static [Token], extra: Value) -> Value {
+    let square = Square::open().await;
+    let server = square.rogue("server", move |deal| async move {
+        let prompt = deal.order.body.task.prompt_in(&deal.prompt);
+        let scored = prompt[1..].iter().chain(output);
+        let lists = scored.map(|&token| vec![Logprob { token, surprise_q16: 0 }]).collect();
+        let logprobs = deal.wants_logprobs.then_some(Delivery::Logprobs(lists));
+        // The judge refuses an output that ends early, unless it ends in one of the order's stop tokens.
+        let last = deal.claim(output).await.map(Delivery::Receipt);
+        let last = last.unwrap_or_else(|refusal| Delivery::Declined(refusal.into()));
+        [deal.says(output)].into_iter().chain(logprobs).chain([last]).collect()
+    });
+    server.await;
+    let config = Config {
+        buyer: square.buyer.clone(),
+        tokenizer: Specimen::new(F32).on_disk().tokenizer().unwrap(),
+        users: [("sk".to_owned(), square.party(PLENTY).await)].into(),
+        ceiling: TARIFF,
+        audit_timeout: Duration::ZERO,
+        seed: [0; 32],
+        on_purchase: Box::new(|_| {}),
+    };
+    let api = Gateway::open(square.client.clone(), config).await.router();
+    let (status, mut body) = post(api, "sk", None, extra).await;
+    assert_eq!(status, 200, "{body}");
+    body["choices"][0].take()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_string_that_is_a_control_token_stops_the_run() {
+    assert_eq!(choice(&[H, START], json!({"stop": "<s>"})).await["finish_reason"], "stop");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_constrained_answer_that_stops_short_does_not_say_that_it_has_finished() {
+    for (regex, reason) in [("h", "stop"), ("hi", "length")] {
+        let extra = json!({"structured_outputs": {"regex": regex}, "ignore_eos": false});
+        assert_eq!(choice(&[H, END], extra).await["finish_reason"], reason);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn echo_gives_the_prompt_as_it_came_and_offsets_count_its_characters() {
+    let extra = json!({"prompt": "hi</s>日 h", "echo": true, "logprobs": 0, "max_tokens": 2});
+    let choice = choice(&[H, H], extra).await;
+    assert_eq!(choice["text"], "hi</s>日 hhh");
+    // <s>, ▁hi, </s>, ▁, three bytes, ▁h, and the output.
+    assert_eq!(choice["logprobs"]["text_offset"], json!([0, 0, 2, 6, 6, 6, 6, 7, 9, 10]));
+}
