@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use tollgate_catalog::Catalog;
 use tollgate_client::Client;
 use tollgate_cluster::{Layout, Node, Ports, Role, Roster, Supervisor};
 use tollgate_protocol::{Act, Credits, MILLION, Manifest, Permit, Refusal, Terms};
@@ -43,8 +42,7 @@ impl Local {
     /// Returns once every node is ready and `cluster.json` is written.
     pub async fn start(dir: &Path, mut ports: Ports, wishes: &Wishes) -> anyhow::Result<Self> {
         let (api, plan) = (ports.take()?, wishes.plan(dir)?);
-        let layout = lay_out(dir, &mut ports, wishes, &plan)?;
-        let manifest = crate::party::manifest(&plan.model, &plan.model.title())?;
+        let (layout, manifest) = lay_out(dir, &mut ports, wishes, &plan)?;
 
         let mut supervisor = Supervisor::new(layout.dir().join("logs"))?;
         // A gateway is not ready until somebody sells, so then it need only listen.
@@ -114,7 +112,12 @@ impl Drop for Local {
 }
 
 /// Founds a cluster in `dir`, or takes up the local one that is there.
-fn lay_out(dir: &Path, ports: &mut Ports, wishes: &Wishes, plan: &Plan) -> anyhow::Result<Layout> {
+fn lay_out(
+    dir: &Path,
+    ports: &mut Ports,
+    wishes: &Wishes,
+    plan: &Plan,
+) -> anyhow::Result<(Layout, Manifest)> {
     if Plan::read(dir)?.is_none() {
         // To take it up would be to overwrite its replicas' addresses with this machine's.
         ensure!(
@@ -122,15 +125,15 @@ fn lay_out(dir: &Path, ports: &mut Ports, wishes: &Wishes, plan: &Plan) -> anyho
             "{} holds a cluster that `tollgate up` did not make; use a new --dir",
             dir.display()
         );
-        // A model that cannot be had must not leave half a cluster behind.
-        Catalog::from_env().model(&plan.model)?;
     }
+    // A model that cannot be had must not leave half a cluster behind.
+    let manifest = crate::party::manifest(&plan.model, &plan.model.title())?;
     let program = std::env::current_exe()?;
-    let layout = Layout::open(dir, program, ports, wishes.settings(), Terms::default())?;
+    let layout = Layout::open(dir, program, ports, wishes.settings(&manifest), Terms::default())?;
     let _ = fs::remove_file(Layout::roster_path(dir));
     wishes.check_settings(dir, layout.cluster().genesis.settings)?;
     plan.write(dir)?;
-    Ok(layout)
+    Ok((layout, manifest))
 }
 
 fn parties(layout: &Layout, plan: &Plan, ports: &mut Ports) -> anyhow::Result<Vec<Node>> {

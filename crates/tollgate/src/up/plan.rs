@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tollgate_adversary::Play;
 use tollgate_catalog::ModelName;
-use tollgate_protocol::Settings;
+use tollgate_protocol::{Lengths, Manifest, Settings, Side};
 
 /// What was asked for. Whatever is left out stays as it was, or is the default for a new cluster.
 #[derive(Default, clap::Args)]
@@ -40,13 +40,16 @@ pub struct Wishes {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub allowance: Option<Duration>,
     /// The most that a server's pending answers may take to replay at its declared speed
-    /// [default: twice the challenge window]
+    /// [default: twice the challenge window, or what four answers of the whole context need]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub horizon: Option<Duration>,
     /// The share of answers that the judge draws for an audit, from 0 to 1 [default: 0]
     #[arg(long, value_name = "X", value_parser = crate::watcher::share)]
     pub audit_share: Option<f64>,
 }
+
+/// How many chats with no length limit the slowest server can run at once.
+const CHATS_AT_ONCE: u64 = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
@@ -59,7 +62,7 @@ pub struct Plan {
 
 impl Wishes {
     /// The settings for a new cluster. The defaults are short enough to sit and watch.
-    pub fn settings(&self) -> Settings {
+    pub fn settings(&self, manifest: &Manifest) -> Settings {
         let (challenge_window_ms, response_window_ms, allowance_ms) = (60_000, 10_000, 30_000);
         let settings = self.applied_to(Settings {
             challenge_window_ms,
@@ -67,7 +70,10 @@ impl Wishes {
             allowance_ms,
             ..Settings::default()
         });
-        let horizon_ms = Settings::usual_horizon_ms(settings.challenge_window_ms);
+        // A chat with no length limit is ordered for the whole context, and its server must have room for that.
+        let longest = manifest.worst_move(Side::Server, Lengths::plain(1, manifest.context - 1));
+        let usual_ms = Settings::usual_horizon_ms(settings.challenge_window_ms);
+        let horizon_ms = usual_ms.max(CHATS_AT_ONCE * longest.ms());
         self.applied_to(Settings { horizon_ms, ..settings })
     }
 
@@ -140,5 +146,19 @@ impl Plan {
 
     pub fn write(&self, dir: &Path) -> anyhow::Result<()> {
         Ok(fs::write(dir.join(Self::FILE), serde_json::to_vec_pretty(self)?)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_model::Shape;
+
+    use super::*;
+
+    #[test]
+    fn the_slowest_server_has_room_for_a_chat_with_no_length_limit() {
+        let manifest = tollgate_player::outline(&Shape::LLAMA_2_7B, "large").unwrap();
+        let chat = manifest.worst_move(Side::Server, Lengths::plain(40, manifest.context - 40));
+        assert!(chat.ms() <= Wishes::default().settings(&manifest).horizon_ms);
     }
 }
