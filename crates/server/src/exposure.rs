@@ -16,6 +16,9 @@ use crate::estimate::{Estimate, Mark};
 const BELIEVED_FOR: Duration = Duration::from_secs(5);
 /// How long unpaid runs are held against a user. An honest failover causes them too.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
+/// How long an order that has been paid for is held against a user who sends it again. Honest buyers
+/// do that in crowds when the judge has been away.
+const REPEAT_FORGIVEN_AFTER: Duration = Duration::from_secs(5);
 /// About how soon a sale under way makes room.
 const SOON_MS: u32 = 200;
 
@@ -41,6 +44,8 @@ struct Exposure {
     unclaimed_tokens: u64,
     unpaid_tokens: u64,
     forgiven_at: Instant,
+    repeated_tokens: u64,
+    repeats_forgiven_at: Instant,
 }
 
 impl Exposures {
@@ -62,6 +67,8 @@ impl Exposures {
             unclaimed_tokens: 0,
             unpaid_tokens: 0,
             forgiven_at: now,
+            repeated_tokens: 0,
+            repeats_forgiven_at: now,
         });
         exposure.balance.handle_reading(asked, balance);
         exposure.read_at = now;
@@ -74,6 +81,9 @@ impl Exposures {
         if now >= exposure.forgiven_at {
             exposure.unpaid_tokens = 0;
         }
+        if now >= exposure.repeats_forgiven_at {
+            exposure.repeated_tokens = 0;
+        }
         if exposure.balance.known() < risk.price {
             return Err(Decline::Unfunded {
                 needed: risk.price,
@@ -85,7 +95,10 @@ impl Exposures {
                 retry_after_ms: (exposure.forgiven_at - now).as_millis() as u32,
             });
         }
-        let trusted = exposure.unpaid_tokens + exposure.unclaimed_tokens + risk.tokens;
+        let trusted = exposure.unpaid_tokens
+            + exposure.repeated_tokens
+            + exposure.unclaimed_tokens
+            + risk.tokens;
         if trusted > self.cap_tokens || !exposure.balance.covers(risk.price) {
             return Err(soon);
         }
@@ -109,6 +122,16 @@ impl Exposures {
             }
             exposure.unpaid_tokens += unpaid_tokens;
         }
+    }
+
+    /// The user has sent an order that it had paid for already. That counts as `tokens`, for a moment.
+    pub fn handle_repeat(&mut self, user: PartyKey, tokens: u64, now: Instant) {
+        let Some(exposure) = self.users.get_mut(&user) else { return };
+        if now >= exposure.repeats_forgiven_at {
+            exposure.repeated_tokens = 0;
+            exposure.repeats_forgiven_at = now + REPEAT_FORGIVEN_AFTER;
+        }
+        exposure.repeated_tokens += tokens;
     }
 
     /// Whether no user has been heard from lately.
@@ -163,6 +186,15 @@ mod tests {
         exposures.sweep(now + FORGIVEN_AFTER / 2);
         assert_eq!(exposures.reserve(RISK, now).unwrap_err().retry_after(), Some(FORGIVEN_AFTER));
         assert_eq!(exposures.reserve(RISK, now + FORGIVEN_AFTER), Ok(()));
+    }
+
+    #[test]
+    fn orders_that_are_sent_again_slow_their_user_down_for_a_moment() {
+        let now = Instant::now();
+        let mut exposures = exposures(30, 1000, now);
+        exposures.handle_repeat(USER, 30, now);
+        assert_eq!(exposures.reserve(RISK, now), Err(Decline::Capped { retry_after_ms: SOON_MS }));
+        assert_eq!(exposures.reserve(RISK, now + REPEAT_FORGIVEN_AFTER), Ok(()));
     }
 
     #[test]

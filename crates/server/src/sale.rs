@@ -96,7 +96,12 @@ impl Sale {
             None => self.read_purchase(&self.shared.customer_queries).await?,
         };
         if let Some(by) = purchase.spent_on {
-            cost.unpaid_tokens = SPENT_NONCE_TOKENS;
+            if by == self.id {
+                let mut exposures = self.shared.exposures.lock();
+                exposures.handle_repeat(self.order.signer, SPENT_NONCE_TOKENS, Instant::now());
+            } else {
+                cost.unpaid_tokens = SPENT_NONCE_TOKENS;
+            }
             return Err(Refusal::Superseded { by }.into());
         }
         if self.order.body.audit {

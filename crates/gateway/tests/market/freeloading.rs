@@ -95,6 +95,18 @@ async fn a_spent_nonce_gets_no_run_and_soon_no_hearing_while_others_are_served()
     assert!(matches!(victim.buy(&other, |_| {}).await, Delivery::Receipt(_)));
 }
 
+/// A buyer does this when the judge was away as the order was claimed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_buyer_who_sends_paid_orders_again_is_not_shut_out() {
+    let mut victim = Victim::open(TARIFF, 1024).await;
+    let (user, nonce) = (victim.square.party(PLENTY).await, random());
+    assert!(matches!(victim.buy(&user, |it| it.nonce = nonce).await, Delivery::Receipt(_)));
+    for _ in 0..8 {
+        let wait = victim.decline(&user, |it| it.nonce = nonce).await.retry_after();
+        assert!(wait.is_none_or(|wait| wait.as_secs() == 0), "it must wait {wait:?}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_order_that_is_copied_from_the_log_is_not_held_against_its_user() {
     let mut victim = Victim::open(TARIFF, 4096).await;
