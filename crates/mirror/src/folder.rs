@@ -14,6 +14,11 @@ pub trait Folder: Send + Sync + 'static {
 
     /// Removes a file, if it is there.
     fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// How much more may be written.
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
 }
 
 /// A file that is being written.
@@ -44,6 +49,11 @@ struct FileDraft {
 }
 
 impl Folder for Directory {
+    fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.0)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn Draft>> {
         let path = self.0.join(name);
         let file = BufWriter::new(File::create(path.with_added_extension("draft"))?);

@@ -20,6 +20,13 @@ use crate::sources::{Patience, Source, Sources};
 /// The leader rations snapshots, and each replica takes its own time to hash one.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// Nobody signs a snapshot's length, so an upstream could send rows for ever. A state that is larger
+/// than this is taken from the replicas, unless none of them can be reached.
+pub const UPSTREAM_BYTES: u64 = 256 << 20;
+
+/// What a row takes in a file, beside its key and its value.
+const ROW_BYTES: usize = 9;
+
 /// Makes each snapshot the base once it is signed, so that old entries can go. Returns only if the
 /// disk fails.
 pub async fn keep_base_recent(parts: &Parts) -> io::Result<()> {
@@ -95,9 +102,17 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
         status.changed().await.expect("the parts hold the sender");
     }
     tracing::warn!(after = tip.index, "no source keeps the next entry, so asking for a snapshot");
-    for source in &sources.all {
+    for (turn, source) in sources.all.iter().enumerate() {
+        let mut most_bytes = u64::MAX;
+        if sources.has_upstream && turn == 0 {
+            let folder = parts.folder.clone();
+            most_bytes = parts.on_disk(move || folder.free_bytes()).await? / 2;
+            if sources.all[1..].iter().any(Source::is_connected) {
+                most_bytes = most_bytes.min(UPSTREAM_BYTES);
+            }
+        }
         let mut base = parts.base.lock().await;
-        if let Some((rows, signatures)) = download(parts, source, &base).await? {
+        if let Some((rows, signatures)) = download(parts, source, &base, most_bytes).await? {
             let head = signatures[0].body.head;
             replace(parts, &mut base, rows, signatures, head.index - tip.index).await?;
             return Ok(());
@@ -110,8 +125,13 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
 
 type Download = (Box<dyn Draft>, Vec<Signed<Snapshot>>);
 
-/// None unless three replicas have signed just what `source` sends.
-async fn download(parts: &Parts, source: &Source, base: &Base) -> io::Result<Option<Download>> {
+/// None unless three replicas have signed just what `source` sends, and that is within `most_bytes`.
+async fn download(
+    parts: &Parts,
+    source: &Source,
+    base: &Base,
+    most_bytes: u64,
+) -> io::Result<Option<Download>> {
     let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(PATIENCE));
     let tip = parts.tip();
     let is_later = |head: &Head| head.number > tip.number && !is_fork(&tip, head);
@@ -121,11 +141,21 @@ async fn download(parts: &Parts, source: &Source, base: &Base) -> io::Result<Opt
     };
     let (mut draft, mut hasher) = (draft_next(parts, base).await?, RowHasher::default());
     let mut signatures = 0;
+    let mut taken_bytes = 0;
     patience.add(PATIENCE);
     loop {
         match patience.next(&mut stream).await {
             Some(LogPart::Rows(rows)) if !rows.is_empty() => {
-                patience.add_for_bytes(rows.iter().map(|it| it.key.len() + it.value.len()).sum());
+                let bytes = rows.iter().map(|it| it.key.len() + it.value.len()).sum();
+                patience.add_for_bytes(bytes);
+                taken_bytes += (bytes + ROW_BYTES * rows.len()) as u64;
+                if taken_bytes > most_bytes {
+                    tracing::warn!(
+                        most_bytes,
+                        "the upstream's snapshot is too long to take on trust"
+                    );
+                    return Ok(None);
+                }
                 let write = move || {
                     rows.iter().for_each(|row| hasher.add(row.table, &row.key, &row.value));
                     frames::write_rows(&mut draft, &rows).map(|()| (draft, hasher))

@@ -55,6 +55,10 @@ impl Sources {
 }
 
 impl Source {
+    pub fn is_connected(&self) -> bool {
+        self.line.borrow().is_some()
+    }
+
     /// The stream ends at once if there is no connection, and later if that is given up.
     pub fn read(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
         let mut line = self.line.subscribe();

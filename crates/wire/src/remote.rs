@@ -4,15 +4,23 @@ use std::error::Error;
 use std::future::{pending, ready};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use tollgate_listener::grpc::{PREFIX_BYTES, whole_messages};
 use tollgate_protocol::{Identity, Query, Reply, Topics};
+use tonic::body::Body;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Response, Status};
+use tower::Service;
 
 use crate::convert::Convert;
+use crate::footprint::list_bytes;
 use crate::proto::judge_client::JudgeClient;
 use crate::socket::{Received, channel};
 use crate::{
@@ -25,6 +33,9 @@ const MAX_REPLY_BYTES: usize = 256 << 20;
 
 /// A mirror may lie. An honest one sends no more at once than a few entries and their events.
 const MAX_RELAYED_BYTES: usize = 32 << 20;
+
+/// What the lists in one of a mirror's messages may take once they are decoded.
+const MAX_RELAYED_LIST_BYTES: usize = 64 << 20;
 
 /// So much more than one stream's that a feed which nobody reads can never hold up the others.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
@@ -73,9 +84,50 @@ fn first_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
     error.source().map_or(error, first_cause)
 }
 
+/// A connection. If its other end may lie, each message is looked over before it is decoded.
+#[derive(Clone)]
+struct Line {
+    channel: Channel,
+    is_trusted: bool,
+}
+
+impl Service<hyper::Request<Body>> for Line {
+    type Response = hyper::Response<Body>;
+    type Error = tonic::transport::Error;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Self::Error>> {
+        self.channel.poll_ready(context)
+    }
+
+    fn call(&mut self, request: hyper::Request<Body>) -> Self::Future {
+        if self.is_trusted {
+            return self.channel.call(request).boxed();
+        }
+        let list_bytes = match request.uri().path().rsplit('/').next() {
+            Some("Ask") => list_bytes::<proto::Reply>,
+            Some("Feed") => list_bytes::<proto::Bulletin>,
+            Some("Log") => list_bytes::<proto::LogPart>,
+            Some("Pulses") => list_bytes::<proto::Pulse>,
+            _ => list_bytes::<proto::Ack>,
+        };
+        let admit = move |message: Bytes| {
+            ready(match list_bytes(&message[PREFIX_BYTES..]) {
+                Some(..=MAX_RELAYED_LIST_BYTES) => Ok(Frame::data(message)),
+                _ => Err(Status::out_of_range("a message is garbled, or has too many items")),
+            })
+        };
+        let guard = move |body: Body| {
+            let messages = whole_messages(body.into_data_stream(), MAX_RELAYED_BYTES);
+            Body::new(StreamBody::new(messages.and_then(admit)))
+        };
+        self.channel.call(request).map_ok(move |response| response.map(guard)).boxed()
+    }
+}
+
 /// A replica at the other end of one connection.
 pub(crate) struct Remote {
-    client: JudgeClient<Channel>,
+    client: JudgeClient<Line>,
     received: Received,
     /// Hears the relocations that come with pulses.
     directory: Option<Directory>,
@@ -97,14 +149,16 @@ impl Remote {
             let channel = channel.await.map_err(|error| {
                 Unavailable(format!("cannot reach {address}: {}", first_cause(&*error)))
             })?;
-            let client = JudgeClient::new(channel).max_decoding_message_size(MAX_REPLY_BYTES);
+            let line = Line { channel, is_trusted: true };
+            let client = JudgeClient::new(line).max_decoding_message_size(MAX_REPLY_BYTES);
             Ok(Self { client, received, directory: None, superseded: pending().boxed().shared() })
         }
     }
 
     /// A mirror at the other end of `channel`.
     pub(crate) fn untrusted(channel: Channel) -> Self {
-        let client = JudgeClient::new(channel).max_decoding_message_size(MAX_RELAYED_BYTES);
+        let line = Line { channel, is_trusted: false };
+        let client = JudgeClient::new(line).max_decoding_message_size(MAX_RELAYED_BYTES);
         let received = Received::default();
         Self { client, received, directory: None, superseded: pending().boxed().shared() }
     }

@@ -14,12 +14,10 @@ use tollgate_listener::{Listener, http2};
 use tollgate_protocol::{LogTime, PartyKey, Query, Reply, Settings, Terms, Topics};
 use tollgate_wire::{
     Ack, Addresses, Bulletin, Cursor, Dial, Judge, LogPart, LogRequest, MirrorUrl, Pace, Pulse,
-    REPLICAS, REQUESTS, Submission, Unavailable, found,
+    REPLICAS, REQUESTS, Row, Submission, Unavailable, found,
 };
 
 use self::unfinished::{unfinished_call, until};
-
-const ROOM_BYTES: usize = 16 << 20;
 
 /// Its feed is one heartbeat, and its log is the parts that it was given.
 struct Canned(Vec<LogPart>);
@@ -48,10 +46,10 @@ impl Judge for Canned {
 }
 
 /// Gives its address, and a way to read what its readers are charged.
-async fn relay(log: Vec<LogPart>) -> (String, impl Fn() -> usize) {
+async fn relay(log: Vec<LogPart>, room_bytes: usize) -> (String, impl Fn() -> usize) {
     let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let endpoint = format!("http://{}", socket.local_addr().unwrap());
-    let listener = Listener::for_many(socket, ROOM_BYTES);
+    let listener = Listener::for_many(socket, room_bytes);
     let held_bytes = listener.held_bytes();
     let at = || "127.0.0.1:1".to_owned();
     let addresses = vec![Addresses { parties: at(), peers: at(), http: at() }; REPLICAS];
@@ -70,7 +68,7 @@ fn field(tag: u32, content: Vec<u8>) -> Vec<u8> {
 #[tokio::test]
 async fn a_request_that_is_never_finished_is_charged_as_decoded_and_a_long_honest_one_is_served() {
     const FEED: &str = "/tollgate.v1.Judge/Feed";
-    let (endpoint, held_bytes) = relay(vec![]).await;
+    let (endpoint, held_bytes) = relay(vec![], 16 << 20).await;
     let empty_keys = |count| field(2, field(4, vec![]).repeat(count));
 
     let modest = unfinished_call(&endpoint, FEED, &empty_keys(50_000)).await;
@@ -83,4 +81,19 @@ async fn a_request_that_is_never_finished_is_charged_as_decoded_and_a_long_hones
     let reader = endpoint.parse::<MirrorUrl>().unwrap().dial(0).await.unwrap();
     assert!(reader.feed(None, topics).next().await.is_some());
     assert!(!modest.is_finished());
+}
+
+#[tokio::test]
+async fn a_reader_takes_a_relay_s_large_parts_and_leaves_at_one_that_would_swell_in_memory() {
+    let rows = |count, value_bytes| {
+        let row = Row { table: 0, key: <_>::default(), value: vec![1; value_bytes].into() };
+        LogPart::Rows(vec![row; count])
+    };
+    // The third is 2 MB on the wire.
+    let parts = vec![rows(1, 4 << 20), rows(100_000, 8), rows(1_000_000, 0), LogPart::Compacted];
+    let (endpoint, _) = relay(parts.clone(), 256 << 20).await;
+    let reader = endpoint.parse::<MirrorUrl>().unwrap().dial(0).await.unwrap();
+    let taken: Vec<_> = reader.log(LogRequest::Snapshot).collect().await;
+    assert_eq!(taken.len(), 2);
+    assert!(taken == parts[..2]);
 }

@@ -10,12 +10,15 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 use tollgate_protocol::{Query, Reply, Topics};
 use tollgate_wire::{
-    Ack, Bulletin, Cursor, Dial, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
+    Ack, Bulletin, Cursor, Dial, Judge, LogPart, LogRequest, Pace, Pulse, Row, Submission,
+    Unavailable,
 };
 
 use super::Running;
 use super::judge::{Scripted, filler, issue};
+use crate::snapshots::UPSTREAM_BYTES;
 
+const UPSTREAM_MIB: u64 = UPSTREAM_BYTES >> 20;
 const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -24,6 +27,8 @@ enum Trick {
     Drip,
     /// Sends two megabytes of junk for each entry.
     Bloat,
+    /// Sends a mebibyte of rows again and again, in place of a snapshot. Only those are counted.
+    Pad,
 }
 
 struct Staller {
@@ -44,6 +49,7 @@ impl Judge for Staller {
                     match trick {
                         Trick::Drip => sleep(Duration::from_nanos(900 * bytes)).await,
                         Trick::Bloat => record.commands = vec![0; 2 << 20].into(),
+                        Trick::Pad => continue,
                     }
                     entries_sent.fetch_add(1, Ordering::Relaxed);
                 }
@@ -52,6 +58,13 @@ impl Judge for Staller {
         };
         let parts = self.replica.log(request);
         match request {
+            LogRequest::Snapshot if matches!(trick, Trick::Pad) => {
+                let row = Row { table: 0, key: vec![].into(), value: vec![0; 1 << 20].into() };
+                let sent = self.entries_sent.clone();
+                let rows = stream::repeat(LogPart::Rows(vec![row])).take(2 * UPSTREAM_MIB as usize);
+                let rows = rows.inspect(move |_| _ = sent.fetch_add(1, Ordering::Relaxed));
+                parts.take(1).chain(rows).boxed()
+            }
             // One head, again and again, keeps its connection from being given up.
             LogRequest::Heads { .. } => {
                 let again = |head| stream::repeat(head).then(|it| sleep(PAUSE).map(|()| it));
@@ -106,4 +119,19 @@ async fn an_upstream_that_sends_more_than_lies_between_two_heads_is_left_at_once
     judge.second(issue(1)).await;
     let taken = entries_taken(&judge, Trick::Bloat).await;
     assert!(taken <= 4, "{taken}");
+}
+
+#[tokio::test]
+async fn an_upstream_whose_snapshot_goes_on_and_on_is_left_for_the_replicas() {
+    let mut judge = Scripted::after(3).await;
+    let at = judge.snapshot().await.head.index;
+    judge.edit(|script| script.compacted = at);
+    judge.second(issue(100)).await;
+
+    let replica = judge.network().dial(0).await.unwrap();
+    let mib_sent = Arc::<AtomicU64>::default();
+    let upstream = Arc::new(Staller { replica, trick: Trick::Pad, entries_sent: mib_sent.clone() });
+    let mirror = Running::start_in(tempfile::tempdir().unwrap(), &judge, Some(upstream)).await;
+    assert_eq!(mirror.until_level_with(&judge).await.skipped, at);
+    assert!(mib_sent.load(Ordering::Relaxed) <= UPSTREAM_MIB);
 }
