@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::time::sleep;
-use tollgate_protocol::{ClusterId, Identity, Query, Reply, Topics};
+use tollgate_protocol::{Batch, ClusterId, Identity, Query, Reply, Topics};
 use tollgate_wire::{
     Ack, Bulletin, Cluster, Cursor, Dial, Directory, Judge, Pace, Pulse, ReplicaId, Submission,
     Unavailable,
@@ -166,12 +166,18 @@ impl Judge for Tapped {
         let submissions = submissions.filter(move |_| ready(!is_closed.load(Ordering::Relaxed)));
         let submissions = submissions.inspect(move |Submission { id, batch, .. }| {
             if let Some(stream) = sending.upgrade() {
-                stream.flight.lock().handle_send(*id, batch.clone(), stream.clerk.clock.now());
+                let lane = Batch::decode(batch).ok().map(|batch| batch.body.lane());
+                stream.flight.lock().handle_send(
+                    *id,
+                    batch.clone(),
+                    lane,
+                    stream.clerk.clock.now(),
+                );
             }
         });
         let record = move |Ack { id, response, .. }: &Ack| {
             let now = unanswered.clerk.clock.now();
-            if let Some(batch) = unanswered.flight.lock().handle_ack(*id, now) {
+            if let Some(batch) = unanswered.flight.lock().handle_ack(*id, response, now) {
                 unanswered.record(batch, Fate::Answered(response.clone()));
             }
         };
