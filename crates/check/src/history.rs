@@ -46,6 +46,8 @@ pub struct Log {
     /// By the server that names each.
     pub standbys: BTreeMap<Name, Name>,
     pub contests: BTreeMap<Name, Contest>,
+    /// The root of the right output, for some answers that were meant to be misdelivered.
+    pub truths: BTreeMap<Name, Name>,
     pub faults: Vec<Fault>,
     pub heals: Vec<Fault>,
     /// How many purchases each user began.
@@ -80,6 +82,7 @@ impl History {
         }
         log.widen();
         log.sort();
+        log.forgive_undelivered_lies();
         let run = log.run.take().filter(|run| run.version == 1).ok_or(Unreadable::NoRun)?;
         Ok(Self { run, end_us: log.end_us.ok_or(Unreadable::NoEnd)?, lines, log })
     }
@@ -106,6 +109,7 @@ impl Log {
                 self.standbys.extend(standby.map(|standby| (key, standby)));
             }
             Line::Contest(contest) => drop(self.contests.insert(contest.id, contest)),
+            Line::Truth { id, output_root } => drop(self.truths.insert(id, output_root)),
             Line::Client { client, clock_error_us } => {
                 let worst = self.clock_errors_us.entry(client).or_default();
                 *worst = Micros::from(clock_error_us).max(*worst);
@@ -123,6 +127,19 @@ impl Log {
             Line::Overview(overview) => self.overviews.push(overview),
             Line::Account(account) => self.accounts.push(account),
             Line::Other => {}
+        }
+    }
+
+    /// An `output` lie whose claim is right, and whose user got the right tokens, was never told.
+    fn forgive_undelivered_lies(&mut self) {
+        for Purchase { id, result, .. } in &self.purchases {
+            if let Sale::Bought { receipt, delivered_root, .. } = result
+                && self.truths.get(id) == Some(delivered_root)
+                && receipt.output_root == *delivered_root
+                && let Some(contest) = self.contests.get_mut(id)
+            {
+                contest.lie.take_if(|lie| lie == "output");
+            }
         }
     }
 

@@ -118,6 +118,8 @@ pub struct Purchased {
     pub due: Moment,
     pub ended: Moment,
     pub ending: Ending,
+    /// Of the tokens that the user accepted, if it did.
+    pub delivered_root: Option<[u8; 32]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -56,6 +56,10 @@ pub enum Line {
         standby: Option<Name>,
     },
     Contest(Contest),
+    Truth {
+        id: Name,
+        output_root: Name,
+    },
     Client {
         client: String,
         clock_error_us: u32,

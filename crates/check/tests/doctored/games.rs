@@ -75,3 +75,23 @@ fn a_standbys_dissection_that_counts_before_any_deadline_is_caught() {
     change(json!({ "kind": "party", "key": signer }), json!({ "role": "standby" }))
         .breaks("deadlines");
 }
+
+#[test]
+fn an_output_lie_may_become_final_only_if_its_claim_and_its_delivery_were_right() {
+    let right = json!({ "kind": "contest", "lie": null });
+    let id = field(right.clone(), "/id");
+    let purchase = json!({ "kind": "purchase", "id": id });
+    let root = field(purchase.clone(), "/delivered_root");
+    let watcher = field(json!({ "role": "watcher" }), "/key");
+    let lied = |lie: &str, true_root: &serde_json::Value| {
+        let mut history = change(right.clone(), json!({ "lie": lie, "watchers": [watcher] }));
+        history.0.push(json!({ "kind": "truth", "id": id, "output_root": true_root }));
+        history
+    };
+    assert!(lied("output", &root).keeps("wrong-falls"));
+    lied("anywhere", &root).breaks("wrong-falls");
+    lied("output", &json!(OTHER)).breaks("wrong-falls");
+    let misdelivered = json!({ "delivered_root": OTHER });
+    lied("output", &root).change(purchase.clone(), misdelivered.clone()).breaks("wrong-falls");
+    lied("output", &json!(OTHER)).change(purchase, misdelivered).breaks("wrong-falls");
+}

@@ -1,24 +1,31 @@
 //! Reading every acknowledged answer back, and holding it against what the driver knows to be true.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
+use serde_json::json;
 use tokio::time::timeout;
+use tollgate_adversary::{Assignment, Lie};
 use tollgate_client::Client;
+use tollgate_model::Engine;
 use tollgate_protocol::{
     AnswerId, AnswerNo, AnswerRef, AnswerView, AuditStatus, By, Course, Funds, GameView, PartyKey,
-    Side, Status,
+    Root, Side, Status,
 };
+use tollgate_vm::tokens_root;
 
 use super::Run;
 use super::backlog::Backlog;
 use super::census::Census;
 use super::violations::Broken;
 use crate::control::{Purchased, Stub};
-use crate::plan::Member;
+use crate::plan::{Contest, Member, Ticket, Wish};
 
 pub const READS_AT_ONCE: usize = 512;
 
@@ -70,11 +77,13 @@ struct Examiner<'a> {
     protected: BTreeSet<PartyKey>,
     watchers: BTreeSet<PartyKey>,
     truths: BTreeMap<AnswerId, Truth>,
+    /// The `output` lies that their users accepted, with the root of the tokens that they got.
+    misdeliveries: BTreeMap<AnswerId, (Ticket, Root)>,
 }
 
 impl Run {
     pub(super) async fn read_back(self: &Arc<Self>, backlog: &Backlog) -> Findings {
-        let (examiner, mut findings) = (Examiner::new(self), Findings::default());
+        let (mut examiner, mut findings) = (Examiner::new(self), Findings::default());
         let bought =
             Vec::from_iter(self.tally.lock().stubs.iter().map(|(id, stub)| (*id, *stub, true)));
         let made_up = backlog.sample.iter().map(|&(id, stub)| (id, stub, false));
@@ -93,6 +102,9 @@ impl Run {
                 silent();
                 return findings;
             };
+            if let Some(view) = &view {
+                examiner.forgive_if_undelivered(id, view);
+            }
             for (kind, what) in examiner.check(id, stub, view.as_ref()) {
                 self.violate(kind, format!("answer {id} {what}"));
             }
@@ -174,11 +186,18 @@ impl<'a> Examiner<'a> {
     fn new(run: &'a Run) -> Self {
         let (plan, tally) = (&run.plan, run.tally.lock());
         let key = |member| run.cast.identity(member).key();
-        let truth = |purchase: &Purchased| {
-            let contest = &tally.fights.get(&purchase.ticket)?.contest;
+        // A purchase that has not ended has told the driver nothing, so the ids are the planned ones.
+        let truth = |contest: Contest| {
+            let wish = plan.wish(contest.ticket, run.manifest.vocabulary);
+            let id = run.cast.id(run.cluster.genesis.cluster, run.manifest.root(), &wish);
             let is_watched =
                 contest.watchers.iter().any(|&it| !plan.is_away_too_long(Member::Watcher(it)));
-            Some((purchase.id, Truth { is_wrong: contest.cheat.is_some(), is_watched }))
+            (id, Truth { is_wrong: contest.cheat.is_some(), is_watched })
+        };
+        let misdelivery = |purchase: &Purchased| {
+            let (lie, _) = tally.fights.get(&purchase.ticket)?.contest.cheat?;
+            let delivered = purchase.delivered_root.filter(|_| lie == Lie::Output)?;
+            Some((purchase.id, (purchase.ticket, delivered.into())))
         };
         Self {
             run,
@@ -188,7 +207,25 @@ impl<'a> Examiner<'a> {
                 .map(key)
                 .collect(),
             watchers: (0..plan.workload.watchers).map(Member::Watcher).map(key).collect(),
-            truths: tally.purchases.values().filter_map(truth).collect(),
+            truths: plan.contests().map(truth).collect(),
+            misdeliveries: tally.purchases.values().filter_map(misdelivery).collect(),
+        }
+    }
+
+    /// An `output` lie may claim the right tokens and stream others. If that stream never arrived,
+    /// its user took the right tokens from the judge, and the answer is right after all.
+    fn forgive_if_undelivered(&mut self, id: AnswerId, view: &AnswerView) {
+        let Some(&(ticket, delivered)) = self.misdeliveries.get(&id) else { return };
+        if matches!(view.status, Status::Overturned(_)) {
+            return;
+        }
+        let Wish { task, prompt, .. } = &self.run.plan.wish(ticket, self.run.manifest.vocabulary);
+        let engine = &Engine::single_threaded(self.run.model.clone());
+        let root = tokens_root(&Assignment { engine, task, prompt }.truth().output);
+        let line = json!({ "kind": "truth", "id": id, "output_root": root.to_string() });
+        self.run.scribe.record(|| line);
+        if delivered == root && view.receipt.output_root == root {
+            self.truths.remove(&id);
         }
     }
 

@@ -135,7 +135,10 @@ impl Users {
             (Outlet::Gateway(_), Ok(bought)) if !wish.is_contested() => bought.receipt.id,
             _ => planned(),
         };
-        scribe.note(Note::Purchased(Purchased { ticket, id, due, ended, ending: ending(&result) }));
+        let delivered = result.as_ref().ok().filter(|_| wish.is_contested());
+        let delivered_root = delivered.map(|it| *tollgate_vm::tokens_root(&it.output).as_bytes());
+        let ending = ending(&result);
+        scribe.note(Note::Purchased(Purchased { ticket, id, due, ended, ending, delivered_root }));
         scribe.record(move || {
             let got = match result {
                 Ok(Bought { server, output, receipt, .. }) => json!({
