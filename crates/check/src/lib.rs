@@ -31,5 +31,6 @@ pub fn check(history: impl BufRead) -> Result<Report, Unreadable> {
         check(&evidence, &mut finding);
         finding
     });
-    Ok(Report::new(history.lines, history.log.worst_clock_error_us(), findings.collect()))
+    let readings = checks::Readings::of(&evidence);
+    Ok(Report::new(history.lines, history.log.worst_clock_error_us(), findings.collect(), readings))
 }

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::checks::Readings;
+
 /// One fault tends to break a promise thousands of times over.
 const MOST_EXAMPLES: usize = 5;
 
@@ -18,6 +20,8 @@ pub struct Report {
     pub clock_error_us: i64,
     /// One for each check.
     pub checks: Vec<Finding>,
+    #[serde(skip)]
+    readings: Readings,
 }
 
 /// The outcome of one check.
@@ -56,9 +60,36 @@ macro_rules! require {
 pub(crate) use require;
 
 impl Report {
-    pub(crate) fn new(lines: u64, clock_error_us: i64, checks: Vec<Finding>) -> Self {
+    pub(crate) fn new(
+        lines: u64,
+        clock_error_us: i64,
+        checks: Vec<Finding>,
+        readings: Readings,
+    ) -> Self {
         let violations = checks.iter().flat_map(|check| check.examples.clone()).collect();
-        Self { violations, lines, clock_error_us, checks }
+        Self { violations, lines, clock_error_us, checks, readings }
+    }
+
+    /// The report on a set of runs: all that each found, and `pooled-readings`, which holds the
+    /// sum of their clock readings to the rule for one run.
+    pub fn pool(runs: &[Self]) -> Self {
+        let mut checks = Vec::<Finding>::new();
+        for finding in runs.iter().flat_map(|run| &run.checks) {
+            let Some(sum) = checks.iter_mut().find(|sum| sum.name == finding.name) else {
+                checks.push(finding.clone());
+                continue;
+            };
+            sum.cases += finding.cases;
+            sum.broken += finding.broken;
+            sum.examples.extend_from_slice(&finding.examples);
+            sum.examples.truncate(MOST_EXAMPLES);
+        }
+        let readings = runs.iter().map(|run| run.readings).fold(Readings::default(), Readings::and);
+        let mut pooled = Finding::new("pooled-readings");
+        readings.check(&mut pooled);
+        checks.push(pooled);
+        let clock_error_us = runs.iter().map(|run| run.clock_error_us).max().unwrap_or(0);
+        Self::new(runs.iter().map(|run| run.lines).sum(), clock_error_us, checks, readings)
     }
 }
 

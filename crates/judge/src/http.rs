@@ -62,6 +62,7 @@ async fn status(State(replica): State<Replica>) -> Json<Value> {
     for Reading { name, value, .. } in status.readings {
         body[name] = value.into();
     }
+    body["slow_checks"] = json!(*replica.machine.meters.slow_checks.lock());
     crate::os::describe_footprint(&mut body);
     Json(body)
 }

@@ -11,12 +11,14 @@ use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// What `tollgate load --history` wrote
-    history: PathBuf,
+    /// What `tollgate load --history` wrote. The clock's readings of several runs are also judged together
+    #[arg(required = true)]
+    history: Vec<PathBuf>,
 }
 
 pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
-    let report = check(&args.history)?;
+    let mut runs: Vec<_> = args.history.iter().map(|it| check(it)).collect::<Result<_, _>>()?;
+    let report = if runs.len() == 1 { runs.remove(0) } else { Report::pool(&runs) };
     output.print(&report)?;
     ensure!(report.violations.is_empty(), "a promise was broken: {}", report.violations[0]);
     Ok(())

@@ -72,24 +72,14 @@ impl Bench {
         self.assert_promises_kept(load.output().unwrap())
     }
 
-    /// The clock's readings of checks are left to the benchmarks. In a run this short p99.99 is the
-    /// longest reading, so one stop of a shared host would fail it. The work meter's limit still holds.
     fn assert_promises_kept(&self, output: Output) -> String {
-        const BY_THE_CLOCK: [&str; 3] =
-            ["check: p99.99", "check: too many were slow", "check-readings:"];
         let [said, summary] =
             [output.stderr, output.stdout].map(|it| String::from_utf8(it).unwrap());
         let has_report = fs::metadata(self.path("report.json")).is_ok_and(|it| it.len() > 0);
         assert!(has_report, "{said}{summary}");
         let violations: Vec<String> =
             serde_json::from_value(self.report()["violations"].take()).unwrap();
-        let is_by_the_clock = |it: &String| BY_THE_CLOCK.iter().any(|start| it.starts_with(start));
-        assert!(violations.iter().all(is_by_the_clock), "{said}{summary}");
-        assert_eq!(
-            output.status.code(),
-            Some(i32::from(!violations.is_empty())),
-            "{said}{summary}"
-        );
+        assert!(violations.is_empty() && output.status.success(), "{said}{summary}");
         said
     }
 }
@@ -294,13 +284,7 @@ fn every_right_answer_of_a_besieged_server_that_is_lost_for_good_becomes_final()
     let history = fs::read_to_string(bench.path("history.jsonl")).unwrap();
     assert!(history.contains(r#""outcome":"lodged""#));
     let checked = bench.tollgate().args(["check", "history.jsonl"]).output().unwrap();
-    let is_broken = report["violations"].to_string().contains("check-readings");
-    assert_eq!(
-        checked.status.success(),
-        !is_broken,
-        "{}",
-        String::from_utf8_lossy(&checked.stdout)
-    );
+    assert!(checked.status.success(), "{}", String::from_utf8_lossy(&checked.stdout));
 }
 
 #[test]

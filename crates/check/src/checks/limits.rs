@@ -1,6 +1,6 @@
 //! The judge spends little on any one thing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::evidence::Evidence;
 use crate::line::{Measures, Probe};
@@ -9,7 +9,15 @@ use crate::report::{Finding, require};
 const MOST_BYTES: u32 = 4096;
 const MOST_US: u64 = 1000;
 /// Fewer slow checks than this cannot be told from a machine's own stops.
-const TELLING_COUNT: u128 = 5;
+const TELLING_COUNT: u64 = 5;
+/// With no more time than this in checks, a machine hardly ever stops so often by chance.
+const SHORT_RUN_US: u64 = 1_000_000;
+/// A longer run must have so many slow checks that chance gives them less often than this.
+const TELLING_ODDS: f64 = 1e-5;
+/// Among fewer checks, p99.99 is one of the five longest readings.
+const TELLING_CHECKS: u64 = 50_000;
+/// A stop of the machine does not meet the same check in so many processes.
+const TELLING_PROCESSES: usize = 4;
 
 /// By what was accepted, and by the replicas' own account.
 pub fn check_size(evidence: &Evidence, finding: &mut Finding) {
@@ -35,27 +43,106 @@ pub fn check_disk(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
-/// By the clock. A shared machine bills any code for over 1 ms now and then, so the number of such
-/// checks is held against that of the control, for each second of processor time.
+/// By the clock. A shared machine bills any code for over 1 ms now and then. But it does so to
+/// the control too, and does not pick the same check on each replica.
 pub fn check_readings(evidence: &Evidence, finding: &mut Finding) {
+    let mut slow_in = BTreeMap::<_, BTreeSet<_>>::new();
+    for Probe { replica, measures, .. } in &evidence.log.probes {
+        for check in &measures.slow_checks {
+            slow_in.entry(check).or_default().insert((replica, &measures.boot));
+        }
+    }
+    for ((index, place), processes) in slow_in {
+        let count = processes.len();
+        let holds = count < TELLING_PROCESSES;
+        require!(finding, holds, "check {place} of entry {index} was slow in {count} processes");
+    }
+    for ((replica, _), measures) in last_measures(evidence) {
+        let us = measures.check_p9999_us;
+        let holds = us <= MOST_US || measures.checks_timed < TELLING_CHECKS;
+        require!(finding, holds, "p99.99 of replica {replica}'s checks was {us} us");
+    }
+    Readings::of(evidence).check(finding);
+}
+
+/// The clock's readings, summed over processes. A stall that is too rare to be told from the
+/// machine's stops in one run shows in the sum of several.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Readings {
+    timed: u64,
+    slow: u64,
+    time_us: u64,
+    control_slow: u64,
+    control_us: u64,
+}
+
+impl Readings {
+    pub fn of(evidence: &Evidence) -> Self {
+        let of_process = |it: &Measures| Self {
+            timed: it.checks_timed,
+            slow: it.checks_slow,
+            time_us: it.check_time_us,
+            control_slow: it.controls_slow,
+            control_us: it.control_time_us,
+        };
+        last_measures(evidence).into_values().map(of_process).fold(Self::default(), Self::and)
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            timed: self.timed.saturating_add(other.timed),
+            slow: self.slow.saturating_add(other.slow),
+            time_us: self.time_us.saturating_add(other.time_us),
+            control_slow: self.control_slow.saturating_add(other.control_slow),
+            control_us: self.control_us.saturating_add(other.control_us),
+        }
+    }
+
+    pub fn check(self, finding: &mut Finding) {
+        let Self { timed, slow, time_us, control_slow, control_us } = self;
+        let holds = timed < TELLING_CHECKS || slow <= timed / 10_000;
+        require!(finding, holds, "p99.99 of all checks was over 1 ms: {slow} of {timed} were");
+        require!(
+            finding,
+            !self.is_slower_than_control(),
+            "{slow} checks were over 1 ms in {time_us} us, and {control_slow} controls in {control_us} us"
+        );
+    }
+
+    fn is_slower_than_control(self) -> bool {
+        let Self { slow, time_us, control_slow, control_us, .. } = self;
+        let [checks, control] = [time_us, control_us].map(|us| us.max(1) as f64);
+        let all = slow.saturating_add(control_slow);
+        slow >= TELLING_COUNT
+            && slow as f64 * control > 2.0 * control_slow as f64 * checks
+            && (time_us <= SHORT_RUN_US
+                || odds_of(slow, all, checks / (checks + control)) < TELLING_ODDS)
+    }
+}
+
+/// If checks and the control meet the same stops of the machine, the odds that at least `slow` of
+/// `all` stops fall to the checks, which have `share` of the time.
+fn odds_of(slow: u64, all: u64, share: f64) -> f64 {
+    // In logarithms, from the term in which every stop falls to the checks.
+    let mut term = all as f64 * share.ln();
+    let mut odds = 0.0;
+    for count in (slow..=all).rev() {
+        odds += term.exp();
+        term += (count as f64 * (1.0 - share) / ((all - count + 1) as f64 * share)).ln();
+    }
+    odds
+}
+
+/// By replica and boot.
+fn last_measures<'h>(evidence: &Evidence<'h>) -> BTreeMap<(u8, &'h String), &'h Measures> {
     let mut last = BTreeMap::new();
     for Probe { replica, measures, .. } in &evidence.log.probes {
-        let last: &mut &Measures = last.entry((replica, &measures.boot)).or_insert(measures);
+        let last: &mut &Measures = last.entry((*replica, &measures.boot)).or_insert(measures);
         if measures.checks_timed >= last.checks_timed {
             *last = measures;
         }
     }
-    for ((replica, _), Measures { check_p9999_us: us, .. }) in &last {
-        require!(finding, *us <= MOST_US, "p99.99 of replica {replica}'s checks was {us} us");
-    }
-    let sum = |figure: fn(&Measures) -> u64| last.values().map(|it| u128::from(figure(it))).sum();
-    let (slow, time_us): (u128, u128) = (sum(|it| it.checks_slow), sum(|it| it.check_time_us));
-    let (control_slow, control_us) = (sum(|it| it.controls_slow), sum(|it| it.control_time_us));
-    require!(
-        finding,
-        slow < TELLING_COUNT || slow * control_us.max(1) <= 2 * control_slow * time_us,
-        "{slow} checks were over 1 ms in {time_us} us, and {control_slow} controls in {control_us} us"
-    );
+    last
 }
 
 fn worst<T: Copy + Default + Ord>(evidence: &Evidence, meter: fn(&Probe) -> T) -> BTreeMap<u8, T> {

@@ -10,6 +10,7 @@ mod money;
 mod overload;
 mod status;
 
+pub use self::limits::Readings;
 pub use self::overload::PATIENCE_US;
 use crate::evidence::Evidence;
 use crate::report::Finding;

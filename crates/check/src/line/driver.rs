@@ -95,6 +95,9 @@ pub struct Measures {
     pub check_p9999_us: u64,
     pub controls_slow: u64,
     pub control_time_us: u64,
+    /// Each is the index of an entry, and the place of a check in it.
+    #[serde(default)]
+    pub slow_checks: Vec<(u64, u64)>,
 }
 
 #[derive(Deserialize)]

@@ -1,6 +1,7 @@
 //! What the judge may refuse, and what it may spend.
 
 use serde_json::{Value, json};
+use tollgate_check::Report;
 
 use crate::doctor::*;
 
@@ -31,23 +32,71 @@ fn a_check_that_is_too_large_or_too_slow_is_caught() {
     change(kind("status"), json!({ "largest_check_bytes": 4097 })).breaks("check-size");
     measured(json!({ "metered_check_us": 1001 })).breaks("check-time");
     measured(json!({ "disk_reads_in_checks": 1 })).breaks("check-disk");
-    measured(json!({ "check_p9999_us": 1001, "controls_slow": 99 })).breaks("check-readings");
+    let slow = json!({ "checks_timed": 50_000, "check_p9999_us": 1001, "controls_slow": 99 });
+    measured(slow).breaks("check-readings");
 }
 
 fn measured(measures: Value) -> History {
     change(kind("status"), json!({ "measures": measures }))
 }
 
-/// A history with more processes, each of which had so many slow checks and slow controls.
-fn with_slow(processes: &[(u64, u64)]) -> History {
-    let add = |history: History, (boot, (checks, controls)): (usize, &(u64, u64))| {
-        let measures = json!({
-            "boot": boot.to_string(), "checks_slow": checks, "controls_slow": controls,
-            "check_time_us": 8_000_000_000u64, "control_time_us": 1_000_000_000,
-        });
+/// A history whose replicas' processes had these measures.
+fn with_processes(processes: impl IntoIterator<Item = Value>) -> History {
+    let add = |history: History, (boot, mut measures): (usize, Value)| {
+        measures["boot"] = format!("new-{boot}").into();
         history.repeat(kind("status"), json!({ "measures": measures }))
     };
-    processes.iter().enumerate().fold(History::real(), add)
+    let mut history = processes.into_iter().enumerate().fold(History::real(), add);
+    let is_old = |boot: &str| !boot.starts_with("new-");
+    history.0.retain(|line| !line["measures"]["boot"].as_str().is_some_and(is_old));
+    history
+}
+
+/// So many slow checks and slow controls, in so many milliseconds of each.
+fn counts((checks, controls): (u64, u64), (check_ms, control_ms): (u64, u64)) -> Value {
+    json!({
+        "checks_slow": checks, "controls_slow": controls, "slow_checks": [],
+        "check_time_us": 1000 * check_ms, "control_time_us": 1000 * control_ms,
+    })
+}
+
+/// A short run, each of whose processes had so many slow checks and slow controls.
+fn with_slow(processes: &[(u64, u64)]) -> History {
+    with_processes(processes.iter().map(|&slow| counts(slow, (400, 50))))
+}
+
+#[test]
+fn stops_of_the_machine_are_not_taken_for_slow_checks() {
+    for (slow, times) in [((18, 5), (32_000, 23_000)), ((6, 2), (46_000, 31_000))] {
+        assert!(with_processes([counts(slow, times)]).keeps("check-readings"));
+    }
+    assert!(measured(json!({ "check_p9999_us": 3000, "checks_slow": 1 })).keeps("check-readings"));
+}
+
+#[test]
+fn one_check_that_is_slow_wherever_it_runs_is_caught_on_a_noisy_machine() {
+    let at = |place: u64| {
+        let mut measures = counts((6, 6), (17_000, 17_000));
+        measures["slow_checks"] = json!([[7, place]]);
+        measures
+    };
+    with_processes([0, 0, 0, 0].map(at)).breaks("check-readings");
+    assert!(with_processes([0, 0, 0, 1, 2].map(at)).keeps("check-readings"));
+}
+
+#[test]
+fn stalls_that_do_not_repeat_are_caught_in_a_long_run_or_in_a_set_of_runs() {
+    let long = |slow| counts(slow, (17_000, 17_000));
+    let set_fails = |runs: usize, measures: Value| {
+        let run = with_processes([measures]).report();
+        assert_eq!(run.violations, [""; 0]);
+        Report::pool(&vec![run; runs]).violations.iter().any(|it| it.starts_with("pooled-readings"))
+    };
+    with_processes([long((17, 0))]).breaks("check-readings");
+    assert!(set_fails(5, counts((1, 0), (120, 110))), "one in each short run");
+    assert!(set_fails(4, long((5, 0))), "five in each long run");
+    assert!(set_fails(10, long((13, 6))), "seven in each, among the machine's six");
+    assert!(!set_fails(50, long((7, 6))));
 }
 
 #[test]

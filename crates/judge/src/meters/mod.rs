@@ -2,9 +2,13 @@
 
 mod histogram;
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
+
 pub(crate) use self::histogram::Histogram;
+use crate::timing::CheckId;
 
 #[derive(Default)]
 pub(crate) struct Meter(AtomicU64);
@@ -48,6 +52,8 @@ macro_rules! meters {
             /// The clock's readings of checks, and of the control loop.
             pub checks: Histogram,
             pub control: Histogram,
+            /// The latest checks in the log that read over 1 ms.
+            pub slow_checks: Mutex<VecDeque<CheckId>>,
         }
 
         impl Meters {

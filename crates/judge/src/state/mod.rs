@@ -239,6 +239,7 @@ impl Machine {
     ) -> io::Result<Vec<Effects>> {
         let (mut effects, mut hash) = (vec![], false);
         let mut time = Duration::ZERO;
+        let _applying = timing::Applying::entry(entry.position.index);
         for command in commands {
             match command?.borrow() {
                 Command::Rules(command) => effects.push(self.apply_command(command, &mut time)),

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tollgate_meter::Meter;
+use tollgate_meter::{LIMIT_NS, Meter};
 use tollgate_protocol::Act;
 use tollgate_rules::Observer;
 
@@ -28,6 +28,31 @@ use crate::meters::Meters;
 
 thread_local! {
     static DISK_READS: Cell<DiskReads> = Cell::default();
+    /// The check that the thread is making, while it applies an entry.
+    static CHECK: Cell<Option<CheckId>> = const { Cell::new(None) };
+}
+
+/// How many slow checks a replica remembers.
+const SLOW_CHECKS: usize = 64;
+
+/// The index of an entry, and the place of a check among that entry's. It is the same on every
+/// replica, so it tells a check that is slow wherever it runs from a stop of one machine.
+pub type CheckId = (u64, u64);
+
+/// Until it is dropped, the calling thread's checks are those of one entry.
+pub struct Applying(());
+
+impl Applying {
+    pub fn entry(index: u64) -> Self {
+        CHECK.set(Some((index, 0)));
+        Self(())
+    }
+}
+
+impl Drop for Applying {
+    fn drop(&mut self) {
+        CHECK.set(None);
+    }
 }
 
 /// How often a thread has asked the disk for a row, and the wall time that it took.
@@ -101,6 +126,14 @@ impl<'a> Stopwatch<'a> {
     pub fn lap(&mut self) {
         let reading = self.laps.lap(self.subject);
         self.meters.checks.record(reading);
+        if let Some(check @ (index, place)) = CHECK.get() {
+            CHECK.set(Some((index, place + 1)));
+            if reading > Duration::from_nanos(LIMIT_NS) {
+                let mut slow_checks = self.meters.slow_checks.lock();
+                slow_checks.push_front(check);
+                slow_checks.truncate(SLOW_CHECKS);
+            }
+        }
         self.total += reading;
         self.dearest_ns = self.dearest_ns.max(self.work.lap());
         if let count @ 1.. = self.take_disk_reads().count {

@@ -132,3 +132,21 @@ async fn the_control_gets_an_eighth_of_a_busy_threads_checks_and_all_of_a_quiet_
     control::owe(&meters, Duration::from_secs(1));
     assert_eq!(run_ms(false), 8 + 25, "no more than 100 ms of the 125 may wait");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_check_in_the_log_is_named_by_its_entry_and_its_place() {
+    let (clock, meters) = (Clock::default(), Arc::default());
+    let batch = async |readings_us: &[u32]| {
+        let mut stopwatch = Stopwatch::start(&clock, &meters, "a check");
+        for &us in readings_us {
+            clock.work(us).await;
+            stopwatch.checked();
+        }
+    };
+    let applying = Applying::entry(7);
+    batch(&[100, 1001]).await;
+    batch(&[1000, 1500]).await;
+    drop(applying);
+    batch(&[2000]).await;
+    assert_eq!(*meters.slow_checks.lock(), [(7, 3), (7, 1)]);
+}

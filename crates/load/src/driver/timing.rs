@@ -1,6 +1,6 @@
 //! Whether the judge's checks kept to 1 ms, by what the replicas report of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +10,14 @@ use tollgate_wire::ReplicaId;
 const LIMIT_US: u64 = LIMIT_NS / 1000;
 /// Fewer slow checks than this cannot be told from a machine's own stops.
 const TELLING_COUNT: u64 = 5;
+/// With no more time than this in checks, a machine hardly ever stops so often by chance.
+const SHORT_RUN_US: u64 = 1_000_000;
+/// A longer run must have so many slow checks that chance gives them less often than this.
+const TELLING_ODDS: f64 = 1e-5;
+/// Among fewer checks, p99.99 is one of the five longest readings.
+const TELLING_CHECKS: u64 = 50_000;
+/// A stop of the machine does not meet the same check in so many processes.
+const TELLING_PROCESSES: usize = 4;
 
 /// What a replica has measured since it started, as in its `/v1/status`.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -31,11 +39,22 @@ pub struct Measures {
     control_p50_us: u64,
     control_p9999_us: u64,
     control_max_us: u64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    slow_checks: Vec<CheckId>,
 }
 
-/// The last that was heard from each process of each replica.
+/// The index of an entry, and the place of a check in it.
+type CheckId = (u64, u64);
+/// A replica, and one of its boots.
+type Process = (ReplicaId, String);
+
 #[derive(Default)]
-pub struct Timing(BTreeMap<(ReplicaId, String), Measures>);
+pub struct Timing {
+    /// The last that was heard from each.
+    processes: BTreeMap<Process, Measures>,
+    /// Where each check in the log read over 1 ms.
+    slow_checks: BTreeMap<CheckId, BTreeSet<Process>>,
+}
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct TimingReport {
@@ -44,6 +63,12 @@ pub struct TimingReport {
     longest_load_us: u64,
     check_us: Readings,
     control_us: Readings,
+    /// The worst p99.99 among the processes that have made enough checks to have one.
+    #[serde(skip)]
+    telling_p9999_us: u64,
+    /// The check that was slow in the most processes, after their number.
+    #[serde(skip)]
+    most_repeated: (usize, CheckId),
 }
 
 /// The percentiles are the worst of any process. The rest is summed over all of them.
@@ -60,13 +85,23 @@ struct Readings {
 
 impl Timing {
     pub fn handle(&mut self, replica: ReplicaId, measures: Measures) {
-        self.0.insert((replica, measures.boot.clone()), measures);
+        let process = (replica, measures.boot.clone());
+        for &check in &measures.slow_checks {
+            self.slow_checks.entry(check).or_default().insert(process.clone());
+        }
+        self.processes.insert(process, measures);
     }
 
     pub fn report(&self) -> TimingReport {
-        let worst = |figure: fn(&Measures) -> u64| self.0.values().map(figure).max().unwrap_or(0);
-        let sum = |figure: fn(&Measures) -> u64| self.0.values().map(figure).sum();
+        let worst =
+            |figure: fn(&Measures) -> u64| self.processes.values().map(figure).max().unwrap_or(0);
+        let sum = |figure: fn(&Measures) -> u64| self.processes.values().map(figure).sum();
+        let repeats = self.slow_checks.iter().map(|(&check, processes)| (processes.len(), check));
         TimingReport {
+            telling_p9999_us: worst(|it| {
+                if it.checks_timed < TELLING_CHECKS { 0 } else { it.check_p9999_us }
+            }),
+            most_repeated: repeats.max().unwrap_or_default(),
             metered_check_us: worst(|it| it.metered_check_us),
             disk_reads_in_checks: sum(|it| it.disk_reads_in_checks),
             longest_load_us: worst(|it| it.longest_load_us),
@@ -101,10 +136,16 @@ impl TimingReport {
         if disk_reads_in_checks > 0 {
             found.push(format!("the disk was read {disk_reads_in_checks} times inside checks"));
         }
-        if check_us.p9999 > LIMIT_US {
-            found.push(format!("p99.99 of a replica's checks was {} us", check_us.p9999));
+        if self.telling_p9999_us > LIMIT_US {
+            found.push(format!("p99.99 of a replica's checks was {} us", self.telling_p9999_us));
         }
-        if check_us.slow >= TELLING_COUNT && check_us.slow_rate() > 2.0 * control_us.slow_rate() {
+        if check_us.count >= TELLING_CHECKS && check_us.slow > check_us.count / 10_000 {
+            found.push(format!("p99.99 of all checks was over 1 ms: {check_us}"));
+        }
+        if let (count @ TELLING_PROCESSES.., (index, place)) = self.most_repeated {
+            found.push(format!("check {place} of entry {index} was slow in {count} processes"));
+        }
+        if check_us.is_slower_than(control_us) {
             found.push(format!(
                 "too many were slow: {check_us}, against the control's {control_us}"
             ));
@@ -114,10 +155,31 @@ impl TimingReport {
 }
 
 impl Readings {
+    fn is_slower_than(&self, control: Self) -> bool {
+        let share = self.total as f64 / (self.total + control.total.max(1)) as f64;
+        self.slow >= TELLING_COUNT
+            && self.slow_rate() > 2.0 * control.slow_rate()
+            && (self.total <= SHORT_RUN_US
+                || odds_of(self.slow, self.slow + control.slow, share) < TELLING_ODDS)
+    }
+
     /// Slow readings for each microsecond of processor time.
     fn slow_rate(&self) -> f64 {
         self.slow as f64 / self.total.max(1) as f64
     }
+}
+
+/// If checks and the control meet the same stops of the machine, the odds that at least `slow` of
+/// `all` stops fall to the checks, which have `share` of the time.
+fn odds_of(slow: u64, all: u64, share: f64) -> f64 {
+    // In logarithms, from the term in which every stop falls to the checks.
+    let mut term = all as f64 * share.ln();
+    let mut odds = 0.0;
+    for count in (slow..=all).rev() {
+        odds += term.exp();
+        term += (count as f64 * (1.0 - share) / ((all - count + 1) as f64 * share)).ln();
+    }
+    odds
 }
 
 impl fmt::Display for Readings {
@@ -161,9 +223,48 @@ mod tests {
         assert!(fails(&[slow(3, 0), slow(2, 0)]), "a restart forgives nothing");
     }
 
+    /// A run with so many seconds of checks and of the control.
+    fn long(check_s: u64, control_s: u64, checks_slow: u64, controls_slow: u64) -> Measures {
+        let check_time_us = check_s * 1_000_000;
+        let control_time_us = control_s * 1_000_000;
+        Measures { check_time_us, control_time_us, ..slow(checks_slow, controls_slow) }
+    }
+
+    #[test]
+    fn a_machine_that_stops_checks_and_control_alike_hardly_ever_fails_a_run() {
+        // In stops for each second of processor time, as measured on a shared host.
+        const RATE: f64 = 0.37;
+        let poisson = |seconds: u64, count: u64| {
+            let mean = RATE * seconds as f64;
+            (1..=count).fold((-mean).exp(), |odds, each| odds * mean / each as f64)
+        };
+        for (check_s, control_s) in [(1, 1), (5, 5), (17, 14), (48, 6)] {
+            let counts = (0..80).flat_map(|checks| (0..40).map(move |controls| (checks, controls)));
+            let alarms = counts.filter(|&(a, b)| fails(&[long(check_s, control_s, a, b)]));
+            let odds: f64 = alarms.map(|(a, b)| poisson(check_s, a) * poisson(control_s, b)).sum();
+            assert!(odds < 1e-4, "{odds} with {check_s} s of checks");
+        }
+        assert!(!fails(&[Measures { checks_timed: 9000, check_p9999_us: 3000, ..slow(1, 0) }]));
+    }
+
+    #[test]
+    fn stalls_that_chance_cannot_explain_fail_a_long_run() {
+        assert!(!fails(&[long(17, 17, 16, 0)]) && fails(&[long(17, 17, 17, 0)]));
+        assert!(fails(&[long(1000, 1000, 4000, 400)]));
+        let brief = Measures { checks_timed: 9000, ..slow(1, 9) };
+        assert!(fails(&vec![brief; 6]), "short processes have a p99.99 together");
+    }
+
+    #[test]
+    fn one_check_that_is_slow_wherever_it_runs_fails_any_run_on_any_machine() {
+        let at = |place| Measures { slow_checks: vec![(7, place)], ..long(17, 17, 6, 6) };
+        assert!(fails(&[0, 0, 0, 0].map(at)));
+        assert!(!fails(&[0, 0, 0, 1, 2].map(at)));
+    }
+
     #[test]
     fn no_control_excuses_the_meter_the_disk_or_the_percentile() {
-        let noisy = || slow(0, 1000);
+        let noisy = || Measures { checks_timed: 50_000, ..slow(0, 1000) };
         assert!(!fails(&[Measures { metered_check_us: 1000, check_p9999_us: 1000, ..noisy() }]));
         assert!(fails(&[Measures { metered_check_us: 1001, ..noisy() }, noisy()]));
         assert!(fails(&[Measures { disk_reads_in_checks: 1, ..noisy() }, noisy()]));

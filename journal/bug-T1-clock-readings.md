@@ -1,0 +1,24 @@
+# T1: the rule on clock readings failed sound runs
+
+**How it showed.** It failed 4 of 21 runs. Over all 21, 491 checks were slow where the control predicted 476. The default tests had been told to ignore it.
+
+**The cause.** The rule took the control's count, which is usually under 5, as exact. And p99.99 of a short process is its longest reading, so one stop of the host failed the run.
+
+**The fix.** [The new rules](../docs/load.md#the-clock), in `load` and in `check`. The default tests heed them. At the 0.37 stops a second that were measured, counts fail a sound run
+less than once in 10,000, where they failed up to one in four (calculated, and held by `a_machine_that_stops_checks_and_control_alike`).
+
+| A real stall | Before | Now |
+|---|---|---|
+| One check in the log, slow wherever it runs | Caught in a short run; often missed in a long one | Caught in any run, if four processes make it |
+| Five in a short run | Caught | Caught |
+| One in a short run | Caught, as was every stop of the host | Caught by a set of five such runs |
+| Five in a long run on a quiet host | Caught | Caught by a set of four; one run needs 17 |
+
+The last row is for a control that had as much time as the checks. **A single run is weaker in the last two rows**, since it cannot tell them from the host.
+
+**Tests.** `a_machine_that_stops_checks_and_control_alike` and `stops_of_the_machine_are_not_taken` failed under the old rule. The rows above are planted as counts in
+`one_check_that_is_slow_wherever_it_runs`, `slow_checks_are_caught_from_five_on` and `stalls_that_do_not_repeat`.
+
+**What it cost.** A thread-local counter for each check, and a new field in `/v1/status`.
+
+**What is left.** The odds assume that stops come independently. A host that stops in bursts fails more sound runs than they say.
