@@ -21,4 +21,4 @@ The same attack now leaves a replica at 379 MiB and a mirror at 245, and both ha
 **What is left** (by reading).
 
 - Up to six queries keep their place before the rules after their askers have gone. They are then on nobody's tab, with at most 8 MiB each.
-- The peers' port takes messages of 256 MiB and does not count their lists. It needs a replica's key.
+- The peers' port takes messages of 256 MiB from a caller that has proved to be a replica, and does not count their lists.

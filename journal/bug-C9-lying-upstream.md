@@ -5,11 +5,11 @@
 **The cause.** The first is [C1](bug-C1-decoded-size.md) in a client. For the second, nobody signs a snapshot's length, and the mirror had no bound of its own.
 
 **The fix.** A client of a mirror walks each message before it decodes it, and ends the stream if the lists would take over 64 MiB. A mirror takes at most 256 MiB of a snapshot
-from its upstream, and then turns to the replicas. If it is connected to none, it takes up to half of its free disk.
+from its upstream, and then turns to the replicas. If it is connected to none, or the source is a replica, it takes up to half of its free disk.
 
 **Tests.** Each failed without its fix: wire `a_reader_takes_a_relay_s_large_parts`; mirror `an_upstream_whose_snapshot_goes_on`.
 
 **What it cost.** A state of over 256 MiB comes from the judge and not from the upstream, after 256 MiB that are thrown away. Each relayed message is copied once more, and one relayed
-bulletin can hold only as many events as fit the 64 MiB. No format changed.
+bulletin can hold only as many events as fit the 64 MiB. A mirror needs twice a snapshot's size free to take it. No format changed.
 
-**What is left.** A replica's snapshot has no bound, and a mirror that reaches no replica has only its upstream to start from. The whole cure is a signed length, which changes a format.
+**What is left.** A mirror that reaches no replica has only its upstream to start from.

@@ -103,13 +103,11 @@ pub async fn join(parts: &Parts, sources: &Sources) -> io::Result<()> {
     }
     tracing::warn!(after = tip.index, "no source keeps the next entry, so asking for a snapshot");
     for (turn, source) in sources.all.iter().enumerate() {
-        let mut most_bytes = u64::MAX;
-        if sources.has_upstream && turn == 0 {
-            let folder = parts.folder.clone();
-            most_bytes = parts.on_disk(move || folder.free_bytes()).await? / 2;
-            if sources.all[1..].iter().any(Source::is_connected) {
-                most_bytes = most_bytes.min(UPSTREAM_BYTES);
-            }
+        // The other half is for the state that is made from it.
+        let folder = parts.folder.clone();
+        let mut most_bytes = parts.on_disk(move || folder.free_bytes()).await? / 2;
+        if sources.has_upstream && turn == 0 && sources.all[1..].iter().any(Source::is_connected) {
+            most_bytes = most_bytes.min(UPSTREAM_BYTES);
         }
         let mut base = parts.base.lock().await;
         if let Some((rows, signatures)) = download(parts, source, &base, most_bytes).await? {
@@ -152,7 +150,7 @@ async fn download(
                 if taken_bytes > most_bytes {
                     tracing::warn!(
                         most_bytes,
-                        "the upstream's snapshot is too long to take on trust"
+                        "a source's snapshot is too long; if every source's is, free more of this disk"
                     );
                     return Ok(None);
                 }

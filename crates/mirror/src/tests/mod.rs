@@ -37,6 +37,15 @@ impl Running {
     }
 
     async fn start_in(data: TempDir, judge: &Scripted, upstream: Option<Arc<dyn Judge>>) -> Self {
+        Self::start_on(Arc::new(Directory(data.path().to_owned())), data, judge, upstream).await
+    }
+
+    async fn start_on(
+        folder: Arc<dyn crate::Folder>,
+        data: TempDir,
+        judge: &Scripted,
+        upstream: Option<Arc<dyn Judge>>,
+    ) -> Self {
         let (genesis, (host, threads)) =
             (judge.genesis.clone(), LocalHost::open(data.path()).unwrap());
         let config = Config {
@@ -46,7 +55,7 @@ impl Running {
             upstream: upstream.map(|it| Arc::new(Upstream(it)) as _),
             seed: 0,
             host,
-            folder: Arc::new(Directory(data.path().to_owned())),
+            folder,
         };
         let mirror = Arc::new(Mirror::open(config).await.unwrap());
         let running = mirror.clone();

@@ -1,5 +1,6 @@
 //! An upstream that is never silent, and yet would keep a mirror behind until the judge has purged its log.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tollgate_wire::{
 use super::Running;
 use super::judge::{Scripted, filler, issue};
 use crate::snapshots::UPSTREAM_BYTES;
+use crate::{Directory, Draft, Folder};
 
 const UPSTREAM_MIB: u64 = UPSTREAM_BYTES >> 20;
 const PAUSE: Duration = Duration::from_secs(1);
@@ -121,6 +123,27 @@ async fn an_upstream_that_sends_more_than_lies_between_two_heads_is_left_at_once
     assert!(taken <= 4, "{taken}");
 }
 
+/// A directory that always has so many mebibytes free.
+struct Disk(Directory, u64);
+
+impl Folder for Disk {
+    fn create(&self, name: &str) -> io::Result<Box<dyn Draft>> {
+        self.0.create(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Option<Box<dyn io::Read + Send>>> {
+        self.0.open(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.1 << 20)
+    }
+}
+
 #[tokio::test]
 async fn an_upstream_whose_snapshot_goes_on_and_on_is_left_for_the_replicas() {
     let mut judge = Scripted::after(3).await;
@@ -128,10 +151,14 @@ async fn an_upstream_whose_snapshot_goes_on_and_on_is_left_for_the_replicas() {
     judge.edit(|script| script.compacted = at);
     judge.second(issue(100)).await;
 
-    let replica = judge.network().dial(0).await.unwrap();
-    let mib_sent = Arc::<AtomicU64>::default();
-    let upstream = Arc::new(Staller { replica, trick: Trick::Pad, entries_sent: mib_sent.clone() });
-    let mirror = Running::start_in(tempfile::tempdir().unwrap(), &judge, Some(upstream)).await;
-    assert_eq!(mirror.until_level_with(&judge).await.skipped, at);
-    assert!(mib_sent.load(Ordering::Relaxed) <= UPSTREAM_MIB);
+    for (free_mib, most_mib) in [(1 << 20, UPSTREAM_MIB), (16, 8)] {
+        let replica = judge.network().dial(0).await.unwrap();
+        let mib_sent = Arc::<AtomicU64>::default();
+        let upstream = Staller { replica, trick: Trick::Pad, entries_sent: mib_sent.clone() };
+        let data = tempfile::tempdir().unwrap();
+        let disk = Arc::new(Disk(Directory(data.path().to_owned()), free_mib));
+        let mirror = Running::start_on(disk, data, &judge, Some(Arc::new(upstream))).await;
+        assert_eq!(mirror.until_level_with(&judge).await.skipped, at);
+        assert!(mib_sent.load(Ordering::Relaxed) <= most_mib);
+    }
 }
