@@ -8,6 +8,7 @@
 from its upstream, and then turns to the replicas. If it is connected to none, or the source is a replica, it takes up to half of its free disk.
 
 **Tests.** Each failed without its fix: wire `a_reader_takes_a_relay_s_large_parts`; mirror `an_upstream_whose_snapshot_goes_on`.
+The same attacks now leave a mirror at 150 MiB and a watcher at 72, and the new mirror verifies the log after 3 s (one run each).
 
 **What it cost.** A state of over 256 MiB comes from the judge and not from the upstream, after 256 MiB that are thrown away. Each relayed message is copied once more, and one relayed
 bulletin can hold only as many events as fit the 64 MiB. A mirror needs twice a snapshot's size free to take it. No format changed.

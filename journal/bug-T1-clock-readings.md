@@ -11,13 +11,17 @@ less than once in 10,000, where they failed up to one in four (calculated, and h
 |---|---|---|
 | One check in the log, slow wherever it runs | Caught in a short run; often missed in a long one | Caught in any run, if four processes make it |
 | Five in a short run | Caught | Caught |
-| One in a short run | Caught, as was every stop of the host | Caught by a set of five such runs |
+| One in a short run | Caught, as was every stop of the host | Caught by a set of about 18 such runs, or of five if their checks take under a second in all |
 | Five in a long run on a quiet host | Caught | Caught by a set of four; one run needs 17 |
 
-The last row is for a control that had as much time as the checks. **A single run is weaker in the last two rows**, since it cannot tell them from the host.
+The last two rows are for a control that had as much time as the checks. **A single run is weaker in the last two rows**, since it cannot tell them from the host.
 
 **Tests.** `a_machine_that_stops_checks_and_control_alike` and `stops_of_the_machine_are_not_taken` failed under the old rule. The rows above are planted as counts in
 `one_check_that_is_slow_wherever_it_runs`, `slow_checks_are_caught_from_five_on` and `stalls_that_do_not_repeat`.
+
+A spin of 1.5 ms was also planted in one check of `smoke.json`. On every replica, it failed the run: "check 0 of entry 150 was slow in 5 processes". On one replica, each of five runs
+passed, and so did the five together, since each had 0.38 s of checks. The same five histories passed when each was given three times, and failed when each was given four times.
+With nothing planted, the 11 default tests of `load` passed on 4 cores of a machine at a load of 145 to 245 (one run).
 
 **What it cost.** A thread-local counter for each check, and a new field in `/v1/status`.
 
