@@ -245,7 +245,7 @@ impl Act {
     }
 
     /// How many signatures [`check`](Self::check) verifies.
-    pub(crate) fn signatures(&self) -> u64 {
+    pub fn signatures(&self) -> u64 {
         match self {
             Self::Claim(_) | Self::Contradict(_) => 1,
             Self::Challenge { .. }

@@ -51,7 +51,7 @@ impl Checked {
 }
 
 /// What the rules made of a checked batch.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Applied {
     pub effects: Effects,
     /// From being proposed until it was committed. All its other waits were for a processor.

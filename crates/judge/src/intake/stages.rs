@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
-use tollgate_protocol::{Batch, Done, Identity, Outcome, Refusal, SignedBatch};
+use tollgate_protocol::{
+    Batch, Done, Identity, Outcome, PartyKey, Query, Refusal, Reply, SignedBatch,
+};
 use tollgate_wire::Response;
 
 use super::checked::{Applied, Checked, Fate};
@@ -14,6 +16,7 @@ use super::guarantee::Hold;
 use super::metrics::{Latencies, queue_readings};
 use super::origin::Origin;
 use super::queue::{FairQueue, Flow};
+use super::quota::{Charge, Payer, Quotas, Sizes};
 use super::screen::{self, Screened};
 use super::sequencer::Sequencer;
 use crate::halt::Halt;
@@ -41,6 +44,7 @@ pub(crate) struct Intake {
     leadership: watch::Receiver<Leadership>,
     forwarder: Forwarder,
     signatures: FairQueue<Job>,
+    quotas: Quotas,
     origins: AtomicU64,
 }
 
@@ -68,6 +72,7 @@ impl Intake {
             leadership,
             forwarder,
             signatures,
+            quotas: Quotas::new(config.genesis.settings.max_tick_ms),
             origins: AtomicU64::new(0),
         }
     }
@@ -122,20 +127,39 @@ impl Intake {
         origin: &Origin,
     ) -> Option<Result<(Vec<Outcome>, Duration), Refusal>> {
         let leading = self.leader()? == self.id;
-        let lane = batch.body.lane();
+        let (lane, signer) = (batch.body.lane(), batch.signer);
         // Held from now, so that the wait for a signature check is not log time.
         let flow = origin.flow(lane, &self.machine);
         let hold = leading.then(|| self.sequencer.hold(flow, batch.body.full_cost())).flatten();
 
-        let Screened { refusals, rest } = match self.screen(batch, flow, cost, term).await? {
-            Ok(screened) => screened,
-            Err(refusal) => return Some(Err(refusal)),
+        if let Some(Screened { refusals, .. }) = screen::moot(&self.machine, &batch.body) {
+            return Some(Ok((refusals.among(vec![]), Duration::ZERO)));
+        }
+        let sizes = Sizes::of(&batch.body);
+        // A connection's owner pays at once. A signer pays only for what it is known to have signed.
+        let paid = match flow {
+            Flow::Bonded(owner, _) => {
+                Some(self.quotas.charge(Payer::Bonded(owner, lane), &sizes).await)
+            }
+            Flow::Stranger(_) => None,
         };
-        let Applied { effects, trip_us } = match rest {
-            Some(rest) => self.commit_batch(rest, term, hold).await?,
-            None => Applied::default(),
+        let (refusals, rest) = match self.screen(batch, flow, cost, term).await {
+            Some(Ok(Screened { refusals, rest: Some(rest) })) => (refusals, rest),
+            unlogged => {
+                paid.into_iter().for_each(Charge::cancel);
+                return Some(unlogged?.map(|it| (it.refusals.among(vec![]), Duration::ZERO)));
+            }
+        };
+        let charge = match paid {
+            Some(charge) => charge,
+            None => self.quotas.charge(self.payer(signer).await?, &sizes).await,
+        };
+        let Some(Applied { effects, trip_us }) = self.commit_batch(rest, term, hold).await else {
+            charge.cancel();
+            return None;
         };
         let outcomes = refusals.among(self.seal(flow, effects).await?);
+        charge.settle(&sizes, &outcomes);
         Some(Ok((outcomes, Duration::from_micros(trip_us))))
     }
 
@@ -147,13 +171,19 @@ impl Intake {
         cost: u64,
         term: u64,
     ) -> Option<Result<Screened, Refusal>> {
-        if let Some(screened) = screen::moot(&self.machine, &batch.body) {
-            return Some(Ok(screened));
-        }
         let intake = self.clone();
         let check =
             move || (!intake.is_stale(term)).then(|| screen::check(&intake.machine, batch, flow));
         self.sign_or_verify(flow, cost, check).await?
+    }
+
+    /// Who pays for a batch from a stranger's connection. None if the replica is stopping.
+    async fn payer(&self, signer: PartyKey) -> Option<Payer> {
+        let has_account = self.machine.was_bonded(signer) || {
+            let account = self.machine.query(Query::Account(signer), || {}).await.ok()?;
+            matches!(account, Reply::Account(Some(_)))
+        };
+        Some(if has_account { Payer::Account(signer) } else { Payer::Nobody })
     }
 
     async fn commit_batch(&self, batch: Checked, term: u64, hold: Option<Hold>) -> Fate {

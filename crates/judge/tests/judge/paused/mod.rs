@@ -32,6 +32,7 @@ mod links;
 mod partitions;
 mod pipeline;
 mod readings;
+mod refusals;
 mod signed_log;
 mod slowness;
 mod stolen_key;

@@ -1,7 +1,7 @@
 //! What one replica's key can do to the other four, even in the hands of a thief who has taken that
 //! replica's place.
 
-use tollgate_judge::host::{Caller, LogDisk, LogEntry};
+use tollgate_judge::host::{Caller, LogDisk, LogEntry, StateDisk};
 use tollgate_judge::proto::request::Kind;
 use tollgate_judge::proto::{self, Append, Campaign, Forward, Nothing, Succession, Vote};
 use tollgate_judge::{Position, Request, Stopped};
@@ -235,4 +235,17 @@ async fn one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed(
     receipt.id = bench.booth.claim(bench.server.key(), 1).order.id(genesis().cluster);
     let forged = replica_identity(4).sign(genesis().cluster, receipt);
     assert!(genesis().replica_that_signed(&forged).is_none(), "one key made a receipt");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one replica's word replaced a follower's state")]
+async fn a_follower_installs_no_snapshot_on_one_replicas_word() {
+    let bench = Bench::new().await;
+    let [.., thief, follower] = bench.roles();
+    let Append { vote, committed: position, .. } = follower.append(thief.id, vec![]);
+    let end = Some(proto::snapshot_part::End { vote, position });
+    let snapshot = Kind::Snapshot(proto::SnapshotPart { end, ..Default::default() });
+    follower.answers(Caller::Replica(thief.id), snapshot).await;
+    let is_installed = wire(follower.state.position().unwrap()) == position;
+    assert!(!is_installed, "one replica's word replaced a follower's state");
 }

@@ -1,0 +1,151 @@
+//! How much of the log goes to acts that are refused.
+//!
+//! Only the rules can say that an act is refused, and by then it is in the log: on five disks, and
+//! checked by every replica and every mirror. So each batch is charged to a [`Payer`] before the log,
+//! and what its accepted acts took is given back. A payer's debt runs off at a fixed rate, and while
+//! it is over a limit, that payer's batches wait. Nothing is refused here.
+//!
+//! Each replica keeps its own books, for the batches that are sent to it. Were the wait at the
+//! leader, it would fill the stream on which a follower forwards everybody's batches.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+use tollgate_protocol::{Act, Batch, Lane, Outcome, PartyKey};
+
+/// What a signature counts for, in bytes.
+const SIGNATURE_BYTES: u64 = 1024;
+/// On all five replicas together, this takes a quarter of an hour to push an entry out of the log.
+const BYTES_PER_SECOND: u64 = 128 << 10;
+/// What a party may owe. It must be more than one has in flight, or accepted acts would wait too.
+const PARTYS_LIMIT_BYTES: u64 = 8 << 20;
+const NOBODYS_LIMIT_BYTES: u64 = 1 << 20;
+
+/// Who is charged for a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Payer {
+    /// One lane of the bonded party that owns the connection.
+    Bonded(PartyKey, Lane),
+    /// On a stranger's connection, a signer that has an account. Only the operator can open one.
+    Account(PartyKey),
+    /// All other signers together, since keys cost nothing. Nothing is given back to them.
+    Nobody,
+}
+
+/// What each act of a batch counts for, in bytes.
+pub struct Sizes(Vec<u64>);
+
+impl Sizes {
+    /// Their sum, with the batch's own signature, is less than its [cost](Batch::cost).
+    pub fn of(batch: &Batch) -> Self {
+        let size = |act: &Act| Batch::room_of(act) as u64 + act.signatures() * SIGNATURE_BYTES;
+        Self(batch.acts.iter().map(size).collect())
+    }
+
+    fn total(&self) -> u64 {
+        SIGNATURE_BYTES + self.0.iter().sum::<u64>()
+    }
+}
+
+pub struct Quotas {
+    /// The guaranteed rate, so that no wait here keeps a party under it.
+    timed_bytes_per_second: u64,
+    debts: Mutex<BTreeMap<Payer, Arc<Debt>>>,
+}
+
+struct Debt {
+    bytes_per_second: u64,
+    limit_bytes: u64,
+    /// When it will have run off.
+    paid_at: Mutex<Instant>,
+    /// Held by the batch that is first in line.
+    turn: tokio::sync::Mutex<()>,
+    refunded: Notify,
+}
+
+/// A batch that has been paid for. If it is dropped, as when its sender hangs up, it stays so.
+pub struct Charge {
+    debt: Arc<Debt>,
+    payer: Payer,
+    bytes: u64,
+}
+
+impl Quotas {
+    pub fn new(max_tick_ms: u64) -> Self {
+        let guaranteed = Batch::GUARANTEED_COST * 1000 / max_tick_ms;
+        Self { timed_bytes_per_second: guaranteed.max(BYTES_PER_SECOND), debts: Mutex::default() }
+    }
+
+    /// Waits until `payer` is within its limit.
+    pub async fn charge(&self, payer: Payer, sizes: &Sizes) -> Charge {
+        let debt = self.debt(payer);
+        let turn = debt.turn.lock().await;
+        loop {
+            let (paid_at, now) = (*debt.paid_at.lock(), Instant::now());
+            let excess = (paid_at - now).saturating_sub(debt.time_for(debt.limit_bytes));
+            if excess.is_zero() {
+                break;
+            }
+            let _ = timeout_at(now + excess, debt.refunded.notified()).await;
+        }
+        debt.update(|paid_at| paid_at.max(Instant::now()) + debt.time_for(sizes.total()));
+        drop(turn);
+        Charge { debt, payer, bytes: sizes.total() }
+    }
+
+    fn debt(&self, payer: Payer) -> Arc<Debt> {
+        let mut debts = self.debts.lock();
+        if debts.len().is_power_of_two() && !debts.contains_key(&payer) {
+            let now = Instant::now();
+            debts.retain(|_, debt| Arc::strong_count(debt) > 1 || *debt.paid_at.lock() > now);
+        }
+        let (bytes_per_second, limit_bytes) = match payer {
+            Payer::Bonded(_, lane) if lane.is_timed() => {
+                (self.timed_bytes_per_second, PARTYS_LIMIT_BYTES)
+            }
+            Payer::Bonded(..) | Payer::Account(_) => (BYTES_PER_SECOND, PARTYS_LIMIT_BYTES),
+            Payer::Nobody => (BYTES_PER_SECOND, NOBODYS_LIMIT_BYTES),
+        };
+        let new = || {
+            let (paid_at, turn, refunded) = (Instant::now().into(), ().into(), Notify::new());
+            Arc::new(Debt { bytes_per_second, limit_bytes, paid_at, turn, refunded })
+        };
+        debts.entry(payer).or_insert_with(new).clone()
+    }
+}
+
+impl Charge {
+    /// Gives back what the accepted acts took.
+    pub fn settle(self, sizes: &Sizes, outcomes: &[Outcome]) {
+        let accepted = sizes.0.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_ok());
+        let bytes: u64 = accepted.map(|(size, _)| size).sum();
+        if bytes > 0 && self.payer != Payer::Nobody {
+            self.debt.refund(SIGNATURE_BYTES + bytes);
+        }
+    }
+
+    /// Gives back all of it, since it was refused before the log, or the leader has changed.
+    pub fn cancel(self) {
+        self.debt.refund(self.bytes);
+    }
+}
+
+impl Debt {
+    fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_nanos(bytes * 1_000_000_000 / self.bytes_per_second)
+    }
+
+    fn update(&self, change: impl FnOnce(Instant) -> Instant) {
+        let mut paid_at = self.paid_at.lock();
+        *paid_at = change(*paid_at);
+    }
+
+    fn refund(&self, bytes: u64) {
+        self.update(|paid_at| paid_at.checked_sub(self.time_for(bytes)).unwrap_or(paid_at));
+        self.refunded.notify_one();
+    }
+}
