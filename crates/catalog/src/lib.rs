@@ -31,7 +31,7 @@ pub use crate::gguf::GgufError;
 pub use crate::name::ModelName;
 use crate::reader::Reader;
 pub use crate::tokenizer::{
-    Conversation, Date, Decoder, Json, Message, TextError, Tokenizer, ToolCall,
+    Conversation, Date, Decoder, Json, Message, TextError, Tokenizer, ToolCall, isolate_templates,
 };
 
 const CACHE_VARIABLE: &str = "TOLLGATE_CACHE";
@@ -74,7 +74,9 @@ impl Catalog {
         match name {
             ModelName::Tiny => Ok(Tokenizer::seeded(&Shape::TINY)),
             ModelName::SevenBShape => Ok(Tokenizer::seeded(&Shape::LLAMA_2_7B)),
-            ModelName::Smollm2 => read_tokenizer(&SMOLLM2.gguf(self.cache()?)?),
+            ModelName::Smollm2 => {
+                read_tokenizer(&SMOLLM2.gguf(self.cache()?)?).map(Tokenizer::trusted)
+            }
             ModelName::Gemma3 => {
                 read_tokenizer(&GEMMA3.gguf(self.cache()?)?).map(Tokenizer::with_transcripts)
             }

@@ -176,6 +176,9 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    if let Some(status) = tollgate_catalog::isolate_templates() {
+        return status;
+    }
     tollgate_cluster::follow_supervisor();
     let execute = |cli: Cli| {
         // The simulator reports a panic as a broken promise, with the seed that led to it.

@@ -11,7 +11,7 @@ use std::process::Command;
 use serde_json::Value;
 use tollgate_catalog::{Catalog, Error, ModelName};
 
-use crate::specimen::{Q8_0, Specimen, count};
+use crate::specimen::{Q8_0, Specimen, count, text};
 
 /// A change here means that old and new builds would dispute each other's answers.
 const GEMMA3_ROOT: &str = "ff4c69657ec6d518b4aca71cda73d3e22354d0734b23858f279af4b51cd6fb0e";
@@ -192,4 +192,36 @@ fn perplexity_refuses_a_text_or_a_context_too_short_for_its_windows() {
     assert_fails_in_one_line(&mut measure("--file Cargo.toml"), "give a longer text");
     assert_fails_in_one_line(&mut measure("--file Cargo.toml --window 9000"), "lower --window");
     assert_fails_in_one_line(&mut measure("--file absent"), "cannot read absent");
+}
+
+#[test]
+fn a_hostile_chat_template_gets_an_error_and_ends_no_process() {
+    let grown = |step: &str, times: u32, end: &str| {
+        let start = "{% set n = namespace(a=[0], b=[0], s='x') %}";
+        format!("{start}{{% for i in range({times}) %}}{step}{{% endfor %}}{end}")
+    };
+    let mut hostile = vec![
+        "{% set n = namespace(a=0) %}{% set n.a = n %}{{ n }}".to_owned(),
+        format!("{{{{ 1{} }}}}", "+1".repeat(300_000)),
+        grown("{% set n.a = [n.a, n.a] %}{% set n.b = [n.b, n.b] %}", 60, "{{ n.a == n.b }}"),
+    ];
+    if cfg!(target_os = "linux") {
+        hostile.push(grown("{% set n.s = n.s ~ n.s %}", 30, "hi"));
+    }
+    let run = |template: &str| {
+        let file = Specimen::new(Q8_0).with("tokenizer.chat_template", text(template)).on_disk();
+        let mut command = tollgate("run --prompt hi --max-tokens 1 --model");
+        command.arg(file.path()).env("TOLLGATE_CACHE", file.path().with_file_name("cache"));
+        (file, command)
+    };
+    for template in hostile {
+        let (_file, mut command) = run(&template);
+        assert_fails_in_one_line(&mut command, "chat template failed");
+        report(command.arg("--raw"));
+    }
+    let (_file, mut command) =
+        run("{{ raise_exception(messages[0].content ~ strftime_now('%Y')) }}");
+    assert_fails_in_one_line(&mut command, "refused the messages (hi2026)");
+    let [(_a, mut chat), (_b, mut raw)] = ["{{ messages[0].content }}"; 2].map(run);
+    assert_eq!(report(&mut chat)["root"], report(raw.arg("--raw"))["root"]);
 }

@@ -2,23 +2,25 @@
 
 pub use jiff::civil::Date;
 use minijinja::{Value, context};
+use serde::{Deserialize, Serialize};
 
 use super::Json;
 
 /// All that decides a chat's prompt. No clock is read, so a retry has the same prompt on any day and
 /// at any gateway, and is therefore the same purchase.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conversation {
     /// The turns so far.
     pub messages: Vec<Message>,
     /// What the assistant may call, each as `{"type": "function", "function": {"name": ...}}`.
     pub tools: Vec<Json>,
     /// What a template that asks for today's date is told.
+    #[serde(with = "date_as_text")]
     pub date: Date,
 }
 
 /// One turn of a conversation.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
     /// Who speaks: usually `system`, `user`, `assistant` or `tool`.
     pub role: String,
@@ -31,7 +33,7 @@ pub struct Message {
 }
 
 /// An assistant's call of a function.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ToolCall {
     /// What the tool's answer names it by.
     pub id: String,
@@ -89,5 +91,20 @@ impl ToolCall {
     fn value(&self) -> Value {
         let function = context!(name => self.name.clone(), arguments => self.arguments.0.clone());
         context!(id => self.id.clone(), type => "function", function)
+    }
+}
+
+mod date_as_text {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::Date;
+
+    pub fn serialize<S: Serializer>(date: &Date, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(date)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Date, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
     }
 }

@@ -12,7 +12,7 @@ const MAX_DEPTH: usize = 128;
 const MAX_INDENT: usize = 64;
 
 /// A JSON value whose objects keep their keys in the order in which they were written.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(transparent)]
 pub struct Json(pub(super) Value);
 

@@ -4,6 +4,7 @@ mod chat;
 mod conversation;
 mod decoder;
 mod digest;
+mod foreign;
 mod json;
 mod merge;
 #[cfg(test)]
@@ -21,11 +22,13 @@ use self::chat::ChatTemplate;
 pub use self::conversation::{Conversation, Date, Message, ToolCall};
 pub use self::decoder::Decoder;
 use self::digest::Digest;
+use self::foreign::ForeignTemplate;
+pub use self::foreign::isolate_templates;
 pub use self::json::Json;
 use self::trained::TrainedEncoder;
 
 /// Why a tokenizer cannot take some text or tokens.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum TextError {
     /// A token id that the model does not have.
     #[error("token {token} is outside the vocabulary; use ids below {vocabulary}")]
@@ -71,12 +74,31 @@ pub struct Tokenizer {
     stop: Vec<Token>,
     /// What ends an answer in a chat besides.
     turn_ends: Vec<Token>,
-    /// A broken template is kept as its error, because raw text works without one.
-    template: Result<ChatTemplate, String>,
+    template: Template,
     /// Some files have a second template, for conversations with tools.
-    tool_template: Option<Result<ChatTemplate, String>>,
+    tool_template: Option<Template>,
     /// Of all that it was made from.
     digest: Root,
+}
+
+enum Template {
+    /// A missing or broken one is kept as its error, because raw text works without one.
+    Trusted(Result<Box<ChatTemplate>, String>),
+    Foreign(ForeignTemplate),
+}
+
+impl Template {
+    fn trusted(source: &str) -> Self {
+        Self::Trusted(ChatTemplate::new(source, "", "").map(Box::new))
+    }
+
+    fn render(&self, chat: &Conversation) -> Result<String, TextError> {
+        match self {
+            Self::Trusted(Ok(template)) => template.render(chat),
+            Self::Trusted(Err(why)) => Err(TextError::NoTemplate(why.clone())),
+            Self::Foreign(template) => template.render(chat),
+        }
+    }
 }
 
 enum Encoder {
@@ -116,12 +138,20 @@ impl Tokenizer {
         [&self.stop[..], &self.turn_ends].concat()
     }
 
+    /// For a file that is known by its hash, whose template needs no process of its own.
+    pub(crate) fn trusted(mut self) -> Self {
+        if let Template::Foreign(template) = &self.template {
+            self.template = Template::Trusted(template.compile().map(Box::new));
+        }
+        self
+    }
+
     /// Lets a model that only continues text chat. The conversation is written as a transcript, and an answer
     /// is its next line.
     pub(crate) fn with_transcripts(mut self) -> Self {
         const TEMPLATE: &str = "{% for message in messages %}{{ message.role | capitalize }}: \
                                 {{ message.content | trim }}\n{% endfor %}Assistant:";
-        self.template = ChatTemplate::new(TEMPLATE, "", "");
+        self.template = Template::trusted(TEMPLATE);
         let line_ends = ["\n", "\n\n"].iter().filter_map(|end| self.encode(end).ok()?.pop());
         self.turn_ends = line_ends.collect();
         let digest = Digest::of("transcripts").text(self.digest.to_string()).text(TEMPLATE);
@@ -152,7 +182,6 @@ impl Tokenizer {
     pub fn encode_conversation(&self, chat: &Conversation) -> Result<Vec<Token>, TextError> {
         let for_tools = self.tool_template.as_ref().filter(|_| !chat.tools.is_empty());
         let template = for_tools.unwrap_or(&self.template);
-        let template = template.as_ref().map_err(|why| TextError::NoTemplate(why.clone()))?;
         self.encode(&template.render(chat)?)
     }
 

@@ -3,9 +3,8 @@
 use tollgate_model::{Shape, seeded_spelling};
 use tollgate_vm::Token;
 
-use super::chat::ChatTemplate;
 use super::digest::Digest;
-use super::{Encoder, Tokenizer};
+use super::{Encoder, Template, Tokenizer};
 
 const END: Token = 256;
 const TEMPLATE: &str = "{% for message in messages %}{{ message.role }}: {{ message.content }}\n{% endfor %}assistant:";
@@ -24,7 +23,7 @@ impl Tokenizer {
             start: None,
             stop: vec![END],
             turn_ends: Vec::new(),
-            template: ChatTemplate::new(TEMPLATE, "", ""),
+            template: Template::trusted(TEMPLATE),
             tool_template: None,
         }
     }

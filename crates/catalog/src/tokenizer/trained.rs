@@ -3,20 +3,22 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 
-use aho_corasick::{AhoCorasick, MatchKind};
+use aho_corasick::{AhoCorasick, AhoCorasickKind, MatchKind};
 use tollgate_vm::{MAX_STOP_TOKENS, Token};
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
-use super::chat::ChatTemplate;
+use super::foreign::ForeignTemplate;
 use super::merge::{Merge, Merger, Symbol};
 use super::scheme::{Algorithm, PreTokenizer, Scheme};
 use super::vocabulary::{Kind, TURN_ENDS, Vocabulary, byte_characters, damaged};
 use super::words::Cutter;
-use super::{Encoder, TextError, Tokenizer};
+use super::{Encoder, Template, TextError, Tokenizer};
 use crate::gguf::{Gguf, GgufError};
 
 /// Places in a text are 32-bit numbers, and SentencePiece writes a space as three bytes.
 const MAX_TEXT_BYTES: usize = 1 << 30;
+/// For all the tokens that are never merged. Gemma 3, which has thousands, needs a tenth of it.
+const MAX_LITERAL_BYTES: usize = 1 << 20;
 
 pub(super) struct TrainedEncoder {
     /// Finds the tokens that are never split or merged, as indexes into `literal_tokens`.
@@ -68,7 +70,13 @@ impl Tokenizer {
         }
 
         let text = |token: Token| &vocabulary.texts[token as usize];
-        let compile = |source| ChatTemplate::new(source, text(start), text(end));
+        let foreign = |source: &str| {
+            Template::Foreign(ForeignTemplate {
+                source: source.to_owned(),
+                start_text: text(start).clone(),
+                end_text: text(end).clone(),
+            })
+        };
         let template = gguf.text("tokenizer.chat_template")?;
         let tool_template = gguf.text("tokenizer.chat_template.tool_use")?;
         let digest = (vocabulary.digest(algorithm))
@@ -83,8 +91,9 @@ impl Tokenizer {
             start: adds_start.then_some(start),
             stop,
             turn_ends: Vec::new(),
-            template: template.map_or_else(|| Err("its file has none".to_owned()), compile),
-            tool_template: tool_template.map(compile),
+            template: template
+                .map_or_else(|| Template::Trusted(Err("its file has none".to_owned())), foreign),
+            tool_template: tool_template.map(foreign),
             digest: digest.finish(),
         })
     }
@@ -110,7 +119,12 @@ impl TrainedEncoder {
             .filter(is_literal)
             .map(|(token, text)| (token, text.clone()))
             .unzip();
+        if literal_texts.iter().map(String::len).sum::<usize>() > MAX_LITERAL_BYTES {
+            return Err(damaged("its control tokens come to over 1 MiB"));
+        }
+        // Left to choose, it would make a table of up to 1 KiB for each of those bytes.
         let literals = (AhoCorasick::builder().match_kind(MatchKind::LeftmostLongest))
+            .kind(Some(AhoCorasickKind::ContiguousNFA))
             .build(&literal_texts)
             .map_err(damaged)?;
         let index = vocabulary.index();

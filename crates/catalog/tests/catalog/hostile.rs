@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use tollgate_catalog::{Catalog, Message, ModelName};
 
-use crate::specimen::{F32, OnDisk, Q8_0, Specimen, Tensor, array, count, float, text};
+use crate::specimen::{F32, OnDisk, Q8_0, Specimen, Tensor, VOCABULARY, array, count, float, text};
 
 #[track_caller]
 pub fn assert_refused(file: OnDisk, expected: &str) {
@@ -39,6 +39,13 @@ fn a_file_cut_short_anywhere_is_refused() {
     for len in (4..whole.len()).step_by(37).chain([whole.len() - 1]) {
         assert_refused(OnDisk::new(&whole[..len]), "cut short");
     }
+}
+
+#[test]
+fn control_tokens_of_megabytes_are_refused() {
+    let long = ["a", "b", "c"].map(|letter| text(&letter.repeat(500_000)));
+    let rest = (3..VOCABULARY).map(|token| text(&format!("<0x{:02X}>", token % 256)));
+    assert_refused(with("tokenizer.ggml.tokens", array(long.into_iter().chain(rest))), "1 MiB");
 }
 
 #[test]

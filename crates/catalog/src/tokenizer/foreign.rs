@@ -1,0 +1,100 @@
+//! A chat template from a file that nobody has vouched for, which runs in a process of its own.
+//!
+//! Fuel counts a template's steps, but one step can recurse without end, compare 2^60 values, or ask for
+//! any memory. So can compiling it. Only the kernel can stop all of those, and only by ending a process.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::{Command, ExitCode, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+
+use super::chat::ChatTemplate;
+use super::{Conversation, TextError};
+
+/// The argument that makes this program render one conversation, and do nothing else.
+const RENDER: &str = "--render-chat-template";
+const MOST_MIB: u64 = 512;
+/// The limits on time are of the processor's, so a busy machine fails no chat.
+const LEAST_SECONDS: u64 = 2;
+/// Twice what the slowest real template needs.
+const BYTES_A_SECOND: u64 = 80_000;
+
+static IS_ISOLATED: AtomicBool = AtomicBool::new(false);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ForeignTemplate {
+    pub source: String,
+    pub start_text: String,
+    pub end_text: String,
+}
+
+/// Has the templates of model files run in copies of this program. It must be the first thing that `main`
+/// does: in such a copy it does the work, and gives the status with which to exit.
+///
+/// Without it they run in the caller's process, which a hostile one can then end.
+pub fn isolate_templates() -> Option<ExitCode> {
+    if std::env::args_os().nth(1).is_some_and(|first| first == RENDER) {
+        return Some(serve().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS));
+    }
+    IS_ISOLATED.store(true, Ordering::Relaxed);
+    None
+}
+
+impl ForeignTemplate {
+    pub fn compile(&self) -> Result<ChatTemplate, String> {
+        ChatTemplate::new(&self.source, &self.start_text, &self.end_text)
+    }
+
+    pub fn render(&self, chat: &Conversation) -> Result<String, TextError> {
+        if !IS_ISOLATED.load(Ordering::Relaxed) {
+            return self.render_here(chat);
+        }
+        self.render_apart(chat).map_err(|error| TextError::TemplateFailed(error.to_string()))?
+    }
+
+    fn render_here(&self, chat: &Conversation) -> Result<String, TextError> {
+        self.compile().map_err(TextError::NoTemplate)?.render(chat)
+    }
+
+    fn render_apart(&self, chat: &Conversation) -> io::Result<Result<String, TextError>> {
+        // On Linux that is this very program, even if an upgrade has replaced its file.
+        let program = match cfg!(target_os = "linux") {
+            true => PathBuf::from("/proc/self/exe"),
+            false => std::env::current_exe()?,
+        };
+        let chat = serde_json::to_string(chat)?;
+        let request = serde_json::to_vec(&(self, chat))?;
+        let mut child = (Command::new(program).arg(RENDER))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::null())
+            .spawn()?;
+        // It reads all of this before it writes. If it dies first, its reply shows that.
+        _ = child.stdin.take().map(|mut input| input.write_all(&request));
+        serde_json::from_slice(&child.wait_with_output()?.stdout)
+            .map_err(|_| io::Error::other("it took too much time, stack or memory"))
+    }
+}
+
+fn serve() -> io::Result<()> {
+    let request = io::read_to_string(io::stdin())?;
+    let (template, chat): (ForeignTemplate, String) = serde_json::from_str(&request)?;
+    limit(Resource::Core, 0)?;
+    limit(Resource::Cpu, LEAST_SECONDS + chat.len() as u64 / BYTES_A_SECOND)?;
+    // Other systems do not count mapped memory against it, or refuse to set it.
+    if cfg!(target_os = "linux") {
+        limit(Resource::Data, MOST_MIB << 20)?;
+    }
+    let rendered = template.render_here(&serde_json::from_str(&chat)?);
+    let mut output = io::stdout();
+    output.write_all(&serde_json::to_vec(&rendered)?)?;
+    output.flush()
+}
+
+fn limit(resource: Resource, most: u64) -> io::Result<()> {
+    let most = Some(most.min(getrlimit(resource).maximum.unwrap_or(u64::MAX)));
+    Ok(setrlimit(resource, Rlimit { current: most, maximum: most })?)
+}

@@ -1,0 +1,13 @@
+# C10: a model file aborted any role that opened it
+
+**How it showed.** A chat template of 52 bytes overflowed the stack in any role that imported its file, and one that waited for a word killed a gateway. Another compared two lists for ever.
+Four control tokens of 1 MB each took over 4 GiB.
+
+**Cause.** Templates were compiled and run in the role's own process. Their fuel counts steps, and bounds nothing inside one. The search for control tokens was free to build a full table.
+
+**Fix.** A template from a file is compiled and run only in a child process, one for each chat, with limits on memory and on processor time. Its death is a one-line error.
+The built-in models are known by their hashes, and their templates still run in place. Control tokens use the compact automaton, and may have 1 MiB in all.
+
+**Tests.** tollgate `a_hostile_chat_template_gets_an_error_and_ends_no_process`, and catalog `control_tokens_of_megabytes_are_refused`.
+
+**Cost.** A chat with a model from a file starts a process. Only Linux enforces the limit on memory.
