@@ -3,12 +3,14 @@
 //! `regex-automata` makes the DFA, a transition at a time. Here its equal states are merged, and its rows are packed.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use regex_automata::hybrid::dfa::{Config, DFA};
 use regex_automata::nfa::thompson::{self, WhichCaptures};
 use regex_automata::util::start;
 use regex_automata::{Anchored, MatchKind};
+use regex_syntax::ast::{self, Ast, ClassSetBinaryOp, ClassSetItem, Flag};
 use regex_syntax::hir::{Hir, Look};
 use tollgate_model::spec::automaton::{END, FIRST_CLASS, START, SYMBOL_BITS};
 use tollgate_vm::MAX_STEERING;
@@ -17,6 +19,8 @@ use crate::Error;
 
 /// A user's expression can name a class of 700 ranges in two bytes, so it is held to much less than a schema's.
 const MAX_REGEX_BYTES: usize = 4096;
+/// To fold the case of a class that has most of Unicode takes 5 ms.
+const MAX_FOLDS: usize = 64;
 const MAX_NFA_BYTES: usize = 2 << 20;
 /// For the DFA and the sets of NFA states that it is made from.
 const MAX_DFA_BYTES: usize = 4 << 20;
@@ -33,7 +37,51 @@ pub fn of_users_regex(regex: &str) -> Result<Vec<u32>, Error> {
     if regex.len() > MAX_REGEX_BYTES {
         return Err(Error::Regex(format!("it is longer than {MAX_REGEX_BYTES} bytes")));
     }
+    let parsed = ast::parse::Parser::new().parse(regex).ok();
+    let folds = parsed.and_then(|parsed| ast::visit(&parsed, Folds::default()).ok());
+    if folds.is_some_and(|folds| folds > MAX_FOLDS) {
+        return Err(Error::Regex(format!("it has over {MAX_FOLDS} classes and the flag i")));
+    }
     of_regex(regex)
+}
+
+/// Counts the classes whose case may have to be folded, which is done before any deadline starts.
+#[derive(Default)]
+struct Folds {
+    classes: usize,
+    ignores_case: bool,
+}
+
+impl ast::Visitor for Folds {
+    type Output = usize;
+    type Err = Infallible;
+
+    fn finish(self) -> Result<usize, Infallible> {
+        Ok(if self.ignores_case { self.classes } else { 0 })
+    }
+
+    fn visit_pre(&mut self, part: &Ast) -> Result<(), Infallible> {
+        let flags = match part {
+            Ast::Flags(set) => Some(&set.flags),
+            Ast::Group(group) => group.flags(),
+            _ => None,
+        };
+        self.ignores_case |=
+            flags.and_then(|it| it.flag_state(Flag::CaseInsensitive)) == Some(true);
+        self.classes += usize::from(matches!(part, Ast::ClassBracketed(_) | Ast::ClassUnicode(_)));
+        Ok(())
+    }
+
+    fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), Infallible> {
+        self.classes +=
+            usize::from(matches!(item, ClassSetItem::Bracketed(_) | ClassSetItem::Unicode(_)));
+        Ok(())
+    }
+
+    fn visit_class_set_binary_op_pre(&mut self, _: &ClassSetBinaryOp) -> Result<(), Infallible> {
+        self.classes += 2;
+        Ok(())
+    }
 }
 
 pub fn of_regex(regex: &str) -> Result<Vec<u32>, Error> {

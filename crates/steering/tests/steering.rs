@@ -179,6 +179,8 @@ fn what_is_not_supported_is_named_in_one_line() {
         (schema(json!({"type": "string", "enum": [1]})), "no value fits"),
         (Constraint::Regex("(?=a)".to_owned()), "look-around"),
         (Constraint::Regex(r"a\b".to_owned()), "word boundary"),
+        (Constraint::Regex(format!("(?i){}", r"[\S]".repeat(1023))), "the flag i"),
+        (Constraint::Regex(format!("(?i:[{}\\S])", r"\S&&".repeat(200))), "the flag i"),
         (Constraint::Regex("a$b".to_owned()), "no text matches"),
     ] {
         let message = compile(constraint).unwrap_err().to_string();

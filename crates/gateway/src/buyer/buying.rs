@@ -18,6 +18,8 @@ use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service};
 const LIFETIME_MS: u64 = 60_000;
 /// How long a server may be silent, beyond the time for the prompt and the longest excerpt.
 const PATIENCE_MS: u64 = 10_000;
+/// An honest server declines sooner. One that takes longer has held the purchase up, and so has failed.
+const LATEST_DECLINE_MS: u64 = 20_000;
 /// How long the judge may stand still before the user is told so.
 const JUDGE_PATIENCE: Duration = Duration::from_secs(30);
 /// How long to wait for a server that has not said how long.
@@ -217,6 +219,7 @@ impl<'a, R: Route> Buying<'a, R> {
     async fn order_from(&mut self, listing: &Listing) -> Result<Attempt, Failure> {
         let Buyer { client, sellers, manifest, .. } = self.buyer;
         patiently(client.ready()).await?;
+        let ordered_at = client.now();
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
         let placed = self.purchase.user.place(client.cluster(), order.clone());
@@ -224,7 +227,9 @@ impl<'a, R: Route> Buying<'a, R> {
         let mut deliveries = sellers.at(&listing.endpoint).sell(placed, self.purchase.input());
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
         loop {
-            match self.next(&mut deliveries).await? {
+            // At every token it must keep the pace at which the order's lifetime would just do.
+            let due = (received.output.len() as u32 + CHUNK_TOKENS).min(self.task.max_tokens);
+            match self.next(&mut deliveries, ordered_at.after(self.lifetime_ms(due))).await? {
                 Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
                     self.evidence.excerpts.push(excerpt);
                     self.stream(&received.output);
@@ -234,7 +239,13 @@ impl<'a, R: Route> Buying<'a, R> {
                         received.take_logprobs(self.purchase.logprobs, &self.purchase.prompt);
                     return Ok(Attempt::Confirmed(receipt.into(), received.output, logprobs));
                 }
-                Some(Delivery::Logprobs(lists)) if received.accept_logprobs(&lists) => {}
+                Some(Delivery::Logprobs(lists))
+                    if self.purchase.logprobs.is_some() && received.accept_logprobs(&lists) => {}
+                Some(Delivery::Declined(
+                    Decline::Busy { .. } | Decline::Capped { .. } | Decline::Expiring { .. },
+                )) if client.now().since(ordered_at) > LATEST_DECLINE_MS => {
+                    return Ok(Attempt::Broken);
+                }
                 Some(Delivery::Declined(decline)) => return Ok(Attempt::Declined(decline)),
                 _ => return Ok(Attempt::Broken),
             }
@@ -242,16 +253,20 @@ impl<'a, R: Route> Buying<'a, R> {
     }
 
     fn order(&self, &Listing { server, tariff, .. }: &Listing) -> Order {
-        let lifetime_ms = LIFETIME_MS + CROWDING * self.floor_ms(self.task.max_tokens);
         Order {
             nonce: self.purchase.nonce,
             server,
             model: self.buyer.manifest.root(),
             task: self.task.clone(),
             tariff,
-            expires_at: self.buyer.client.now().after(lifetime_ms),
+            expires_at: self.buyer.client.now().after(self.lifetime_ms(self.task.max_tokens)),
             audit: self.purchase.audit.is_some(),
         }
+    }
+
+    /// How long a server has for the first `output` tokens.
+    fn lifetime_ms(&self, output: u32) -> u64 {
+        LIFETIME_MS + CROWDING * self.floor_ms(output)
     }
 
     /// How long the first `output` tokens take at the floor speed.
@@ -260,18 +275,19 @@ impl<'a, R: Route> Buying<'a, R> {
         self.buyer.manifest.floor.work(Side::Challenger, lengths, 0).ms()
     }
 
-    /// The server's next message, unless it has hung up or been silent for too long, or its order
-    /// has expired. Otherwise it could hold a purchase for hours by sending a token now and then.
+    /// The server's next message, unless it has hung up or been silent for too long, or the message is
+    /// not in by the time that it is `due`. Otherwise it could hold a purchase for hours by sending a token now and then.
     ///
     /// Silence is timed in log time. While the judge stands still no server can get a receipt, and
     /// turning to another would only make one of them work for nothing.
     async fn next(
         &self,
         deliveries: &mut BoxStream<'static, Delivery>,
+        due: LogTime,
     ) -> Result<Option<Delivery>, Failure> {
         let client = &self.buyer.client;
         let excerpt_ms = self.floor_ms(self.task.max_tokens.min(CHUNK_TOKENS));
-        let deadline = client.now().after(PATIENCE_MS + excerpt_ms).min(self.last_expiry);
+        let deadline = client.now().after(PATIENCE_MS + excerpt_ms).min(due);
         let (mut now, mut ticked_at) = (client.now(), Instant::now());
         while now < deadline {
             if let Ok(delivery) = timeout(Duration::from_secs(1), deliveries.next()).await {

@@ -14,6 +14,9 @@ use super::Entry;
 const PRICE_HALVINGS: f64 = 8.0;
 /// How many orders in flight halve a server's weight.
 const BATCH: f64 = 8.0;
+/// With so many orders in flight, a quarter of a gateway's places, a server comes behind those that are ready.
+/// One that is slow on purpose would otherwise come to hold them all, if it had enough stake.
+const CROWD: u32 = 256;
 /// No doubt takes a server's whole share. It could then never make the sales that dispel the doubt.
 const MOST_DOUBT: f64 = 31.0 / 32.0;
 
@@ -21,7 +24,7 @@ const MOST_DOUBT: f64 = 31.0 / 32.0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Ready,
-    /// It is not proven or has just declined, and this order is not one to try it with.
+    /// It is not proven, has just declined or has a crowd of orders, and this order is not one to try it with.
     Waiting,
     /// It is passed over for its open challenges.
     Challenged,
@@ -57,7 +60,7 @@ impl Draw {
         // Only a purchase's first order takes a chance, so no number of keys can use up its choices.
         // A newcomer holds up one purchase at a time.
         let is_its_turn = if reputation.is_proven {
-            self.is_first_order || !reputation.has_declined
+            (self.is_first_order || !reputation.has_declined) && reputation.in_flight < CROWD
         } else {
             self.is_first_order && reputation.in_flight == 0 && !passes_over(self.newcomer_doubt)
         };

@@ -268,3 +268,33 @@ async fn an_impostor_cannot_draw_orders_by_taking_a_name_or_a_key_as_its_name() 
     assert_eq!(route.next(&[]).as_ref().map(number), Some(0));
     assert_eq!(route.next(&[key(0)]), None);
 }
+
+/// How many of a gateway's 1,024 places the rich servers come to hold, if they never finish an order.
+fn places_held_by(rich: usize) -> usize {
+    let stake = |number| if number == 0 { STAKE } else { STAKE << 12 };
+    let directory = market((0..=rich).map(|number| server(number, 2, stake(number))));
+    for number in 0..=rich {
+        let route = directory.route(Some(&[number.to_string()]), LENGTHS).unwrap();
+        route.ended(route.next(&[]).unwrap().server, Service::Sold, Duration::ZERO);
+    }
+    let is_held = |_: &usize| {
+        let route = directory.route(None, LENGTHS).unwrap();
+        let listing = route.next(&[]).unwrap();
+        if number(&listing) == 0 {
+            route.ended(listing.server, Service::Sold, Duration::ZERO);
+        }
+        number(&listing) > 0
+    };
+    (0..PURCHASES).filter(is_held).take(1024).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_with_a_crowd_of_orders_gets_no_more_while_another_is_ready() {
+    assert_eq!(places_held_by(1), 256);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they hold every place")]
+async fn servers_that_keep_just_to_the_pace_leave_a_gateway_some_places() {
+    assert!(places_held_by(4) < 1024, "they hold every place");
+}

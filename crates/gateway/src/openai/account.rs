@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use serde_json::{Value, json};
-use tollgate_protocol::{AnswerRef, AuditStatus, Funds};
+use tollgate_protocol::{AnswerRef, AuditStatus, Funds, PartyKey};
 
 use super::Gateway;
 use super::error::ApiError;
@@ -26,7 +26,7 @@ pub async fn answer(
         ApiError::new(StatusCode::NOT_FOUND, "answer_not_found", message)
     };
     let id = id.parse().map_err(|_| unknown())?;
-    let view = ask(&gateway, gateway.client.answer(AnswerRef::Id(id))).await?;
+    let view = ask(&gateway, user, gateway.client.answer(AnswerRef::Id(id))).await?;
     let view = view.filter(|view| view.user == user).ok_or_else(unknown)?;
     Ok(Json(json!({
         "id": id,
@@ -44,13 +44,17 @@ pub async fn credits(
     headers: HeaderMap,
 ) -> Result<Json<Value>, ApiError> {
     let user = gateway.user(&headers)?.key();
-    let account = ask(&gateway, gateway.client.account(user)).await?;
+    let account = ask(&gateway, user, gateway.client.account(user)).await?;
     let Funds { balance, escrowed, .. } = account.map(|it| it.funds).unwrap_or_default();
     Ok(Json(json!({"object": "credits", "balance": balance, "escrowed": escrowed})))
 }
 
-async fn ask<T>(gateway: &Gateway, query: impl Future<Output = T>) -> Result<T, ApiError> {
-    let _place = gateway.admit()?;
+async fn ask<T>(
+    gateway: &Gateway,
+    user: PartyKey,
+    query: impl Future<Output = T>,
+) -> Result<T, ApiError> {
+    let _place = gateway.admit(user)?;
     let away = |_| ApiError::unavailable("no_judge", "the judge cannot be reached; try again");
     tokio::time::timeout(JUDGE_TIMEOUT, query).await.map_err(away)
 }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use axum::Json;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Response, Sse};
 use futures::{StreamExt, stream};
@@ -138,7 +138,8 @@ impl Completion {
             let bought = self.bought().await?;
             let text = self.text(&bought.output);
             let (rest, ending) = self.end(bought);
-            return Ok(Json(self.heading.whole(&(text + &rest), &ending)).into_response());
+            let body = self.heading.whole(&(text + &rest), &ending);
+            return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
         }
         // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
         let (first, rest) = self.step().await?;
@@ -156,15 +157,12 @@ impl Completion {
         while let Some(tokens) = self.tokens.as_mut().expect("it is streamed").recv().await {
             let text = self.text(&tokens);
             if is_first || !text.is_empty() {
-                return Ok((
-                    vec![self.heading.chunk(&text, is_first, None).to_string()],
-                    Some(self),
-                ));
+                return Ok((vec![self.heading.chunk(&text, is_first, None)], Some(self)));
             }
         }
         let bought = self.bought().await?;
         let (rest, ending) = self.end(bought);
-        let mut events = vec![self.heading.chunk(&rest, is_first, Some(&ending)).to_string()];
+        let mut events = vec![self.heading.chunk(&rest, is_first, Some(&ending))];
         events.extend(self.include_usage.then(|| self.heading.usage_chunk(&ending).to_string()));
         events.push("[DONE]".to_owned());
         Ok((events, None))

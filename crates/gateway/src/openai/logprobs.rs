@@ -1,4 +1,6 @@
 //! Log-probabilities, in the shapes of the two endpoints. They are the server's word, and say so.
+//!
+//! Each token's part is written out at once. As a tree of values, a long answer's took 200 MiB.
 
 use serde_json::{Map, Value, json};
 use tollgate_catalog::{Decoder, Tokenizer};
@@ -8,7 +10,7 @@ use tollgate_protocol::{Logprob, Token};
 const MOST_SKIPPED_BYTES: usize = 64;
 
 /// `scored` has a list for each token: that token first, and then its rivals.
-pub fn of_chat(tokenizer: &Tokenizer, scored: &[Vec<Logprob>]) -> Value {
+pub fn of_chat(tokenizer: &Tokenizer, scored: &[Vec<Logprob>]) -> String {
     let entry = |it: &Logprob| {
         let bytes = tokenizer.piece(it.token).unwrap_or_default();
         json!({"token": spelt(tokenizer, it.token), "logprob": nats(it), "bytes": bytes})
@@ -18,7 +20,8 @@ pub fn of_chat(tokenizer: &Tokenizer, scored: &[Vec<Logprob>]) -> Value {
         own["top_logprobs"] = list[1..].iter().map(entry).collect();
         own
     };
-    json!({"content": Vec::from_iter(scored.iter().map(with_rivals)), "refusal": null, "unchecked": true})
+    let content = list(scored.iter().map(with_rivals));
+    format!(r#"{{"content":{content},"refusal":null,"unchecked":true}}"#)
 }
 
 /// A prompt that is given back before its completion.
@@ -28,26 +31,30 @@ pub struct Echo {
 }
 
 /// With an `echo`, the prompt's first token comes before those that are `scored`, and has no probability.
-pub fn of_text(tokenizer: &Tokenizer, echo: Option<&Echo>, scored: &[Vec<Logprob>]) -> Value {
+pub fn of_text(tokenizer: &Tokenizer, echo: Option<&Echo>, scored: &[Vec<Logprob>]) -> String {
     let first = echo.map(|echo| echo.tokens[0]);
     let tokens = Vec::from_iter(first.into_iter().chain(scored.iter().map(|list| list[0].token)));
     let offsets = offsets(tokenizer, echo, &tokens[echo.map_or(0, |echo| echo.tokens.len())..]);
     let tokens: Vec<_> = tokens.iter().map(|&token| spelt(tokenizer, token)).collect();
     let column = |cell: &dyn Fn(&Vec<Logprob>) -> Value| {
-        Vec::from_iter(first.map(|_| Value::Null).into_iter().chain(scored.iter().map(cell)))
+        list(first.map(|_| Value::Null).into_iter().chain(scored.iter().map(cell)))
     };
     // Of two tokens with one text, the later pair wins: the token itself, or else the likelier.
     let rivals = |list: &Vec<Logprob>| {
         let pairs = list.iter().rev().map(|it| (spelt(tokenizer, it.token), nats(it).into()));
         Map::from_iter(pairs).into()
     };
-    json!({
-        "text_offset": offsets,
-        "tokens": tokens,
-        "token_logprobs": column(&|list| nats(&list[0]).into()),
-        "top_logprobs": column(&rivals),
-        "unchecked": true,
-    })
+    format!(
+        r#"{{"text_offset":{},"token_logprobs":{},"tokens":{},"top_logprobs":{},"unchecked":true}}"#,
+        json!(offsets),
+        column(&|list| nats(&list[0]).into()),
+        json!(tokens),
+        column(&rivals),
+    )
+}
+
+fn list(items: impl Iterator<Item = Value>) -> String {
+    format!("[{}]", Vec::from_iter(items.map(|item| item.to_string())).join(","))
 }
 
 /// For each token, how many characters of the response's text come before it.

@@ -6,6 +6,7 @@ mod completion;
 mod error;
 mod logprobs;
 mod nonces;
+mod places;
 mod reply;
 mod request;
 mod saved;
@@ -25,26 +26,25 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OwnedSemaphorePermit;
 use tollgate_catalog::Tokenizer;
 use tollgate_client::Client;
 use tollgate_listener::{FairSemaphore, Owner, Tab};
-use tollgate_protocol::{Identity, Tariff};
+use tollgate_protocol::{Identity, PartyKey, Tariff};
 
 use self::budget::Budgets;
 use self::completion::{Completion, Input};
 use self::error::ApiError;
 use self::nonces::Nonces;
 pub use self::nonces::keyed_nonce;
+use self::places::Places;
 use self::request::{Endpoint, Request};
 use crate::buyer::{Bought, Buyer, Failure};
 use crate::directory::Directory;
 
 /// Room for the longest context in text.
 const MAX_BODY_BYTES: usize = 2 << 20;
-/// The most requests under way.
-const MAX_REQUESTS: usize = 1024;
-/// How long a client may hold one of those places before its body is in.
+/// How long a client may hold a place before its body is in.
 const UPLOAD: Duration = Duration::from_secs(30);
 
 /// Hears how each purchase ended. It must not block.
@@ -80,7 +80,7 @@ pub struct Gateway {
     nonces: Nonces,
     budgets: Budgets,
     audit_timeout: Duration,
-    requests: Arc<Semaphore>,
+    places: Places,
     /// For parsing and tokenising, which can take a core for a second.
     reading: FairSemaphore,
     on_purchase: Observer,
@@ -93,10 +93,10 @@ impl Gateway {
         let directory = Directory::open(client.clone(), buyer.clone(), ceiling, seed).await;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Arc::new(Self {
+            places: Places::new(users.values().map(Identity::key)),
             users: users.into_iter().map(|(key, user)| (key_hash(&key), user)).collect(),
             nonces: Nonces::new(seed),
             budgets: Budgets::default(),
-            requests: Arc::new(Semaphore::new(MAX_REQUESTS)),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
             client,
             buyer,
@@ -144,14 +144,13 @@ impl Gateway {
 
     /// How many requests are under way.
     pub fn requests(&self) -> usize {
-        MAX_REQUESTS - self.requests.available_permits()
+        self.places.taken()
     }
 
     /// A place among the requests under way.
-    fn admit(&self) -> Result<OwnedSemaphorePermit, ApiError> {
-        let full =
-            |_| ApiError::unavailable("overloaded", "the gateway is full; try again shortly");
-        self.requests.clone().try_acquire_owned().map_err(full)
+    fn admit(&self, user: PartyKey) -> Result<OwnedSemaphorePermit, ApiError> {
+        let full = || ApiError::unavailable("overloaded", "the gateway is full; try again shortly");
+        self.places.take(user).ok_or_else(full)
     }
 
     fn user(&self, headers: &HeaderMap) -> Result<&Identity, ApiError> {
@@ -188,7 +187,7 @@ async fn complete(
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
     tab.inspect(|tab| tab.identify(owner));
-    let permit = gateway.admit()?;
+    let permit = gateway.admit(user.key())?;
     let body = tokio::time::timeout(UPLOAD, axum::body::to_bytes(body, MAX_BODY_BYTES)).await;
     let Ok(Ok(body)) = body else {
         let message = "the body must be at most 2 MiB, and arrive within 30 s";

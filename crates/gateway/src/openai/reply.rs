@@ -23,14 +23,14 @@ pub struct Ending {
     pub finish_reason: &'static str,
     /// The name of the server that claimed it.
     pub provider: String,
-    /// Those of the whole completion, if they were asked for and the server gave them.
-    pub logprobs: Option<Value>,
+    /// Those of the whole completion, if they were asked for and the server gave them, as JSON.
+    pub logprobs: Option<String>,
     pub bought: Bought,
 }
 
 impl Heading {
     /// The whole completion.
-    pub fn whole(&self, text: &str, ending: &Ending) -> Value {
+    pub fn whole(&self, text: &str, ending: &Ending) -> String {
         let mut whole = self.frame("chat.completion");
         let message = json!({"role": "assistant", "content": text, "refusal": null});
         whole["choices"] = self.choices(("message", message), text, Some(ending));
@@ -39,7 +39,7 @@ impl Heading {
     }
 
     /// More text, which in a stream's last chunk comes with its ending.
-    pub fn chunk(&self, text: &str, is_first: bool, ending: Option<&Ending>) -> Value {
+    pub fn chunk(&self, text: &str, is_first: bool, ending: Option<&Ending>) -> String {
         let mut chunk = self.frame("chat.completion.chunk");
         let mut delta = json!({"content": text});
         if is_first {
@@ -48,7 +48,7 @@ impl Heading {
         chunk["choices"] = self.choices(("delta", delta), text, ending);
         match ending {
             Some(ending) => with_receipt(chunk, ending),
-            None => chunk,
+            None => chunk.to_string(),
         }
     }
 
@@ -69,8 +69,7 @@ impl Heading {
         let (field, said) =
             if self.endpoint == Endpoint::Chat { chat } else { ("text", text.into()) };
         let finish_reason = ending.map(|ending| ending.finish_reason);
-        let logprobs = ending.map(|ending| &ending.logprobs);
-        json!([{"index": 0, field: said, "logprobs": logprobs, "finish_reason": finish_reason}])
+        json!([{"index": 0, field: said, "logprobs": null, "finish_reason": finish_reason}])
     }
 
     /// Counts what was paid for, which can run past a stop string.
@@ -80,7 +79,7 @@ impl Heading {
     }
 }
 
-fn with_receipt(mut body: Value, ending: &Ending) -> Value {
+fn with_receipt(mut body: Value, ending: &Ending) -> String {
     let Bought { receipt, signed, server, output, audit, .. } = &ending.bought;
     body["provider"] = ending.provider.as_str().into();
     if let Some(audit) = audit {
@@ -99,5 +98,8 @@ fn with_receipt(mut body: Value, ending: &Ending) -> Value {
         "window_closes_at_ms": receipt.window_closes_at,
         "signed": signed.as_ref().map(|signed| hex::encode(encode(signed))),
     });
-    body
+    let body = body.to_string();
+    let Some(logprobs) = &ending.logprobs else { return body };
+    // No string can hold this, since its quotes would be escaped.
+    body.replacen(r#""logprobs":null"#, &format!(r#""logprobs":{logprobs}"#), 1)
 }

@@ -87,3 +87,22 @@ async fn a_server_that_drips_its_tokens_is_left_once_its_order_has_expired() {
     assert_eq!(result, Err(Failure::Unserved));
     assert!(tokens.len() < LIMIT as usize / 2, "it waited for {} tokens", tokens.len());
 }
+
+/// Its order is for the whole context, and so has far longer to live.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_drips_a_long_answer_is_left_once_it_is_behind_the_pace() {
+    let square = Square::open().await;
+    let (cluster, server) = (square.judge.cluster(), new_identity());
+    let client = Client::new(cluster.genesis.clone(), Hasty(cluster.clone()), 0);
+    let dawdler = square.list("dawdler", &server, Dawdler(server.clone(), client.clone()));
+    let mut manifest = square.manifest.clone();
+    manifest.floor.decode_ns = 10_000_000;
+    let max_tokens = manifest.context - 4;
+    let buyer = Buyer::new(client, square.endpoints.clone(), manifest);
+    let (sender, tokens) = mpsc::unbounded_channel();
+    let short = purchase(&square.party(PLENTY).await, &[&dawdler]);
+
+    let result = buyer.buy(Purchase { max_tokens, stream: Some(sender), ..short }).await;
+    assert_eq!(result, Err(Failure::Unserved));
+    assert!(tokens.len() < 20, "it waited for {} tokens", tokens.len());
+}

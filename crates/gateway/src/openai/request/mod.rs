@@ -15,6 +15,10 @@ use super::error::ApiError;
 
 const MAX_STOPS: usize = 4;
 const MAX_STOP_BYTES: usize = 1024;
+/// Once it is parsed, an object takes over 600 bytes, however few it has in the body.
+const MAX_CONTAINERS: usize = 16_384;
+/// Twice the tokens of the longest context. Each takes 32 bytes, or 64 with a name.
+const MAX_VALUES: usize = 1 << 18;
 
 /// Which of the two endpoints was called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +85,7 @@ enum RawPrompt {
 
 impl Request {
     pub fn parse(endpoint: Endpoint, body: &[u8]) -> Result<Self, ApiError> {
+        check_size(body)?;
         let body = serde_json::from_slice(body).map_err(|error| {
             let message = format!("the body is not JSON: {error}");
             ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", message)
@@ -132,6 +137,28 @@ impl Request {
             ApiError::bad(param, "invalid_value", error)
         })
     }
+}
+
+/// Refuses a body that would take far more memory than its length, before it does.
+fn check_size(body: &[u8]) -> Result<(), ApiError> {
+    let (mut containers, mut values) = (0, 0);
+    let (mut bytes, mut is_in_string) = (body.iter(), false);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            b'{' | b'[' if !is_in_string => containers += 1,
+            b',' if !is_in_string => values += 1,
+            _ => {}
+        }
+    }
+    if containers > MAX_CONTAINERS || values > MAX_VALUES {
+        let message = format!(
+            "the body may have at most {MAX_CONTAINERS} objects and lists, and {MAX_VALUES} values"
+        );
+        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "request_too_large", message));
+    }
+    Ok(())
 }
 
 fn messages(fields: &mut Fields) -> Result<Prompt, ApiError> {

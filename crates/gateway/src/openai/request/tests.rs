@@ -74,3 +74,11 @@ fn a_prompt_may_be_text_or_tokens_and_alone_in_a_list() {
     assert_eq!(parse(json!([[1, 2]])), Ok(Prompt::Tokens(vec![1, 2])));
     assert!(parse(json!(["a", "b"])).is_err());
 }
+
+#[test]
+fn a_body_that_would_swell_in_memory_is_refused_before_it_is_parsed() {
+    for many in [json!(vec![json!({"": 0}); 20_000]), json!(vec![0; 300_000])] {
+        assert!(chat(&json!({"user": format!("\"{many}")})).is_ok());
+        assert_eq!(chat(&json!({"metadata": many})).unwrap_err().status, 413);
+    }
+}

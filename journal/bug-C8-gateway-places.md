@@ -1,0 +1,16 @@
+# C8: one server or one API key took every place of a gateway
+
+| How it showed | Fix | Test |
+|---|---|---|
+| One key with no credits held 1,024 uploads open, and every other user got 503 | Half of the places are the users' own | gateway `no_user_can_take_every_place_of_a_gateway` |
+| A token every 5 s held a chat for the order's whole lifetime, since each message began the patience again | At each token a server must keep the pace that the lifetime assumes | gateway `a_server_that_drips_a_long_answer` |
+| A server with most of the stake came to hold every place | With 256 orders in flight it comes behind the others | gateway `a_server_with_a_crowd_of_orders` |
+| Log-probabilities that nobody wanted held an order, and its decline was no failure | They are refused, and a decline after 20 s is a failure | gateway `a_server_that_holds_an_order_with_no_token` |
+| A body of 2 MiB took 250 MiB as a tree of values | Objects and values are counted first | gateway `a_body_that_would_swell_in_memory` |
+| A long answer's log-probabilities took 200 MiB as such a tree | Each token's are written out at once | None of their memory |
+| `(?i)` and 1,023 classes took 5 s before the deadline began | At most 64 classes with that flag | steering `what_is_not_supported_is_named` |
+
+**Cost.** With several users, one can have at most its share of 512 places and the 512 that are shared. An honest server that falls a minute behind the pace is left, and its run may go unpaid.
+
+**What is left.** A server that keeps just to the pace cannot be told from an honest one that is crowded. Four staked keys that each sell once and then do so can fill the places of a user who keeps
+asking. `servers_that_keep_just_to_the_pace_leave_a_gateway_some_places` is marked as expected to fail.
