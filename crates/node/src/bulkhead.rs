@@ -16,13 +16,15 @@ thread_local! {
     static ALARM: OnceCell<Arc<Notify>> = const { OnceCell::new() };
 }
 
-/// From now on a panic aborts the process, unless it happens [`in_bulkhead`].
+/// From now on a panic aborts the process, unless it happens [`in_bulkhead`], or on a thread whose name
+/// ends in `lane`. Those run a server's sales, and catch their own panics.
 pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
         match ALARM.try_with(|alarm| alarm.get().cloned()) {
             Ok(Some(alarm)) => alarm.notify_one(),
+            _ if std::thread::current().name().is_some_and(|name| name.ends_with("lane")) => {}
             _ => std::process::abort(),
         }
     }));

@@ -5,6 +5,7 @@
 //! queue: a run that no lane can start on promptly is declined, and its buyer goes elsewhere.
 
 use std::num::NonZeroUsize;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -57,11 +58,20 @@ impl Batcher {
             if is_on_device { 1 } else { (threads.get() / defence.useful_threads()).max(1) };
         let lane = |_| {
             let defence = defence.clone();
-            let engine = defence.clone().with_threads(threads.get() / lanes);
             let ((jobs, inbox), load) = (mpsc::channel(), Arc::<Load>::default());
             let lane = Lane { jobs, load: load.clone() };
+            // A panic on a thread of this name, or on a helper that it has made, does not end the process.
             let thread = std::thread::Builder::new().name("lane".to_owned());
-            let work = move || work(&engine, &defence, &inbox, &load);
+            let work = move || {
+                let work = || {
+                    let engine = defence.clone().with_threads(threads.get() / lanes);
+                    work(&engine, &defence, &inbox, &load);
+                };
+                // The lane's runs are dropped, and their sales decline. The defence must go on.
+                while catch_unwind(AssertUnwindSafe(work)).is_err() {
+                    tracing::error!("the engine has panicked in a sale; its lane starts again");
+                }
+            };
             thread.spawn(work).expect("a thread can be started");
             lane
         };
@@ -103,11 +113,31 @@ impl Runner for Batcher {
 struct Slot<'a> {
     run: Run,
     job: Job,
-    load: &'a Load,
-    /// Its part of the lane's backlog, until its prompt has been read.
-    reading_us: u64,
+    share: Share<'a>,
     reported: usize,
     reported_at: Instant,
+}
+
+/// A run's part of its lane's load, which it gives back however it ends.
+struct Share<'a> {
+    load: &'a Load,
+    /// Its part of the backlog, until its prompt has been read.
+    reading_us: u64,
+}
+
+impl Share<'_> {
+    fn end_reading(&mut self) {
+        if self.reading_us > 0 {
+            self.load.backlog_us.fetch_sub(std::mem::take(&mut self.reading_us), Ordering::Relaxed);
+        }
+    }
+}
+
+impl Drop for Share<'_> {
+    fn drop(&mut self) {
+        self.end_reading();
+        self.load.runs.fetch_sub(1, Ordering::Relaxed);
+    }
 }
 
 fn work(engine: &Engine, defence: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, load: &Load) {
@@ -115,19 +145,13 @@ fn work(engine: &Engine, defence: &Engine, inbox: &mpsc::Receiver<(Job, u64)>, l
     loop {
         let first = if slots.is_empty() { inbox.recv().ok() } else { None };
         for (job, reading_us) in first.into_iter().chain(inbox.try_iter()) {
+            let share = Share { load, reading_us };
             let run = Run::new(engine.model(), job.order.task.clone(), job.prompt.to_vec());
             let mut run = run.expect("the manifest admits only what the model can run");
             if let Some(WantedLogprobs { rivals, with_prompt }) = job.logprobs {
                 run.keep_scores(rivals.min(WantedLogprobs::MAX_RIVALS) as usize, with_prompt);
             }
-            slots.push(Slot {
-                run,
-                job,
-                load,
-                reading_us,
-                reported: 0,
-                reported_at: Instant::now(),
-            });
+            slots.push(Slot { run, job, share, reported: 0, reported_at: Instant::now() });
         }
         if slots.is_empty() {
             return;
@@ -155,9 +179,7 @@ impl Slot<'_> {
         if news.is_empty() {
             return;
         }
-        if self.reading_us > 0 {
-            self.load.backlog_us.fetch_sub(std::mem::take(&mut self.reading_us), Ordering::Relaxed);
-        }
+        self.share.end_reading();
         // A finished run's last tokens go out with its commitment, so as to wake its sale once.
         if !self.run.is_finished() && now >= self.reported_at + REPORT_INTERVAL {
             let _ = self.job.progress.send(Progress::Tokens(news.to_vec()));
@@ -166,9 +188,8 @@ impl Slot<'_> {
     }
 
     fn leave(self, engine: &Engine, defence: &Engine) {
-        let Self { mut run, job, load, reading_us, reported, .. } = self;
-        load.runs.fetch_sub(1, Ordering::Relaxed);
-        load.backlog_us.fetch_sub(reading_us, Ordering::Relaxed);
+        let Self { mut run, job, share, reported, .. } = self;
+        drop(share);
         if run.is_finished() {
             let scores = run.take_scores();
             let mut trace = Box::new(Replay::of_run(engine, run));

@@ -47,7 +47,10 @@ struct Signals {
 impl Threads {
     /// If the system refuses threads, the caller's own does the work: slower, but the same.
     pub fn new(count: usize) -> Self {
-        let builder = ThreadPoolBuilder::new().thread_name(|index| format!("engine-{index}"));
+        // A panic is handed on to the caller, so a panic hook must be able to tell whose helper this is.
+        let maker = std::thread::current().name().unwrap_or("unnamed").to_owned();
+        let builder =
+            ThreadPoolBuilder::new().thread_name(move |index| format!("engine-{index}-{maker}"));
         let pool = (count > 1).then(|| builder.num_threads(count - 1).build().ok()).flatten();
         Self(pool.map(|pool| Arc::new(Helpers { pool, signals: Arc::default() })))
     }
