@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
+use rusqlite::config::DbConfig;
 use rusqlite::types::Type;
 use rusqlite::{Connection, OpenFlags, OptionalExtension};
 use tollgate_protocol::{AuditStatus, By, Genesis, Status, Token, encode};
@@ -22,6 +23,8 @@ pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<Connection> 
     let mut db = Connection::open(directory.join(FILE))?;
     db.busy_timeout(BUSY_TIMEOUT)?;
     db.set_prepared_statement_cache_capacity(32);
+    // The files beside it must stay: a reader that cannot write in the directory cannot make them.
+    db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     db.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA wal_autocheckpoint = 0;
          PRAGMA cache_size = -65536; PRAGMA temp_store = MEMORY;

@@ -23,8 +23,10 @@ pub fn extend(command: Command) -> Command {
     );
     ROLES.into_iter().fold(command, |command, role| {
         let with_variable = |arg: Arg| {
-            let name = format!("TOLLGATE_{role}_{}", arg.get_id());
-            arg.env(name.to_uppercase())
+            let name = format!("TOLLGATE_{role}_{}", arg.get_id()).to_uppercase();
+            // A flag may have a variable for all commands. The role's own comes first.
+            let is_shared_set = arg.get_env().and_then(std::env::var_os).is_some();
+            if is_shared_set && std::env::var_os(&name).is_none() { arg } else { arg.env(name) }
         };
         command.mut_subcommand(role, |role| role.arg(config.clone()).mut_args(with_variable))
     })

@@ -225,3 +225,15 @@ fn a_hostile_chat_template_gets_an_error_and_ends_no_process() {
     let [(_a, mut chat), (_b, mut raw)] = ["{{ messages[0].content }}"; 2].map(run);
     assert_eq!(report(&mut chat)["root"], report(raw.arg("--raw"))["root"]);
 }
+
+#[test]
+fn a_role_reads_the_device_from_its_own_variable_or_else_from_the_shared_one() {
+    for role in ["server", "standby", "watcher"] {
+        let complaint =
+            |command: &mut Command| String::from_utf8(command.output().unwrap().stderr).unwrap();
+        let mut command = tollgate(role);
+        assert!(complaint(command.env("TOLLGATE_DEVICE", "abacus")).contains("abacus"));
+        command.env(format!("TOLLGATE_{}_DEVICE", role.to_uppercase()), "slide-rule");
+        assert!(complaint(&mut command).contains("slide-rule"));
+    }
+}

@@ -63,3 +63,13 @@ fn a_snapshot_gives_verdicts_and_proofs_but_no_dissections_times_or_old_tokens()
     let clock = [LogTime(0), now].map(|at| archive.unix_ms(at).unwrap());
     assert_eq!(clock, [None, Some(1_000_000)]);
 }
+
+/// An explorer that runs as a service sees the directory read-only, and SQLite opens no archive without these.
+#[test]
+fn a_writer_that_stops_leaves_the_files_that_a_reader_could_not_make() {
+    let (script, directory) = (Script::new(), tempfile::tempdir().unwrap());
+    drop(tollgate_archive::Recorder::open(directory.path(), &script.genesis).unwrap());
+    for file in ["archive.sqlite-wal", "archive.sqlite-shm"] {
+        assert!(directory.path().join(file).exists(), "{file}");
+    }
+}
