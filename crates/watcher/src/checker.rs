@@ -54,7 +54,7 @@ impl Checker {
         let (model, select) = (advocate.setup().manifest.root(), config.select.clone());
         let select = Box::new(move |it: &Transcript| it.model == model && select(it));
         let settings = client.genesis().settings;
-        let worklist = Worklist::new(settings, config.from, select, ROOM_TOKENS);
+        let worklist = Worklist::new(settings, &config.identity, config.from, select, ROOM_TOKENS);
         let (in_hand, progress) = Default::default();
         Self { client, advocate, config, worklist, in_hand, progress, was_behind: false }
     }
@@ -155,11 +155,7 @@ impl Checker {
 
         match (self.was_behind, self.worklist.is_behind()) {
             (false, true) => {
-                tracing::warn!(
-                    backlog,
-                    lag_ms,
-                    "falling behind, so answers may go unchecked; add threads"
-                );
+                tracing::warn!(backlog, lag_ms, "falling behind, so checking by lot; add threads");
             }
             (true, false) => tracing::info!(backlog, lag_ms, missed, "caught up"),
             _ => {}

@@ -1,9 +1,9 @@
 //! Checks answers by running them again, and has the wrong ones challenged.
 //!
 //! A watcher needs nothing from any server: prompts and outputs are in the judge's log. It checks them
-//! in log order, which is also the order in which their windows close. If it falls behind it
-//! favours the answers of servers that have been caught. Its audits come before all that: they are moves
-//! that it owes, so its advocate makes them.
+//! in log order, which is also the order in which their windows close. If it falls behind it also
+//! checks by secret lot, and favours the answers of servers that have been caught. Its audits come before
+//! all that: they are moves that it owes, so its advocate makes them.
 //!
 //! The `checker` does all the I/O, and replays what the `worklist` gives it. That keeps the answers in
 //! log order in a `sweep`, and leaves the choice to the `triage` when there is not time for all.
@@ -28,6 +28,8 @@ use crate::checker::Checker;
 /// What a watcher checks, and what it does with what it finds.
 #[derive(Clone)]
 pub struct Config {
+    /// Its secret decides which answers come first when there is not time for all.
+    pub identity: Identity,
     /// Answers before this one are passed over, as are all whose windows have closed.
     pub from: AnswerNo,
     /// A mirror to take the claims from, which spares the judge. It need not be honest.

@@ -1,12 +1,30 @@
-//! One server's answers in log order, of which only as many are kept as there is room for.
+//! Answers in a secret order, of which only as many are kept as there is room for.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tollgate_protocol::{AnswerNo, Transcript};
+use tollgate_protocol::{AnswerNo, Identity, Transcript};
+
+/// An answer's place in one watcher's secret order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Lot(u128);
+
+/// Gives each answer its lot. A server cannot work it out, and so cannot try for a late one.
+pub(crate) struct Lottery([u8; 32]);
+
+impl Lottery {
+    pub fn new(watcher: &Identity) -> Self {
+        Self(blake3::derive_key("tollgate 1 order of answers to check", &watcher.secret()))
+    }
+
+    pub fn lot(&self, answer: AnswerNo) -> Lot {
+        let hash = blake3::keyed_hash(&self.0, &answer.0.to_le_bytes());
+        Lot(u128::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at])))
+    }
+}
 
 pub(crate) struct Shortlist {
-    answers: BTreeMap<AnswerNo, Arc<Transcript>>,
+    answers: BTreeMap<Lot, Arc<Transcript>>,
     tokens: usize,
     room_tokens: usize,
     /// Whether an answer that belongs here may be missing.
@@ -19,9 +37,9 @@ impl Shortlist {
         Self { answers: BTreeMap::new(), tokens: 0, room_tokens, is_partial: true }
     }
 
-    /// The newest make room, so what stays does not depend on what came first.
-    pub fn put(&mut self, transcript: &Arc<Transcript>) {
-        if self.answers.insert(transcript.answer, transcript.clone()).is_none() {
+    /// The last lots make room, so what stays does not depend on what came first.
+    pub fn put(&mut self, lot: Lot, transcript: &Arc<Transcript>) {
+        if self.answers.insert(lot, transcript.clone()).is_none() {
             self.tokens += weight(transcript);
         }
         while self.tokens > self.room_tokens
@@ -32,8 +50,8 @@ impl Shortlist {
         }
     }
 
-    pub fn remove(&mut self, answer: AnswerNo) {
-        self.tokens -= self.answers.remove(&answer).as_deref().map_or(0, weight);
+    pub fn remove(&mut self, lot: Lot) {
+        self.tokens -= self.answers.remove(&lot).as_deref().map_or(0, weight);
     }
 
     pub fn first(&self) -> Option<&Arc<Transcript>> {

@@ -1,24 +1,29 @@
 //! What a watcher checks next when it may not get to everything.
 //!
-//! The judge's audits see to it that no place in a flood is safe. What they cannot do is follow a catch up.
-//! So a watcher's own work goes in equal parts to two kinds of answer:
+//! Its work goes in equal parts to three kinds of answer, so that a flood of one cannot shut out
+//! another:
 //!
 //! - The oldest, so that a watcher that is only late still misses nothing.
+//! - Any at all, by secret lot. Each has the same chance whoever sold it and whenever, because a
+//!   cheater would put its lies wherever the chance was least.
 //! - Those of *suspects*, which are servers that have been caught. They take turns, or one that got
 //!   caught on purpose could shield the rest.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tollgate_protocol::{AnswerNo, PartyKey, Transcript};
+use tollgate_protocol::{AnswerNo, Identity, PartyKey, Transcript};
 
-use crate::shortlist::Shortlist;
+use crate::shortlist::{Lottery, Shortlist};
 
 /// Those caught longest ago give way. Pushing one out costs the collateral of this many answers.
 const MAX_SUSPECTS: usize = 64;
 
 pub(crate) struct Triage {
+    lottery: Lottery,
     oldest_turn: Turn,
+    anyone: Shortlist,
+    anyone_turn: Turn,
     suspects: VecDeque<Suspect>,
     suspect_room_tokens: usize,
     /// The turn that was taken last.
@@ -38,9 +43,12 @@ struct Turn(u64);
 
 impl Triage {
     /// The suspects together have four times `room_tokens`.
-    pub fn new(room_tokens: usize) -> Self {
+    pub fn new(watcher: &Identity, room_tokens: usize) -> Self {
         Self {
+            lottery: Lottery::new(watcher),
             oldest_turn: Turn::default(),
+            anyone: Shortlist::new(room_tokens),
+            anyone_turn: Turn::default(),
             suspects: VecDeque::new(),
             suspect_room_tokens: 4 * room_tokens / MAX_SUSPECTS,
             now: Turn::default(),
@@ -60,26 +68,21 @@ impl Triage {
     }
 
     pub fn put(&mut self, transcript: &Arc<Transcript>) {
-        if let Some(shortlist) = self.shortlist(transcript.server) {
-            shortlist.put(transcript);
-        }
+        let lot = self.lottery.lot(transcript.answer);
+        self.shortlists(transcript.server).for_each(|shortlist| shortlist.put(lot, transcript));
     }
 
     pub fn remove(&mut self, answer: AnswerNo, server: PartyKey) {
-        if let Some(shortlist) = self.shortlist(server) {
-            shortlist.remove(answer);
-        }
-    }
-
-    pub fn has_suspects(&self) -> bool {
-        !self.suspects.is_empty()
+        let lot = self.lottery.lot(answer);
+        self.shortlists(server).for_each(|shortlist| shortlist.remove(lot));
     }
 
     /// Whether every answer that waits should be put in again.
     pub fn poll_refill(&mut self) -> bool {
         // Every one is polled, since one refill serves them all.
         let suspects = self.suspects.iter_mut().map(|it| &mut it.shortlist);
-        suspects.fold(false, |is_due, shortlist| shortlist.poll_refill() | is_due)
+        suspects
+            .fold(self.anyone.poll_refill(), |is_due, shortlist| shortlist.poll_refill() | is_due)
     }
 
     /// The answer whose turn it is. It stays until it is removed.
@@ -89,7 +92,9 @@ impl Triage {
             self.suspects.iter().filter(|it| it.shortlist.first().is_some()).count() as u64;
         let suspects =
             self.suspects.iter_mut().map(|it| (it.shortlist.first(), &mut it.turn, sharers));
-        let (transcript, turn, sharers) = (suspects.chain([(oldest, &mut self.oldest_turn, 1)]))
+        let others =
+            [(self.anyone.first(), &mut self.anyone_turn, 1), (oldest, &mut self.oldest_turn, 1)];
+        let (transcript, turn, sharers) = (suspects.chain(others))
             .filter_map(|(first, turn, sharers)| Some((first?, turn, sharers)))
             .min_by_key(|(_, turn, _)| **turn)?;
         // Turns that went unused are not saved up.
@@ -98,8 +103,8 @@ impl Triage {
         Some(transcript.clone())
     }
 
-    fn shortlist(&mut self, server: PartyKey) -> Option<&mut Shortlist> {
+    fn shortlists(&mut self, server: PartyKey) -> impl Iterator<Item = &mut Shortlist> {
         let suspect = self.suspects.iter_mut().find(|it| it.server == server);
-        suspect.map(|it| &mut it.shortlist)
+        suspect.map(|it| &mut it.shortlist).into_iter().chain([&mut self.anyone])
     }
 }

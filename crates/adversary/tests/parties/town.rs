@@ -100,7 +100,8 @@ impl Town {
         let (accuser, everyone) = (advocate.clone(), everyone(parties));
         let accuse = Arc::new(move |transcript| accuser.challenge(transcript, everyone.clone()));
         let (from, select) = (AnswerNo(0), Arc::new(|_: &Transcript| true));
-        let config = Config { from, mirror: None, select, accuse };
+        let identity = parties[0].identity().clone();
+        let config = Config { identity, from, mirror: None, select, accuse };
         (Watcher::start(&self.client, advocate.clone(), config), advocate)
     }
 

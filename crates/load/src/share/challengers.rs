@@ -55,7 +55,7 @@ pub fn honest_targets(stage: &Arc<Stage>) -> Arc<Targets> {
 
 /// `config`, but it checks all `targets`, and accuses only those, each when it falls due.
 pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
-    let Config { mirror, select, accuse, .. } = config;
+    let Config { identity, mirror, select, accuse, .. } = config;
     let from = targets.stage.briefing.first_answer;
     let select = {
         let targets = targets.clone();
@@ -72,7 +72,7 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
             });
         }
     };
-    Config { from, mirror, select: Arc::new(select), accuse: Arc::new(accuse) }
+    Config { identity, from, mirror, select: Arc::new(select), accuse: Arc::new(accuse) }
 }
 
 pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> Troupe {
@@ -108,6 +108,7 @@ fn config(
     accuse: impl Fn(Arc<Transcript>) + Send + Sync + 'static,
 ) -> Config {
     Config {
+        identity: stage.briefing.cast.identity(stage.members[0]),
         from: stage.briefing.first_answer,
         mirror: None,
         select: Arc::new(select),

@@ -24,6 +24,7 @@ impl Actor {
         let (client, parties) = self.connect();
         let setup = self.setup(&client).await;
         let all = (0..parties.len() as u32).map(PartyNo);
+        let identity = parties[0].identity().clone();
         let keys = Vec::from_iter(parties.iter().map(Party::key));
         let speed = self.speed(&setup, Side::Challenger);
         let advocate = Advocate::prosecute(&client, parties.clone(), setup);
@@ -43,6 +44,7 @@ impl Actor {
             accuser.challenge(wrong, all.clone().collect());
         };
         let config = Config {
+            identity,
             from: AnswerNo(0),
             mirror: None,
             select: Arc::new(move |_| is_volunteer),

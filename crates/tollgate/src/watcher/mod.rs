@@ -152,7 +152,8 @@ async fn start(
         Arc::new(move |it: &Transcript| !earlier.has_passed(it.answer) && is_in_share(it.id));
     let from = bookmark.start();
     let mirror = link::relay(probes, args.mirror);
-    let config = Config { from, mirror, select, accuse: Arc::new(accuse) };
+    let identity = party.identity().clone();
+    let config = Config { identity, from, mirror, select, accuse: Arc::new(accuse) };
     let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
     publish(probes, account, &watcher, &advocate);
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);

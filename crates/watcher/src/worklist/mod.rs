@@ -2,14 +2,16 @@
 //!
 //! Answers that do not fit in memory wait at the judge, and are read again in two ways. The *sweep*
 //! goes through them once, in order, as it has room. While the watcher is behind, a *search* runs
-//! ahead of it for those of servers that have been caught.
+//! ahead of it for those that the triage would take sooner.
 
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
 use tollgate_client::News;
-use tollgate_protocol::{AnswerNo, Event, LogTime, Page, PartyKey, Settings, Status, Transcript};
+use tollgate_protocol::{
+    AnswerNo, Event, Identity, LogTime, Page, PartyKey, Settings, Status, Transcript,
+};
 
 use crate::sweep::Sweep;
 use crate::triage::Triage;
@@ -41,13 +43,19 @@ pub(crate) struct Worklist {
 }
 
 impl Worklist {
-    /// It holds transcripts of at most five times `room_tokens`, and a page.
-    pub fn new(settings: Settings, from: AnswerNo, select: Select, room_tokens: usize) -> Self {
+    /// It holds transcripts of at most six times `room_tokens`, and a page.
+    pub fn new(
+        settings: Settings,
+        watcher: &Identity,
+        from: AnswerNo,
+        select: Select,
+        room_tokens: usize,
+    ) -> Self {
         Self {
             settings,
             select,
             sweep: Sweep::new(from, room_tokens),
-            triage: Triage::new(room_tokens),
+            triage: Triage::new(watcher, room_tokens),
             claimed: from,
             unsearched: from..from,
             needs_overview: false,
@@ -103,10 +111,7 @@ impl Worklist {
         if !self.is_behind && self.sweep.next() < self.claimed {
             return None;
         }
-        self.unsearched.start = match self.triage.has_suspects() {
-            true => self.unsearched.start.max(self.sweep.next()),
-            false => self.unsearched.end,
-        };
+        self.unsearched.start = self.unsearched.start.max(self.sweep.next());
         if self.unsearched.is_empty() && self.triage.poll_refill() {
             self.sweep.queue().for_each(|transcript| self.triage.put(transcript));
             self.unsearched = self.sweep.next()..self.claimed;

@@ -22,8 +22,8 @@ struct Market {
 }
 
 impl Market {
-    fn new(checks_a_second: usize) -> Self {
-        let (worklist, (now, log, lies, checked)) = (worklist(0), Default::default());
+    fn new(watcher: u8, checks_a_second: usize) -> Self {
+        let (worklist, (now, log, lies, checked)) = (worklist(watcher, 0), Default::default());
         Self { worklist, now, log, lies, checked, checks_a_second, is_feed_up: true }
     }
 
@@ -105,11 +105,12 @@ impl Market {
     }
 }
 
-fn worklist(from: u64) -> Worklist {
+fn worklist(watcher: u8, from: u64) -> Worklist {
     let settings = Settings { challenge_window_ms: WINDOW_S * 1000, ..Settings::default() };
     let room_tokens =
         ROOM_ANSWERS * crate::shortlist::weight(&transcript(AnswerNo(0), 0, LogTime(0)));
-    Worklist::new(settings, AnswerNo(from), Box::new(|_| true), room_tokens)
+    let watcher = Identity::from_secret([watcher; 32]);
+    Worklist::new(settings, &watcher, AnswerNo(from), Box::new(|_| true), room_tokens)
 }
 
 fn transcript(answer: AnswerNo, server: u8, now: LogTime) -> Transcript {
@@ -136,7 +137,7 @@ fn transcript(answer: AnswerNo, server: u8, now: LogTime) -> Transcript {
 
 #[test]
 fn a_watcher_that_keeps_up_checks_everything_in_order_though_it_does_not_fit_in_memory() {
-    let mut market = Market::new(500);
+    let mut market = Market::new(1, 500);
     let answers = [market.lie(1, 10), market.sell(2, 1000), market.lie(1, 10)].concat();
     market.pass(3);
     assert_eq!(market.checked, answers);
@@ -144,7 +145,7 @@ fn a_watcher_that_keeps_up_checks_everything_in_order_though_it_does_not_fit_in_
 
 #[test]
 fn a_watcher_that_was_away_for_most_of_a_window_still_misses_nothing() {
-    let mut market = Market::new(0);
+    let mut market = Market::new(1, 0);
     market.is_feed_up = false;
     for second in 0..3 * WINDOW_S {
         if second == WINDOW_S - 2 {
@@ -159,7 +160,7 @@ fn a_watcher_that_was_away_for_most_of_a_window_still_misses_nothing() {
 
 #[test]
 fn a_server_that_has_been_caught_cannot_bury_lies_under_the_answers_of_others() {
-    let mut market = Market::new(100);
+    let mut market = Market::new(1, 100);
     market.lie(1, 1);
     for second in 0..40 {
         market.is_feed_up = !(20..23).contains(&second);
@@ -177,7 +178,7 @@ fn a_server_that_has_been_caught_cannot_bury_lies_under_the_answers_of_others() 
 
 #[test]
 fn one_lie_that_another_watcher_finds_leads_to_those_that_are_buried_before_and_after_it() {
-    let mut market = Market::new(100);
+    let mut market = Market::new(1, 100);
     market.sell(2, 5000);
     let lies = market.lie(1, 41);
     market.sell(2, 5000);
@@ -187,20 +188,37 @@ fn one_lie_that_another_watcher_finds_leads_to_those_that_are_buried_before_and_
 }
 
 #[test]
-fn a_server_that_gets_caught_on_purpose_shields_no_other_suspect() {
-    let mut market = Market::new(100);
+fn a_server_that_gets_caught_on_purpose_shields_no_other_suspect_and_no_stranger() {
+    let mut market = Market::new(1, 100);
     market.lie(1, 1);
     market.lie(2, 1);
     market.sell(1, 5000);
-    let suspects = market.lie(2, 100);
-    market.sell(3, 5000);
+    let (suspects, strangers) = (market.lie(2, 100), market.sell(3, 5000));
     market.pass(WINDOW_S);
     assert_eq!(market.checked_of(&suspects), 100);
+    assert!(market.checked_of(&strangers) > 200);
+}
+
+#[test]
+fn no_place_in_a_flood_is_safe_and_each_watcher_checks_other_answers() {
+    let [one, other] = [1, 2].map(|watcher| {
+        let mut market = Market::new(watcher, 100);
+        market.sell(1, 10_000);
+        market.pass(WINDOW_S);
+        market
+    });
+    let all = Vec::from_iter(one.log.iter().map(|it| it.answer));
+    // A quarter of its time passes before it is behind, and half of the rest goes by lot: 7%.
+    for tenth in all.chunks(1000).skip(2) {
+        assert!((45..110).contains(&one.checked_of(tenth)));
+    }
+    let by_lot = Vec::from_iter(other.checked.into_iter().filter(|it| it.0 >= 2000));
+    assert!(one.checked_of(&by_lot) < by_lot.len() / 5);
 }
 
 #[test]
 fn a_server_that_gets_caught_on_purpose_takes_at_most_half_of_the_work_from_strangers() {
-    let mut market = Market::new(100);
+    let mut market = Market::new(1, 100);
     market.lie(1, 1);
     let (strangers, decoys) = (market.sell(3, 5000), market.sell(1, 5000));
     // A quarter of the window passes before it is behind.
@@ -212,7 +230,7 @@ fn a_server_that_gets_caught_on_purpose_takes_at_most_half_of_the_work_from_stra
 
 #[test]
 fn the_frontier_passes_only_answers_that_were_checked_or_counted_as_missed() {
-    let mut market = Market::new(100);
+    let mut market = Market::new(1, 100);
     for second in 0..60 {
         market.sell(1, if second < 30 { 1000 } else { 0 });
         market.pass(1);
@@ -228,7 +246,7 @@ fn the_frontier_passes_only_answers_that_were_checked_or_counted_as_missed() {
 #[test]
 fn windows_that_closed_while_a_watcher_was_down_count_as_missed_unless_it_is_new() {
     for (from, missed) in [(30, 70), (0, 0)] {
-        let mut worklist = worklist(from);
+        let mut worklist = worklist(1, from);
         worklist.handle_overview(AnswerNo(100), AnswerNo(200));
         assert_eq!((worklist.missed(), worklist.frontier()), (missed, AnswerNo(100)));
     }
