@@ -26,14 +26,14 @@ use tokio::task::JoinSet;
 use tollgate_client::{Client, Party};
 pub use tollgate_player::{Defence, PartyNo, Prosecution, Standby};
 use tollgate_player::{Docket, Trace};
-use tollgate_protocol::{PartyKey, Refusal, Speed, Transcript};
+use tollgate_protocol::{AnswerNo, PartyKey, Refusal, Speed, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
 pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip};
 use crate::shard::{Shard, Shared};
 use crate::solver::Solver;
-pub use crate::spare::{Check, SpareWork};
+pub use crate::spare::{Audit, Check, SpareWork};
 pub use crate::speeds::Speeds;
 
 /// After a gap, thousands of parties may all want to ask the judge at once.
@@ -102,6 +102,11 @@ impl Advocate<Prosecution> {
         // An audit is only one party's, and any others still need to be told of a lie.
         let gives_way = self.0.shared.parties.len() == 1;
         self.0.shared.solver.check(transcript, trace, gives_way)
+    }
+
+    /// How far it is with its audit of `answer`. None if it has none, or no longer.
+    pub fn audit_of(&self, answer: AnswerNo) -> Option<Audit> {
+        self.0.shared.solver.audit_of(answer)
     }
 
     /// Has each of `challengers` challenge an answer, and keep trying while its window is open.

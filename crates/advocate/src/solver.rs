@@ -13,7 +13,7 @@ use tollgate_player::{Line, Strategy, Trace, prepare};
 use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript, Turn};
 
 use crate::scheduler::{Hands, Job, Scheduler};
-use crate::spare::{Check, SpareQueue, SpareWork, Stretch};
+use crate::spare::{Audit, Check, SpareQueue, SpareWork, Stretch};
 use crate::{Notice, Setup, Stats, Workers};
 
 /// The most short moves that a worker makes before it hands them over.
@@ -145,6 +145,10 @@ impl Solver {
             self.keep(transcript.clone(), trace);
             Check::Wrong
         }
+    }
+
+    pub fn audit_of(&self, answer: AnswerNo) -> Option<Audit> {
+        self.lock().scheduler.audit_of(answer)
     }
 
     pub fn spare(self: &Arc<Self>, step: impl FnMut() -> bool + Send + 'static) -> SpareWork {

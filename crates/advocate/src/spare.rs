@@ -16,8 +16,18 @@ pub enum Check {
     Right,
     /// The claim is wrong. The advocate keeps the trace for the game.
     Wrong,
-    /// The advocate's party is the answer's auditor, so the advocate sees to it.
+    /// The advocate's party is the answer's auditor, so the advocate sees to it, unless the
+    /// [audit](crate::Advocate::audit_of) is taken away first.
     Audited,
+}
+
+/// How far an advocate has got with an audit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audit {
+    /// It has yet to replay the answer.
+    Owed,
+    /// It has replayed the answer, and acts on what it found.
+    Done,
 }
 
 type Step = Mutex<dyn FnMut() -> bool + Send>;

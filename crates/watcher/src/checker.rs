@@ -1,13 +1,13 @@
 //! The watcher's one task: it hands answers to workers, and acts on what they find. It waits for no
 //! replay and no query, so it is always reading the feed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tollgate_advocate::{Advocate, Prosecution, SpareWork};
+use tollgate_advocate::{Advocate, Audit, Prosecution, SpareWork};
 use tollgate_client::Client;
 use tollgate_protocol::{AnswerNo, LogTime, PartyKey, Scope, Topics, Transcript};
 
@@ -21,11 +21,15 @@ const ROOM_TOKENS: usize = 1 << 22;
 /// As many as one answer of ordinary length has, so that nothing waits much longer for a worker.
 const HANDFUL_POSITIONS: u32 = 256;
 
+/// Of the answers that wait for their audits, so many of the oldest are looked at each time.
+const AUDITS_AT_ONCE: usize = 64;
+
 /// What came of a handful of answers.
 struct Finding {
     first: AnswerNo,
     /// The server of each that is wrong.
     liars: Vec<PartyKey>,
+    audited: Vec<AnswerNo>,
 }
 
 /// A handful that the workers have been given.
@@ -45,6 +49,10 @@ pub(crate) struct Checker {
     worklist: Worklist,
     /// Each handful that a worker has, by its oldest answer.
     in_hand: BTreeMap<AnswerNo, InHand>,
+    /// Answers that were left to their audits. They are not dealt with until those are done.
+    in_audit: BTreeSet<AnswerNo>,
+    /// Those whose audits were taken away, until they are in hand again.
+    unaudited: BTreeSet<AnswerNo>,
     progress: Progress,
     was_behind: bool,
 }
@@ -55,8 +63,18 @@ impl Checker {
         let select = Box::new(move |it: &Transcript| it.model == model && select(it));
         let settings = client.genesis().settings;
         let worklist = Worklist::new(settings, &config.identity, config.from, select, ROOM_TOKENS);
-        let (in_hand, progress) = Default::default();
-        Self { client, advocate, config, worklist, in_hand, progress, was_behind: false }
+        let (in_hand, in_audit, unaudited, progress, was_behind) = Default::default();
+        Self {
+            client,
+            advocate,
+            config,
+            worklist,
+            in_hand,
+            in_audit,
+            unaudited,
+            progress,
+            was_behind,
+        }
     }
 
     pub async fn run(mut self, reporter: watch::Sender<Progress>) {
@@ -66,11 +84,15 @@ impl Checker {
             None => self.client.feed(topics),
         };
         let mut reads = JoinSet::<Update>::new();
+        let mut rereads = JoinSet::new();
         let (sender, mut findings) = mpsc::unbounded_channel();
         loop {
             tokio::select! {
                 biased;
                 Some(Ok(update)) = reads.join_next() => update(&mut self.worklist),
+                Some(Ok((answer, found))) = rereads.join_next() => {
+                    self.check_unaudited(answer, found, sender.clone());
+                }
                 news = feed.next() => {
                     self.worklist.handle_news(news);
                     self.progress.is_following = true;
@@ -79,6 +101,15 @@ impl Checker {
             }
             while let Ok(finding) = findings.try_recv() {
                 self.handle_finding(finding);
+            }
+            self.review_audits();
+            if let Some(&answer) =
+                self.unaudited.first().filter(|_| rereads.is_empty() && self.has_room())
+            {
+                let client = self.client.clone();
+                rereads.spawn(
+                    async move { (answer, client.transcripts_of(vec![answer]).await.pop()) },
+                );
             }
             let now = self.client.now();
             self.worklist.handle_time(now);
@@ -94,6 +125,32 @@ impl Checker {
             }
             self.update_progress();
             reporter.send_replace(self.progress);
+        }
+    }
+
+    /// An audit is taken away when its seat is lost or barred, and nobody else may replay the answer.
+    fn review_audits(&mut self) {
+        for answer in Vec::from_iter(self.in_audit.iter().take(AUDITS_AT_ONCE).copied()) {
+            match self.advocate.audit_of(answer) {
+                Some(Audit::Owed) => continue,
+                Some(Audit::Done) => self.progress.checked += 1,
+                None => _ = self.unaudited.insert(answer),
+            }
+            self.in_audit.remove(&answer);
+        }
+    }
+
+    /// If the judge has dropped its tokens, it was settled long ago.
+    fn check_unaudited(
+        &mut self,
+        answer: AnswerNo,
+        found: Option<Transcript>,
+        sender: mpsc::UnboundedSender<Finding>,
+    ) {
+        self.unaudited.remove(&answer);
+        match found.filter(|it| it.window_closes_at > self.client.now()) {
+            Some(transcript) => self.check(vec![transcript.into()], sender),
+            None => self.worklist.count_missed(),
         }
     }
 
@@ -129,15 +186,19 @@ impl Checker {
         let work = self.advocate.spare(move || {
             let is_unfinished = handful.advance();
             if !is_unfinished {
-                _ = sender.send(Finding { first, liars: mem::take(&mut handful.liars) });
+                let (liars, audited) =
+                    (mem::take(&mut handful.liars), mem::take(&mut handful.audited));
+                _ = sender.send(Finding { first, liars, audited });
             }
             is_unfinished
         });
         self.in_hand.insert(first, InHand { answers, positions, _work: work });
     }
 
-    fn handle_finding(&mut self, Finding { first, liars }: Finding) {
-        self.progress.checked += self.in_hand.remove(&first).expect("it was handed out").answers;
+    fn handle_finding(&mut self, Finding { first, liars, audited }: Finding) {
+        let answers = self.in_hand.remove(&first).expect("it was handed out").answers;
+        self.progress.checked += answers - audited.len() as u64;
+        self.in_audit.extend(audited);
         self.progress.wrong += liars.len() as u64;
         liars.into_iter().for_each(|liar| self.worklist.suspect(liar));
     }
@@ -145,9 +206,11 @@ impl Checker {
     fn update_progress(&mut self) {
         let (lag_ms, missed) = (self.worklist.lag_ms(), self.worklist.missed());
         let in_hand = self.in_hand.values().map(|handful| handful.answers);
-        let backlog = self.worklist.backlog() + in_hand.sum::<u64>();
-        let waiting = self.worklist.frontier();
-        let frontier = self.in_hand.keys().next().map_or(waiting, |&first| first.min(waiting));
+        let put_off = (self.in_audit.len() + self.unaudited.len()) as u64;
+        let backlog = self.worklist.backlog() + in_hand.sum::<u64>() + put_off;
+        let firsts = [self.in_hand.keys().next(), self.in_audit.first(), self.unaudited.first()];
+        let frontier =
+            firsts.into_iter().flatten().copied().fold(self.worklist.frontier(), Ord::min);
         if missed.checked_ilog2() > self.progress.missed.checked_ilog2() {
             tracing::warn!(missed, "windows have closed unchecked");
         }

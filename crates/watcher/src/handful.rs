@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tollgate_advocate::{Advocate, Check, Prosecution};
 use tollgate_player::Trace;
-use tollgate_protocol::{PartyKey, Transcript};
+use tollgate_protocol::{AnswerNo, PartyKey, Transcript};
 
 pub(crate) struct Handful {
     advocate: Advocate<Prosecution>,
@@ -15,6 +15,8 @@ pub(crate) struct Handful {
     trace: Option<Box<dyn Trace>>,
     /// The server of each that was wrong.
     pub liars: Vec<PartyKey>,
+    /// Those that were left to their audits.
+    pub audited: Vec<AnswerNo>,
 }
 
 impl Handful {
@@ -23,7 +25,8 @@ impl Handful {
         advocate: Advocate<Prosecution>,
         accuse: Arc<dyn Fn(Arc<Transcript>) + Send + Sync>,
     ) -> Self {
-        Self { advocate, accuse, unchecked: answers.into(), trace: None, liars: vec![] }
+        let (trace, liars, audited) = Default::default();
+        Self { advocate, accuse, unchecked: answers.into(), trace, liars, audited }
     }
 
     /// Does one batch, and says whether more is left.
@@ -38,7 +41,8 @@ impl Handful {
                 self.liars.push(transcript.server);
                 (self.accuse)(transcript);
             }
-            Check::Right | Check::Audited => {}
+            Check::Audited => self.audited.push(transcript.answer),
+            Check::Right => {}
         }
         !self.unchecked.is_empty()
     }

@@ -8,7 +8,9 @@ use tollgate_advocate::{Advocate, Notice, Setup};
 use tollgate_client::Party;
 use tollgate_model::Engine;
 use tollgate_player::Honest;
-use tollgate_protocol::{AuditStatus, By, MILLION, Refusal, Settings, Status, Terms, Transcript};
+use tollgate_protocol::{
+    Act, AuditStatus, By, MILLION, Permit, Refusal, Settings, Status, Terms, Transcript,
+};
 
 use crate::town::{TINY, Town, setup};
 use crate::{BRISK, ByHand, PLOT};
@@ -127,4 +129,28 @@ async fn a_lie_that_an_accomplice_has_passed_still_falls_to_a_watcher() {
 
     let (_server, _watcher) = (town.defend(setup()), town.watch(&town.enlist(1).await, setup()));
     town.until_games_are_over(1, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_watcher_checks_an_answer_whose_audit_was_taken_from_it() {
+    let town = Town::new(Settings::default(), vec![PLOT]).await;
+    let auditor = town.auditor().await;
+    let (sender, mut jobs) = mpsc::unbounded_channel();
+    let by_hand = Setup { workers: Arc::new(ByHand(1, sender)), ..setup() };
+    let (watcher, advocate) = town.watch(std::slice::from_ref(&auditor), by_hand);
+    let (_server, lie) = (town.defend(setup()), town.sell(0..1).await.remove(0));
+    town.until("it owed the audit", async || advocate.stats().backlog == 1).await;
+    let permit = Permit { version: 1, is_granted: false };
+    town.operator.act(Act::Permit { to: auditor.key(), permit }).await.unwrap();
+    town.until("the audit was gone", async || advocate.stats().backlog == 0).await;
+
+    tokio::spawn(async move {
+        while let Some(job) = jobs.recv().await {
+            tokio::task::spawn_blocking(job).await.unwrap();
+        }
+    });
+    let progress = *watcher.progress().wait_for(|it| it.frontier > lie.answer).await.unwrap();
+    assert_eq!(progress.wrong, 1, "{progress:?}");
+    town.until_games_are_over(1, 1).await;
+    assert_eq!(town.view(&lie).await.status, Status::Overturned(By::Step));
 }

@@ -33,8 +33,8 @@ pub(crate) use self::hands::Hands;
 use self::hands::{Hand, HandNo};
 use self::pace::Pace;
 use self::urgency::Urgency;
-use crate::Stats;
 use crate::cache::{Cache, Form, Need};
+use crate::{Audit, Stats};
 
 /// So many moves may wait for each worker that is on a short one. More workers would spend their time
 /// being woken, and waiting for the scheduler's lock.
@@ -55,7 +55,7 @@ pub(crate) struct Scheduler {
     occupied: BTreeSet<Candidate>,
     /// The answers of which a check is replaying a batch. Their audits wait for that.
     in_check: FxHashSet<AnswerNo>,
-    /// The latest answers that have had an audit here.
+    /// The latest answers whose audits have been worked out here.
     audited: BTreeSet<AnswerNo>,
     pace: Pace,
     hands: Hands,
@@ -161,12 +161,6 @@ impl Scheduler {
 
     /// Adds a duty. Says whether the answer's transcript must be fetched, once for each answer.
     pub fn add(&mut self, line: Line, duty: Duty) -> bool {
-        if duty.turn == Turn::Audit {
-            self.audited.insert(duty.answer);
-            if self.audited.len() > REMEMBERED_AUDITS {
-                self.audited.pop_first();
-            }
-        }
         let (answer, new) = (duty.answer, (line, duty));
         let entry = self.entries.entry(answer).or_default();
         if entry.transcript.is_none() {
@@ -227,9 +221,21 @@ impl Scheduler {
         }
     }
 
+    /// None if `answer` has had no audit here, or that was taken away before it was done.
+    pub fn audit_of(&self, answer: AnswerNo) -> Option<Audit> {
+        let is_owed = self.entries.get(&answer).is_some_and(|entry| {
+            entry.has_audit() || entry.in_hand.iter().any(|it| it.duty.turn == Turn::Audit)
+        });
+        if self.audited.contains(&answer) {
+            Some(Audit::Done)
+        } else {
+            is_owed.then_some(Audit::Owed)
+        }
+    }
+
     /// Says whether a check should replay a batch of `answer`. If so, it must [end](Self::end_check) that.
     pub fn begin_check(&mut self, answer: AnswerNo) -> bool {
-        let is_needed = !self.audited.contains(&answer);
+        let is_needed = self.audit_of(answer).is_none();
         self.in_check.extend(is_needed.then_some(answer));
         is_needed
     }
@@ -325,6 +331,12 @@ impl Scheduler {
 
     pub fn finish(&mut self, job: Job) {
         self.stats.moves += u64::from(!job.is_abandoned());
+        if job.duty.turn == Turn::Audit && !job.is_abandoned() {
+            self.audited.insert(job.duty.answer);
+            if self.audited.len() > REMEMBERED_AUDITS {
+                self.audited.pop_first();
+            }
+        }
         self.give_back(job, false);
     }
 

@@ -194,6 +194,11 @@ impl Worklist {
         transcript.window_closes_at.since(now) <= margin_ms
     }
 
+    /// An answer that was taken has not been checked after all.
+    pub fn count_missed(&mut self) {
+        self.missed += 1;
+    }
+
     pub fn claimed(&self) -> AnswerNo {
         self.claimed
     }
