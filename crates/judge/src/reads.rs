@@ -10,7 +10,7 @@ use std::time::Duration;
 use openraft::ReadPolicy;
 use openraft::raft::linearizable_read::LinearizerOption;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tollgate_protocol::{Query, Reply};
+use tollgate_protocol::{PartyKey, Query, Reply};
 use tollgate_wire::Unavailable;
 
 use crate::ReplicaId;
@@ -29,6 +29,8 @@ const NEXT_ENTRY: Duration = Duration::from_millis(5);
 const RUNNING_FOR_PARTIES: u32 = 4 * Query::PAGE_WEIGHT;
 /// The same for strangers, who wait in a line of their own.
 const RUNNING_FOR_STRANGERS: usize = 2 * Query::PAGE_WEIGHT as usize;
+/// The same for holders of accounts, who are not bonded.
+const RUNNING_FOR_HOLDERS: u32 = 2 * Query::PAGE_WEIGHT;
 
 const LONGEST_REST: Duration = Duration::from_millis(6);
 
@@ -36,6 +38,7 @@ const LONGEST_REST: Duration = Duration::from_millis(6);
 #[derive(Clone, Copy)]
 pub(crate) enum Asker {
     Party(Owner),
+    Holder(PartyKey),
     Stranger,
 }
 
@@ -45,6 +48,7 @@ pub(crate) struct Reads {
     machine: Arc<Machine>,
     asking: mpsc::UnboundedSender<oneshot::Sender<u64>>,
     parties: Turns,
+    holders: Turns,
     strangers: Arc<Semaphore>,
 }
 
@@ -95,7 +99,8 @@ impl Reads {
         };
         let parties = Turns::new(RUNNING_FOR_PARTIES);
         let strangers = Semaphore::new(RUNNING_FOR_STRANGERS).into();
-        (Self { id, rejoin, machine, asking, parties, strangers }, task)
+        let holders = Turns::new(RUNNING_FOR_HOLDERS);
+        (Self { id, rejoin, machine, asking, parties, holders, strangers }, task)
     }
 }
 
@@ -142,11 +147,13 @@ impl Reads {
 
     /// The second half. A query keeps its place until it has run, even if its asker has given up.
     pub async fn ask_rules(&self, query: Query, asker: Asker) -> Result<Reply, Unavailable> {
+        let in_turn = async |line: &Turns, owner, query: Query| {
+            let mut turn = line.take(owner, query.weight()).await;
+            self.machine.query(query, move || turn.begin()).await
+        };
         let reply = match asker {
-            Asker::Party(owner) => {
-                let mut turn = self.parties.take(owner, query.weight()).await;
-                self.machine.query(query, move || turn.begin()).await
-            }
+            Asker::Party(owner) => in_turn(&self.parties, owner, query).await,
+            Asker::Holder(key) => in_turn(&self.holders, Some(key), query).await,
             Asker::Stranger => {
                 let place = self.strangers.clone().acquire_many_owned(query.weight()).await;
                 self.machine.query(query, move || _ = &place).await

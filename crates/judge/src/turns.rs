@@ -1,4 +1,4 @@
-//! The line in which bonded parties' queries wait for the rules.
+//! A line in which queries wait for the rules, by whose they are.
 //!
 //! Each owner is charged the time that its queries take, and the one that has had least goes next. So
 //! a party with a few small questions is served almost at once, however many others keep asking large
@@ -28,7 +28,7 @@ pub(crate) struct Turns(Arc<Mutex<State>>);
 struct State {
     /// The weight that may yet be let in.
     room: u32,
-    /// Only bonded parties get in here, and only the operator opens accounts.
+    /// Only keys with accounts get in here, and only the operator opens those.
     accounts: BTreeMap<Owner, Account>,
     /// The owners that have a query waiting.
     order: BTreeMap<Rank, Owner>,

@@ -19,6 +19,8 @@ const STEP_BYTES: usize = 1 << 20;
 pub enum Owner {
     /// Known only by its address.
     Stranger(IpAddr),
+    /// A key that has an account and no bond. Unlike addresses, accounts cannot be had at will.
+    Holder(PartyKey),
     /// A bonded party, which has signed a batch on it.
     Party(PartyKey),
     /// A replica.
@@ -34,9 +36,9 @@ impl Owner {
         })
     }
 
-    /// Whether it has proved nothing.
+    /// Whether it has nothing at stake.
     pub fn is_stranger(self) -> bool {
-        matches!(self, Self::Stranger(_))
+        matches!(self, Self::Stranger(_) | Self::Holder(_))
     }
 }
 
@@ -149,12 +151,14 @@ impl<T> Books<T> {
         }
         let side = |strangers| {
             let holdings = self.holdings.iter();
-            holdings.filter(move |(owner, _)| owner.is_stranger() == strangers).map(|(_, it)| it)
+            holdings.filter(move |(owner, _)| owner.is_stranger() == strangers)
         };
-        let strangers_bytes: usize = side(true).map(|holding| holding.bytes).sum();
-        let holding = side(strangers_bytes > self.strangers_room_bytes).max_by_key(|holding| {
-            (holding.bytes / STEP_BYTES, Reverse(holding.by_tab.keys().next()))
-        })?;
+        let strangers_bytes: usize = side(true).map(|(_, holding)| holding.bytes).sum();
+        let (_, holding) =
+            side(strangers_bytes > self.strangers_room_bytes).max_by_key(|(owner, holding)| {
+                let is_address = matches!(owner, Owner::Stranger(_));
+                (holding.bytes / STEP_BYTES, is_address, Reverse(holding.by_tab.keys().next()))
+            })?;
         let tabs = holding.by_tab.iter();
         tabs.max_by_key(|&(tab, bytes)| (bytes / STEP_BYTES, Reverse(tab))).map(|(tab, _)| *tab)
     }

@@ -3,7 +3,8 @@
 //! The runtime serves tasks in the order in which they wake, so whoever had the most tasks would get
 //! most of it. So a connection runs only during its owner's **turn**, and an owner that has run for
 //! a [slice](SLICE) lets everything else go first. Addresses are cheap, so they share one turn
-//! between them: all strangers together weigh as much as one party, and use at most one thread.
+//! between them: all strangers together weigh as much as one party, and use at most one thread. Holders
+//! of accounts share another such turn, so that addresses cannot keep a buyer from challenging.
 //!
 //! Stakes are dearer, but a few hundred busy owners would still make every round of turns that many
 //! slices long. So owners who have lately run for more than a small share are **heavy**, and wait in
@@ -41,6 +42,7 @@ pub struct Scheduler {
     /// Each is held by the connection of its owner's that runs.
     owners: ByOwner<Queue<Usage>>,
     strangers: Line,
+    holders: Line,
     heavy: Line,
 }
 
@@ -76,7 +78,12 @@ impl Default for Scheduler {
     fn default() -> Self {
         let line = |threads| Line { threads: Semaphore::new(threads), used: Mutex::default() };
         let threads = Handle::current().metrics().num_workers();
-        Self { owners: ByOwner::default(), strangers: line(1), heavy: line(threads) }
+        Self {
+            owners: ByOwner::default(),
+            strangers: line(1),
+            holders: line(1),
+            heavy: line(threads),
+        }
     }
 }
 
@@ -102,7 +109,8 @@ impl Scheduler {
 
     async fn in_turn<T>(&self, owner: Owner, usage: &mut Usage, work: impl FnOnce() -> T) -> T {
         let (line, _thread) = if owner.is_stranger() {
-            (Some(&self.strangers), Some(self.strangers.threads.acquire().await))
+            let line = if let Owner::Holder(_) = owner { &self.holders } else { &self.strangers };
+            (Some(line), Some(line.threads.acquire().await))
         } else if usage.is_heavy() {
             (
                 Some(&self.heavy),
@@ -198,6 +206,21 @@ mod tests {
         for turns in [strangers, greedy] {
             assert!((10..200).contains(&turns.load(Relaxed)), "{turns:?} turns against 50");
         }
+    }
+
+    #[tokio::test]
+    async fn the_holder_of_an_account_does_not_wait_in_line_with_addresses() {
+        let scheduler = Arc::<Scheduler>::default();
+        let [strangers, holder] = [(); 2].map(|()| Arc::<AtomicUsize>::default());
+        for number in 0..200 {
+            tokio::spawn(hog(scheduler.clone(), stranger(number), strangers.clone()));
+        }
+        let owner = Owner::Holder(tollgate_protocol::PartyKey([0; 32]));
+        tokio::spawn(hog(scheduler, owner, holder.clone()));
+        while holder.load(Relaxed) < 10 {
+            yield_now().await;
+        }
+        assert!(strangers.load(Relaxed) < 500, "{strangers:?} turns against 10");
     }
 
     #[tokio::test]

@@ -220,6 +220,16 @@ impl<S: Store> Rules<S> {
         })
     }
 
+    /// Whether the operator has ever issued `party` credits.
+    pub fn has_account(&self, party: PartyKey) -> bool {
+        self.court.ledger.find(party).is_some()
+    }
+
+    /// Every party that [has an account](Self::has_account).
+    pub fn account_holders(&self) -> impl Iterator<Item = PartyKey> {
+        self.court.ledger.keys()
+    }
+
     /// Every party that [is bonded](Self::is_bonded). It looks at every account.
     pub fn bonded_parties(&self) -> impl Iterator<Item = PartyKey> {
         self.court.ledger.keys().filter(|&party| self.is_bonded(party))

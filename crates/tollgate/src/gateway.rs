@@ -32,7 +32,8 @@ pub struct Args {
     /// A JSON object that maps each API key to the key file of the user who pays
     #[arg(long, value_name = "FILE")]
     api_keys: PathBuf,
-    /// A key with a stake. Replicas then serve the gateway ahead of strangers, whose floods would slow it
+    /// A key with a stake. Replicas then serve the gateway ahead of strangers, whose floods would slow it,
+    /// and log time waits for its contradictions [default: one of its users' keys]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     /// The model to offer: tiny, smollm2, gemma3, 7b-shape, or the path of a GGUF file
@@ -71,7 +72,9 @@ fn ceiling(max_price: Option<u64>, terms: Terms, manifest: &Manifest) -> Tariff 
 
 pub fn execute(args: Args) -> anyhow::Result<()> {
     let (directory, users) = (link::directory(&args.cluster, None)?, read_users(&args.api_keys)?);
-    let owner = args.key.as_deref().map(read_key).transpose()?;
+    // A user's account is enough to keep it out of the line in which addresses wait.
+    let owner =
+        args.key.as_deref().map(read_key).transpose()?.or_else(|| users.values().next().cloned());
     let directory = owner.map(|owner| directory.as_party(&owner)).unwrap_or(directory);
     // A gateway has no weights and so no root. The name says which model to buy, and that model's
     // manifest says which tokenizer is its own.

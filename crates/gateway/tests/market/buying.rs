@@ -80,6 +80,34 @@ async fn so_is_one_that_hangs_up_and_claims_once_the_buyer_has_given_up() {
     assert_eq!(square.funds(&user).await.balance, PLENTY + square.reward().await);
 }
 
+/// A known issue, W11. The signed tokens are kept only in the memory of the process that bought them.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the evidence was lost with the buyer's process")]
+async fn so_is_one_that_claims_once_the_buyer_has_been_restarted() {
+    let square = Square::open().await;
+    let (user, (keep, mut deals)) = (square.party(PLENTY).await, mpsc::unbounded_channel());
+    let liar = square.rogue("liar", move |deal| {
+        let sent = vec![deal.says(&deal.falsehood()[..3])];
+        keep.send(deal).unwrap();
+        async { sent }
+    });
+    let (buyer, purchase) = (square.buyer.clone(), purchase(&user, &[&liar.await]));
+    // The tasks of the buyer's first life end with its runtime.
+    let first_life = move || tokio::runtime::Runtime::new().unwrap().block_on(buyer.buy(purchase));
+    assert_eq!(tokio::task::spawn_blocking(first_life).await.unwrap(), Err(Failure::Unserved));
+
+    let late = deals.recv().await.unwrap();
+    let id = late.claim(&late.truth).await.unwrap().body.id;
+    eventually("the claim is settled", async || square.status(id).await != Some(Status::Pending))
+        .await;
+    let overturned = Some(Status::Overturned(By::Contradiction));
+    assert_eq!(
+        square.status(id).await,
+        overturned,
+        "the evidence was lost with the buyer's process"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_order_that_was_claimed_while_its_buyer_paused_is_not_sent_again() {
     let square = Square::open().await;

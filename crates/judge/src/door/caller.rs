@@ -34,9 +34,11 @@ impl Caller {
 
     /// Its present owner's share. The owner changes when the key stakes, and when it stops being bonded.
     pub fn share(&self) -> Arc<Share> {
-        let party = self.key.lock().filter(|&key| self.door.tickets.has_priority(key));
+        let key = *self.key.lock();
+        let owner = key.and_then(|key| self.door.tickets.owner(key)).unwrap_or(self.address);
+        let party = key.filter(|_| !owner.is_stranger());
         party.inspect(|&party| self.origin.assign(party));
-        let (owner, mut share) = (party.map_or(self.address, Owner::Party), self.share.lock());
+        let mut share = self.share.lock();
         if share.owner != owner {
             *share = self.door.shares.of(owner);
             self.tab.identify(owner);

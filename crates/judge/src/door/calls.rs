@@ -155,6 +155,7 @@ async fn ask(caller: Arc<Caller>, query: Query) -> Result<Reply, Unavailable> {
     let reply_bytes = REPLY_BYTES * query.weight() as usize / Query::PAGE_WEIGHT as usize;
     let asker = match share.owner {
         Owner::Party(party) => Asker::Party(Some(party)),
+        Owner::Holder(holder) => Asker::Holder(holder),
         _ => Asker::Stranger,
     };
     // In a task of its own, since the line for the rules must not wait for this owner's turn.

@@ -53,7 +53,7 @@ impl Door {
         let admit = async { Some(self.room.admit(stream.try_into().ok()?, share.owner)) };
         let mut connection = self.scheduler.run(|| share.owner, admit).await?;
         drop(place);
-        let key = ticket.as_ref().filter(|_| !share.owner.is_stranger()).map(|ticket| ticket.party);
+        let key = ticket.as_ref().filter(|_| share.owner != address).map(|ticket| ticket.party);
         let caller = Arc::new(Caller {
             door: self.clone(),
             tab: connection.tab().clone(),

@@ -79,8 +79,10 @@ impl Door {
     fn line_up(self: &Arc<Self>, stream: TcpStream, from: IpAddr, opening: Opening) -> Option<()> {
         let party = opening.ticket.as_ref().and_then(|ticket| self.tickets.admit(ticket));
         let (address, meters) = (Owner::at(from), &self.replica.machine.meters);
-        let Some(place) = self.shares.place_in_line(party.map_or(address, Owner::Party)) else {
-            party.map_or(&meters.strangers_refused, |_| &meters.parties_refused).add(1);
+        let owner = party.and_then(|party| self.tickets.owner(party)).unwrap_or(address);
+        let Some(place) = self.shares.place_in_line(owner) else {
+            if owner.is_stranger() { &meters.strangers_refused } else { &meters.parties_refused }
+                .add(1);
             return None;
         };
         stream.set_nonblocking(true).ok()?;

@@ -1,6 +1,6 @@
 //! What each owner may use of the port, however many connections and calls it opens.
 //!
-//! An owner is a bonded party, or else an address. The processor is shared out by the listener's
+//! An owner is a bonded party, or else the holder of an account, or else an address. The processor is shared out by the listener's
 //! [`Scheduler`](tollgate_listener::Scheduler).
 
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use tollgate_protocol::Query;
 const PARTY_HANDSHAKES: usize = 8;
 /// The same for an address, which many may be behind.
 const ADDRESS_HANDSHAKES: usize = 64;
-/// All parties, and all strangers, may have one waiting for every so many that the room holds.
+/// All parties, all holders and all addresses may each have one waiting for every so many that the room holds.
 const CONNECTIONS_PER_HANDSHAKE: usize = 12;
 /// The weight of an owner's queries that may be in line for the rules, or have a reply that it has
 /// yet to take.
@@ -25,6 +25,7 @@ pub(super) const LOG_STREAMS: usize = 16;
 pub(super) struct Shares {
     by_owner: ByOwner<Places>,
     parties_handshakes: Arc<Semaphore>,
+    holders_handshakes: Arc<Semaphore>,
     strangers_handshakes: Arc<Semaphore>,
     /// Each place has a clone.
     places: Arc<()>,
@@ -55,6 +56,7 @@ impl Shares {
         Self {
             by_owner: ByOwner::default(),
             parties_handshakes: line(),
+            holders_handshakes: line(),
             strangers_handshakes: line(),
             places: Arc::default(),
         }
@@ -66,8 +68,8 @@ impl Shares {
     }
 
     pub fn of(&self, owner: Owner) -> Arc<Share> {
-        let is_party = matches!(owner, Owner::Party(_));
-        let handshakes = if is_party { PARTY_HANDSHAKES } else { ADDRESS_HANDSHAKES };
+        let is_address = matches!(owner, Owner::Stranger(_));
+        let handshakes = if is_address { ADDRESS_HANDSHAKES } else { PARTY_HANDSHAKES };
         self.by_owner.get(owner, || Places {
             queries: Semaphore::new(QUERIES),
             log_streams: Semaphore::new(LOG_STREAMS).into(),
@@ -79,7 +81,11 @@ impl Shares {
     /// place for each party, so none is ever turned away for what others do.
     pub fn place_in_line(&self, owner: Owner) -> Option<Place> {
         let is_party = matches!(owner, Owner::Party(_));
-        let side = if is_party { &self.parties_handshakes } else { &self.strangers_handshakes };
+        let side = match owner {
+            Owner::Party(_) => &self.parties_handshakes,
+            Owner::Holder(_) => &self.holders_handshakes,
+            Owner::Stranger(_) | Owner::Peer => &self.strangers_handshakes,
+        };
         let take_of_side = || side.clone().try_acquire_owned().ok();
         // Most of a flood ends here, before a share is made for its address.
         (is_party || side.available_permits() > 0).then_some(())?;

@@ -319,6 +319,23 @@ async fn a_bonded_party_gets_in_while_strangers_fill_the_line_for_handshakes() {
 }
 
 #[tokio::test]
+async fn a_buyer_with_an_account_and_no_stake_gets_in_while_strangers_fill_the_line_and_takes_no_seat()
+ {
+    let (bench, buyer) = (Bench::new().await, new_identity());
+    let operator = Client::connect(bench.judge.cluster()).party(bench.judge.operator().clone());
+    operator.issue(buyer.key(), Credits(1)).await.unwrap();
+    bench.judge.ready().await;
+    let stranger = |number| Owner::at(std::net::Ipv4Addr::from_bits(number).into());
+    let _line =
+        Vec::from_iter((0..).map_while(|it| bench.doors[0].shares.place_in_line(stranger(it))));
+
+    assert!(bench.cluster.as_party(&new_identity()).dial(0).await.is_err());
+    let mut pulses = bench.listen(&buyer, 0).await;
+    pulses.next().await.unwrap();
+    assert_eq!(bench.doors[0].seats.taken(), 0);
+}
+
+#[tokio::test]
 async fn a_replica_that_starts_from_a_checkpoint_knows_who_is_bonded() {
     let (bench, party) = (Bench::new().await, new_identity());
     bench.bond(std::slice::from_ref(&party)).await;

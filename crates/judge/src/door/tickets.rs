@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
+use tollgate_listener::Owner;
 use tollgate_protocol::PartyKey;
 use tollgate_wire::{Ticket, TicketKey};
 
@@ -13,7 +14,7 @@ const SERIALS: usize = 16;
 
 pub(super) struct Tickets {
     replica: Replica,
-    /// Only keys that have been bonded get in here, and only the operator opens accounts.
+    /// Only keys with accounts get in here, and only the operator opens those.
     known: Mutex<BTreeMap<PartyKey, Known>>,
 }
 
@@ -33,12 +34,18 @@ impl Tickets {
         self.replica.machine.was_bonded(party) || party == self.replica.identity.key()
     }
 
-    /// The party, if it has priority and the ticket is its own and new. Otherwise an eavesdropper
+    /// Who answers for a connection with `party`'s ticket. Keys cost nothing, so None without an account.
+    pub fn owner(&self, party: PartyKey) -> Option<Owner> {
+        if self.has_priority(party) {
+            return Some(Owner::Party(party));
+        }
+        self.replica.machine.hints.has_account(party).then_some(Owner::Holder(party))
+    }
+
+    /// The party, if it can be an owner and the ticket is its own and new. Otherwise an eavesdropper
     /// could use up a party's share with copies.
     pub fn admit(&self, ticket: &Ticket) -> Option<PartyKey> {
-        if !self.has_priority(ticket.party) {
-            return None;
-        }
+        self.owner(ticket.party)?;
         let mut known = self.known.lock();
         let Known { key, serials } = known.entry(ticket.party).or_insert_with(|| Known {
             key: TicketKey::of_replica(&self.replica.identity, ticket.party),

@@ -107,6 +107,7 @@ impl Machine {
             *machine.chain.lock() = chain;
             machine.schedule.lock().handle_checkpoint();
             machine.hints.reset_bonds(rules.bonded_parties());
+            machine.hints.reset_accounts(rules.account_holders());
             machine.feed.restart(position.index, rules.now());
             machine.progress.send_replace(Progress::of(&rules, position));
             machine.durable.send_replace(position);

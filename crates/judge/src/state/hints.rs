@@ -1,7 +1,7 @@
 //! The little that screening needs to know of the state, kept where reading it holds nobody up.
 //!
 //! Sharing the rules' lock would make the one thread that applies entries wait for threads that
-//! have been preempted. Both answers here may be out of date, and only ever err toward the log.
+//! have been preempted. The answers here may be out of date, and only ever err toward the log.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,12 +18,14 @@ pub struct Hints {
     overturned: Box<[AtomicU64]>,
     /// Every bonded party, since only its own act bonds one; and some that have lost their stake since.
     bonded: RwLock<BTreeSet<PartyKey>>,
+    /// Every party that has an account. None is ever closed.
+    holders: RwLock<BTreeSet<PartyKey>>,
 }
 
 impl Default for Hints {
     fn default() -> Self {
         let overturned = (0..SLOTS).map(|_| AtomicU64::new(u64::MAX)).collect();
-        Self { overturned, bonded: RwLock::default() }
+        Self { overturned, bonded: RwLock::default(), holders: RwLock::default() }
     }
 }
 
@@ -39,6 +41,19 @@ impl Hints {
 
     pub fn was_bonded(&self, party: PartyKey) -> bool {
         self.bonded.read().contains(&party)
+    }
+
+    pub fn has_account(&self, party: PartyKey) -> bool {
+        self.holders.read().contains(&party)
+    }
+
+    pub(super) fn reset_accounts(&self, holders: impl Iterator<Item = PartyKey>) {
+        let holders = holders.collect();
+        *self.holders.write() = holders;
+    }
+
+    pub(super) fn note_account(&self, party: PartyKey) {
+        self.holders.write().insert(party);
     }
 
     pub(super) fn note_event(&self, event: &Event) {

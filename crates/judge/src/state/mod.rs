@@ -111,6 +111,7 @@ impl Machine {
         let progress = Progress::of(&rules, position);
         let hints = Hints::default();
         hints.reset_bonds(rules.bonded_parties());
+        hints.reset_accounts(rules.account_holders());
         Ok(Self {
             rules: Mutex::new(rules),
             progress: watch::Sender::new(progress),
@@ -314,6 +315,13 @@ impl Machine {
                 }
                 *time += stopwatch.total();
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));
+                for act in runs().flatten() {
+                    if let tollgate_protocol::Act::Issue { to, .. } = *act
+                        && rules.has_account(to)
+                    {
+                        self.hints.note_account(to);
+                    }
+                }
                 effects
             }
         }

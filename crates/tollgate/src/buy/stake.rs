@@ -59,8 +59,9 @@ impl Args {
         output: Output,
         act: impl AsyncFnOnce(&Party, Funds) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.place.visit(async |client| {
-            let party = client.party(read_key(&self.key)?);
+        let identity = read_key(&self.key)?;
+        self.place.visit_as(Some(identity.clone()), async |client| {
+            let party = client.party(identity);
             let account = patiently(client.account(party.key())).await?.with_context(|| {
                 format!("{} has no account; ask the operator to issue credits to it", party.key())
             })?;

@@ -53,8 +53,8 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "{} holds the state at entry {}. Start one replica on it and four on empty disks, then \
-             restart every party.",
+            "{} holds the state at entry {}. Start one replica on it and four on empty disks. \
+             Parties start again by themselves.",
             self.data.display(),
             self.index
         )

@@ -1,6 +1,8 @@
 //! Whom log time waits for.
 
-use tollgate_protocol::{AnswerNo, Answers, Refusal, SignedBatch};
+use tollgate_protocol::{
+    AnswerId, AnswerNo, Answers, Contradiction, Credits, Excerpt, Refusal, SignedBatch,
+};
 
 use super::*;
 
@@ -131,4 +133,21 @@ async fn a_party_that_reads_no_acknowledgements_does_not_hold_the_clock() {
     let stopped_at = leader.now();
     sleep(2 * SECOND).await;
     assert!(leader.now().since(stopped_at) > 1900);
+}
+
+/// A known issue, W11. A buyer is not bonded, so the window of a lie runs while its proof waits.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "log time ran while a buyer's contradiction waited")]
+async fn log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account() {
+    let (bench, buyer) = (Bench::new().await, identity(99));
+    let [leader, ..] = bench.roles();
+    let issue = Act::Issue { to: buyer.key(), total: Credits(1000) };
+    leader.submit(&identity(0), vec![issue], 1).next().await.unwrap();
+    let excerpt = Excerpt { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
+    let excerpt = bench.server.identity().sign(genesis().cluster, excerpt);
+    let contradiction = Contradiction::find(AnswerNo(0), &excerpt, &[2]).unwrap();
+    let acts = vec![Act::Contradict(Box::new(contradiction))];
+    let batch = buyer.sign_batch(genesis().cluster, Batch { acts });
+    let passed_ms = passing_ms(&bench, &buyer, (&batch, 0), &batch).await;
+    assert!(passed_ms < 500, "log time ran while a buyer's contradiction waited");
 }
