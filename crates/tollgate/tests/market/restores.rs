@@ -10,7 +10,9 @@ fn parties_that_run_through_a_restore_sell_defend_and_catch_a_lie_with_a_number_
     let dir = tempfile::tempdir().unwrap();
     let mut local = Local::up(dir.path(), "--cheaters 1 --challenge-window 40s");
     let backup = dir.path().join("judge.backup");
-    local.json(&format!("operator backup {}", backup.display()));
+    // An election on a busy machine can get in its way.
+    let back_up = format!("operator backup {}", backup.display());
+    eventually("there is a backup", || local.run(&back_up).status.success().then_some(()));
     (0..5).for_each(|_| drop(local.buy("server-0")));
     eventually("the bookmark has passed them", || {
         let files = std::fs::read_dir(&local.node("watcher-0").data).ok()?.flatten();

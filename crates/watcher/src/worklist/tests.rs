@@ -188,7 +188,7 @@ fn one_lie_that_another_watcher_finds_leads_to_those_that_are_buried_before_and_
 }
 
 #[test]
-fn a_server_that_gets_caught_on_purpose_shields_no_other_suspect_and_no_stranger() {
+fn a_server_that_gets_caught_on_purpose_shields_no_other_suspect() {
     let mut market = Market::new(1, 100);
     market.lie(1, 1);
     market.lie(2, 1);
