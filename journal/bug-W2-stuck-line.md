@@ -9,6 +9,7 @@ answers fell, beside sound replicas. The client's side of W3 is the same fault: 
 
 - Each kind of work is timed at each replica, in log time (`client::detours`). After an eighth of a response window with no answer, a spare copy of a move, a challenge or a query
   goes through another replica, and one more after each further eighth. Claims wait twice as long, and other acts a whole window. No copy is given up for being late.
+- A copy that is refused as repeated waits a moment for the outcome of the one that got there first.
 - A replica that a spare has outrun is shunned for 20 s, which moves the rest of the work. Being turned away again and again counts as no answer.
 - A feed that is four rests past its heartbeat, or whose line falls silent, shuns its replica too. Otherwise two replicas whose large packets were lost would take turns for ever.
 - A pulse that is behind a time which the client knew a rest ago counts as lag. If its home's time stands still for a window, a client listens to a second follower for a second.

@@ -126,16 +126,17 @@ impl Drop for UnderWay<'_> {
 }
 
 impl Router {
-    /// The first answer to `first`, which goes by `route`, or to a `spare` of it. With none, the
+    /// The first answer to `first`, which goes to `replica` in `term`, or to a `spare` of it. With none, the
     /// work should be sent afresh.
     pub(crate) async fn with_spares<T, F: Future<Output = Option<T>>>(
         &self,
         work: Work,
-        route: &Route,
+        replica: ReplicaId,
+        term: u64,
         first: impl Future<Output = Option<T>>,
         spare: impl Fn(Route) -> F,
     ) -> Option<T> {
-        let (replica, began) = (route.line.replica, self.moment());
+        let began = self.moment();
         let mut first = pin!(self.timed(work, replica, first).fuse());
         let turn = async {
             loop {
@@ -161,7 +162,7 @@ impl Router {
             let answer = self.timed(work, way, spare(self.spare_route(way).await)).await;
             (way, answer)
         };
-        let mut election = pin!(self.term_ends(route.term));
+        let mut election = pin!(self.term_ends(term));
         // The replicas that have it, in the order in which they got it.
         let mut ways = vec![replica];
         let mut spares = FuturesUnordered::new();

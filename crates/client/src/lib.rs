@@ -25,7 +25,7 @@ mod stats;
 mod survey;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -196,7 +196,7 @@ impl Client {
         };
         loop {
             let (route, slot) = self.wait_for_credit(lane).await;
-            if let Some(response) = self.attempt(&route, slot, lane, bytes.clone(), cost).await {
+            if let Some(response) = self.attempt(route, slot, lane, bytes.clone(), cost).await {
                 return response;
             }
         }
@@ -216,7 +216,7 @@ impl Client {
     /// taken effect.
     async fn attempt(
         &self,
-        route: &Route,
+        route: Route,
         slot: Slot,
         lane: Lane,
         batch: Bytes,
@@ -227,15 +227,27 @@ impl Client {
             return Some(Err(Refusal::Oversized));
         }
         let router = &self.0.router;
-        let spare = |route: Route| {
-            let batch = batch.clone();
-            async move {
-                let slot = router.while_good(&route, route.line.slot(lane)).await?;
-                self.send(&route, slot, batch, cost).await
+        let has_spares = AtomicBool::new(false);
+        let grace = Duration::from_millis(self.genesis().settings.tolerated_lag_ms());
+        let (batch, has_spares) = (&batch, &has_spares);
+        let send = move |route: Route, slot| async move {
+            let response = self.send(&route, slot, batch.clone(), cost).await;
+            // Another copy has got there first, and its outcomes say more.
+            if has_spares.load(Ordering::Relaxed)
+                && matches!(&response, Some(Ok(it)) if it.contains(&Err(Refusal::Repeated)))
+            {
+                tokio::time::sleep(grace).await;
             }
+            response
         };
-        let first = self.send(route, slot, batch.clone(), cost);
-        router.with_spares(Work::Batch(lane), route, first, spare).await
+        let spare = move |route: Route| async move {
+            let slot = router.while_good(&route, route.line.slot(lane)).await?;
+            has_spares.store(true, Ordering::Relaxed);
+            send(route, slot).await
+        };
+        let (way, term) = (route.line.replica, route.term);
+        let first = send(route, slot);
+        router.with_spares(Work::Batch(lane), way, term, first, spare).await
     }
 
     async fn send(

@@ -36,7 +36,8 @@ impl Client {
             let route = router.route(Prefer::Follower).await;
             let first = self.ask_once(&route, query);
             let spare = |route| async move { self.ask_once(&route, query).await };
-            if let Some(reply) = router.with_spares(Work::Query, &route, first, spare).await {
+            let (way, term) = (route.line.replica, route.term);
+            if let Some(reply) = router.with_spares(Work::Query, way, term, first, spare).await {
                 return reply;
             }
         }

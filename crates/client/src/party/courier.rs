@@ -22,7 +22,7 @@ impl Party {
         if !acts.is_empty() {
             let batch = self.identity().sign_batch(client.cluster(), Batch { acts });
             let response =
-                client.attempt(&route, slot, lane, encode(&batch).into(), batch.body.cost()).await;
+                client.attempt(route, slot, lane, encode(&batch).into(), batch.body.cost()).await;
             let letters = batch.body.acts.into_iter().zip(listeners);
             let outcomes = response.map(|response| {
                 response.unwrap_or_else(|refusal| vec![Err(refusal); letters.len()])

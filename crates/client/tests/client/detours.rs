@@ -68,6 +68,14 @@ async fn replicas_that_keep_turning_work_away_are_left_too() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_spare_that_is_refused_as_repeated_gives_way_to_the_outcome_of_the_first() {
+    let (stage, party) = Stage::open().await;
+    stage.edit(|script| (script.delay, script.repeating) = (WINDOW * 3 / 10, vec![1, 2, 3, 4]));
+    assert_eq!(party.act(pick(0)).await, Ok(Done::Accepted));
+    assert!(stage.replicas_sent_to().len() > 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_queries_are_never_given_up_and_few_are_asked_twice() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.query_delay = MINUTE);

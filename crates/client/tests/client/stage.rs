@@ -44,6 +44,8 @@ pub struct Script {
     pub stopped: Option<(ReplicaId, LogTime)>,
     /// They say that they are an epoch further on.
     pub in_next_epoch: Vec<ReplicaId>,
+    /// They refuse every act as repeated, with no delay.
+    pub repeating: Vec<ReplicaId>,
     pub query_delay: Duration,
     /// A reply's bytes arrive all through its delay, and no pulse passes them.
     pub replies_block: bool,
@@ -165,6 +167,8 @@ impl Replica {
         let Script { credit, is_busy, .. } = *self.stage.script.borrow();
         let outcome =
             if is_busy { Err(Refusal::Busy { retry_after_ms: 100 }) } else { Ok(Done::Accepted) };
+        let outcome =
+            if self.is_among(|it| &it.repeating) { Err(Refusal::Repeated) } else { outcome };
         let response = Response::Outcomes(vec![outcome; batch.acts.len()]);
         {
             let mut seen = self.stage.seen.lock().unwrap();
@@ -211,7 +215,8 @@ impl Judge for Replica {
         let answer = move |submission| {
             let (replica, turn) =
                 (replica.clone(), script.borrow().is_serial.then(|| turn.clone()));
-            let delay = script.borrow().delay;
+            let is_prompt = replica.is_among(|it| &it.repeating);
+            let delay = if is_prompt { Duration::ZERO } else { script.borrow().delay };
             async move {
                 let _turn = OptionFuture::from(turn.map(Semaphore::acquire_owned)).await;
                 let ack = replica.answer(submission).await;
