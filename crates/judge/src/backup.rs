@@ -3,6 +3,7 @@
 //! The file is a header, and then the snapshot's parts as they come from a replica. Each part is
 //! followed by the hash of everything so far, so no row is used before it has been checked.
 
+use std::fs::{self, File};
 use std::future::ready;
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -11,18 +12,21 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
-use tollgate_protocol::{ClusterId, REPLICAS, Root, RowHasher, encode};
+use tollgate_protocol::{ClusterId, REPLICAS, Root, RowHasher, TERMS_PER_EPOCH, encode};
 
 use crate::host::{Link, LogDisk, StateDisk, Vote};
 use crate::os::{FileLog, FileState, MAX_MESSAGE_BYTES, claim_directory};
 use crate::peer::{Peers, QUORUM, snapshot, unexpected};
 use crate::proto::{Nothing, SnapshotPart, request, response};
 use crate::rejoin::NOBODY;
+use crate::roster::Record;
 use crate::{Position, ReplicaId};
 
 const MAGIC: &[u8; 18] = b"tollgate backup 1\n";
 /// How much longer replicas may take to hash their rows than one took to send them.
 const HASHING_PATIENCE: Duration = Duration::from_secs(3600);
+/// An empty file that is in a data directory from the start of a restore until it has succeeded.
+const UNFINISHED: &str = "restore-unfinished";
 
 impl Peers {
     /// Copies the state of `replica` to `file`, from which it can be [restored](restore), and says
@@ -78,23 +82,48 @@ async fn write(
     Err(io::Error::other("the replica stopped before it had sent everything"))
 }
 
-/// Makes the empty directory `data` a replica's disk that holds the backup in `file`.
+/// Makes `data` a replica's disk that holds the backup in `file`. It must be empty, or hold a
+/// restore that failed.
+///
+/// No replica starts on what a failure leaves. An empty directory would not do, since five empty
+/// disks found a new judge.
 ///
 /// The restored judge will hold its elections above `term`. That must exceed any term that the lost
 /// one reached, or the same term and index could name two entries.
-pub fn restore(
-    cluster: ClusterId,
-    mut file: impl Read,
-    data: &Path,
-    term: u64,
-) -> io::Result<Position> {
+pub fn restore(cluster: ClusterId, file: &Path, data: &Path, term: u64) -> io::Result<Position> {
+    let unfinished = data.join(UNFINISHED);
+    fs::create_dir_all(data)?;
+    if unfinished.exists() {
+        for folder in ["state", "log"].map(|name| data.join(name)) {
+            folder.exists().then(|| fs::remove_dir_all(folder)).transpose()?;
+        }
+    } else if fs::read_dir(data)?.next().is_some() {
+        let why = format!("{} is not empty; move what is there aside, and keep it", data.display());
+        return Err(io::Error::new(io::ErrorKind::DirectoryNotEmpty, why));
+    }
+    File::create(&unfinished)?;
+    claim_directory(data)?;
+    let position = unpack(cluster, io::BufReader::new(File::open(file)?), data, term)?;
+    fs::remove_file(unfinished)?;
+    File::open(data)?.sync_all().map(|()| position)
+}
+
+/// Fails if `data` is what a failed [`restore`] has left.
+pub(crate) fn refuse_unfinished_restore(data: &Path) -> io::Result<()> {
+    let why = "a restore into it has not finished; run `tollgate operator restore` again";
+    match data.join(UNFINISHED).try_exists()? {
+        true => Err(io::Error::new(io::ErrorKind::Unsupported, why)),
+        false => Ok(()),
+    }
+}
+
+fn unpack(cluster: ClusterId, mut file: impl Read, data: &Path, term: u64) -> io::Result<Position> {
     if take(&mut file)? != *MAGIC {
         return Err(io::Error::other("it is not a backup, or is one from another release"));
     }
     if ClusterId(take(&mut file)?) != cluster {
         return Err(io::Error::other("it is a backup of another cluster"));
     }
-    claim_directory(data)?;
     let mut staged = FileState::open(&data.join("state"))?.stage()?;
     let mut hasher = blake3::Hasher::new();
     let position = loop {
@@ -108,7 +137,9 @@ pub fn restore(
     };
     // The term comes first, so that no crash leaves a state from later than the disk's last vote.
     let log: &dyn LogDisk = &FileLog::open(&data.join("log"))?;
-    log.save_vote(Vote { term: term.max(position.term), replica: NOBODY, elected: false })?;
+    let term = term.max((position.term / TERMS_PER_EPOCH + 1) * TERMS_PER_EPOCH);
+    log.save_vote(Vote { term, replica: NOBODY, elected: false })?;
+    log.save_record(encode(&Record::of_backup(term)).into())?;
     futures::executor::block_on(log.sync())?;
     staged.install(position).map(|()| position)
 }

@@ -6,11 +6,13 @@ use std::net::{IpAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::UNIX_EPOCH;
 
 use tokio::runtime::{Builder, Runtime};
 use tollgate_listener::Listener;
 use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 
+use crate::backup::refuse_unfinished_restore;
 use crate::door::{Door, PARTIES_ROOM_BYTES};
 use crate::os::{
     AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores,
@@ -180,6 +182,7 @@ fn run(
     let book = Arc::new(book.map_err(misconfigured)?);
     let (state, log) = (data.join("state"), data.join("log"));
     let unusable = |error| unusable(&data, &error);
+    refuse_unfinished_restore(&data).map_err(unusable)?;
     claim_directory(&data).map_err(unusable)?;
     let host = Host {
         state: Arc::new(FileState::open(&state).map_err(unusable)?),
@@ -189,6 +192,8 @@ fn run(
         consensus: consensus.handle().clone(),
         draw_secret: tollgate_wire::random(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
+        started_us: UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
+        relocation: cluster.relocations.iter().find(|it| it.replica == secrets.replica).cloned(),
     };
     let config = Config {
         id: secrets.replica,

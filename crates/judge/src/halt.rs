@@ -25,6 +25,12 @@ pub enum Stopped {
          replica's disk, since a copy can be outnumbered and right, and see the operator's guide"
     )]
     Deviant(String),
+    /// Its disk holds entries that the judge has since undone.
+    #[error(
+        "this disk holds entries that the judge has undone ({0}), and may be their last copy; move \
+         the data directory aside and keep it, and the replica will copy the state from its peers"
+    )]
+    Undone(String),
     /// It was given files that do not belong together.
     #[error("{0}")]
     Misconfigured(String),

@@ -120,7 +120,17 @@ impl Learner {
         let (halt, network, consensus) = (Halt::default(), Arc::new(NoPeers), Handle::current());
         // It proposes nothing, and so draws nothing.
         let (boot, draw_secret) = (Boot(0), [0; 32]);
-        let host = Host { log, state, network, cpu: cpu.clone(), consensus, boot, draw_secret };
+        let host = Host {
+            log,
+            state,
+            network,
+            cpu: cpu.clone(),
+            consensus,
+            boot,
+            draw_secret,
+            started_us: 0,
+            relocation: None,
+        };
         let opening = cpu.run(Pool::Rules, {
             let halt = halt.clone();
             move || Machine::open_apart(&genesis, host, halt)

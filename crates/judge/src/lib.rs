@@ -10,7 +10,9 @@
 //! | `vetting` | what a follower checks before it takes a leader's entries |
 //! | `soundings`, `abdication` | whether batches can reach the leader, and giving way if they cannot |
 //! | `attendance` | whether parties can get in |
+//! | `roster` | which process counts as each replica |
 //! | `rejoin` | what a replica may do after it boots |
+//! | `contradiction` | stopping a replica whose entries have been undone |
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; its hash chain; checkpoints and snapshots |
 //! | `comparison` | holding this replica's hashes, and a snapshot's, against its peers' |
@@ -34,6 +36,7 @@ mod attendance;
 mod backup;
 mod comparison;
 mod config;
+mod contradiction;
 mod daemon;
 mod door;
 mod feed;
@@ -57,6 +60,7 @@ mod raft;
 mod reads;
 mod rejoin;
 mod replica;
+mod roster;
 mod serve;
 mod solo;
 mod soundings;
@@ -78,7 +82,7 @@ pub use learner::{
 pub use local::LocalJudge;
 pub use meters::Reading;
 pub use os::describe_footprint;
-pub use peer::{Peers, Report, Standing, Vouch};
+pub use peer::{Disk, Peers, Report, Salvage, Standing, Vouch};
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};
 pub use replica::{Replica, Role, Status};

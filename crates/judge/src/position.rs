@@ -34,5 +34,7 @@ impl fmt::Display for Position {
 }
 
 /// Tells one run of a replica's process from every other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Boot(pub u64);

@@ -17,6 +17,7 @@ use tollgate_wire::{
 
 use crate::abdication::Abdication;
 use crate::comparison::Comparison;
+use crate::contradiction::Contradictions;
 use crate::halt::{Halt, Stopped};
 use crate::handover::Handover;
 use crate::host::Pool;
@@ -27,6 +28,7 @@ use crate::pulse::Pulses;
 use crate::raft::{self, Leadership, Raft};
 use crate::reads::{Asker, Reads};
 use crate::rejoin::Rejoin;
+use crate::roster::{Fenced, Roster};
 use crate::state::Machine;
 use crate::takeover::Takeover;
 use crate::vetting::Vetting;
@@ -88,6 +90,8 @@ pub struct Parts {
     pub(crate) halt: Halt,
     pub(crate) raft: Raft,
     pub(crate) machine: Arc<Machine>,
+    pub(crate) contradictions: Contradictions,
+    pub(crate) roster: Arc<Roster>,
     pub(crate) rejoin: Arc<Rejoin>,
     pub(crate) intake: Arc<Intake>,
     pub(crate) comparison: Comparison,
@@ -112,8 +116,11 @@ impl Deref for Replica {
 
 impl Replica {
     /// Opens the state and starts to rejoin. Parties are served on the calling runtime.
-    pub async fn start(config: Config, host: Host) -> Result<Self, Stopped> {
-        let (id, halt, peers) = (config.id, Halt::default(), Peers::new(host.network.clone()));
+    pub async fn start(config: Config, mut host: Host) -> Result<Self, Stopped> {
+        let (id, halt) = (config.id, Halt::default());
+        let roster = Roster::open(&config, &host, &halt)?;
+        host.network = Arc::new(Fenced { network: host.network, roster: roster.clone() });
+        let peers = Peers::new(host.network.clone());
         let machine = host.cpu.run(Pool::Rules, {
             let (config, host, halt) = (config.clone(), host.clone(), halt.clone());
             move || Machine::open(&config, host, halt)
@@ -126,8 +133,10 @@ impl Replica {
                 .await?;
 
         let (leading, leadership) = watch::channel(Leadership::default());
-        let rejoin =
-            Arc::new(Rejoin::new(id, host.boot, raft.clone(), peers.clone(), machine.clone()));
+        let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
+        let rejoin = Arc::new(rejoin);
+        let contradictions =
+            Contradictions { id, raft: raft.clone(), peers: peers.clone(), halt: halt.clone() };
         let pings = Pings::new(id, machine.clone());
         let intake = Arc::new(Intake::new(
             &config,
@@ -181,6 +190,8 @@ impl Replica {
             halt,
             raft,
             machine,
+            contradictions,
+            roster,
             rejoin,
             intake,
             reads,

@@ -46,6 +46,14 @@ impl Replica {
         caller: Caller,
         requests: BoxStream<'static, Request>,
     ) -> BoxStream<'static, io::Result<Response>> {
+        self.roster.fence(caller != Caller::Operator, requests, |it| self.answer(caller, it))
+    }
+
+    fn answer(
+        &self,
+        caller: Caller,
+        requests: BoxStream<'static, Request>,
+    ) -> BoxStream<'static, io::Result<Response>> {
         let replica = self.clone();
         let mut requests = requests.filter_map(|request| ready(request.kind));
         let answers = async move {
@@ -63,7 +71,10 @@ impl Replica {
             };
             answers.unwrap_or_else(|error| stream::iter([Err(error)]).boxed())
         };
-        answers.flatten_stream().map(|answer| Ok(Response { kind: Some(answer?) })).boxed()
+        answers
+            .flatten_stream()
+            .map(|answer| Ok(Response { kind: Some(answer?), ..Response::default() }))
+            .boxed()
     }
 
     async fn converse(
@@ -89,10 +100,20 @@ impl Replica {
             Asked::Doubt(leader) => Answer::Candidacy(self.takeover.candidacy(leader).await?),
             Asked::Campaign(campaign) => self.vote(campaign).await?,
             Asked::ReadIndex(_) => return Ok(self.lead_reads(only!(Asked::ReadIndex, all(first)))),
-            Asked::RollCall(_) => Answer::Report(encode(&self.rejoin.report().await?).into()),
+            Asked::RollCall(_) => {
+                Answer::Report(encode(&self.rejoin.answer_roll_call().await?).into())
+            }
             Asked::Vouch(vouch) => {
                 let report = self.rejoin.vouch(&borsh::from_slice(&vouch)?).await?;
                 Answer::Report(encode(&report).into())
+            }
+            Asked::Salvage(order) => {
+                let report = self.rejoin.salvage(&borsh::from_slice(&order)?).await?;
+                Answer::Report(encode(&report).into())
+            }
+            Asked::Contradicts(entry) => {
+                let entry = raft::position(Wire::decode(entry)?);
+                Answer::Contradicts(self.contradictions.contradicts(entry).await?)
             }
             Asked::Ping(_) if self.leadership.borrow().leader != Some(self.id) => {
                 Answer::Done(Nothing {})
@@ -137,11 +158,25 @@ impl Replica {
         let timely = checked.and_then(move |checked| vetting.clone().wait_until_due(checked));
         let appends = timely.scan((), |(), append| ready(append.ok()));
         let replica = self.clone();
+        let appends = appends.then(move |append| replica.clone().compare(append));
+        let appends = appends.scan((), |(), append| ready(append.ok()));
+        let replica = self.clone();
         let results =
             self.raft.stream_append(appends.then(move |append| replica.clone().pace(append)));
         Ok(results
             .map(|result| Ok(Answer::Appended(result.map_err(io::Error::other)?.encode())))
             .boxed())
+    }
+
+    /// Refuses an append that [contradicts](crate::contradiction) what is committed here.
+    async fn compare(
+        self,
+        append: AppendEntriesRequest<Types>,
+    ) -> io::Result<AppendEntriesRequest<Types>> {
+        let entries = append.entries.iter().map(|entry| entry.log_id);
+        let entries = entries.chain(append.prev_log_id).chain(append.leader_commit);
+        let entries = Vec::from_iter(entries.map(raft::position));
+        self.contradictions.check(append.vote.leader_id.term, &entries).await.map(|()| append)
     }
 
     /// Holds entries back while the rules are far behind. Raft reads ahead of them by count, and
@@ -174,6 +209,8 @@ impl Replica {
         let admit = |head| self.comparison.admit(head);
         let (staged, end) = snapshot::receive(parts, &self.host, &self.halt, admit).await?;
         let last_log_id = Some(Wire::required(end.position)?);
+        let term = end.vote.map_or(0, |vote| vote.term);
+        self.contradictions.check(term, last_log_id.map(raft::position).as_slice()).await?;
         let meta = SnapshotMeta { last_log_id, last_membership: raft::members() };
         let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(staged) };
         let installed = self.raft.install_full_snapshot(Wire::required(end.vote)?, snapshot).await;
@@ -248,6 +285,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         Asked::RollCall(_)
         | Asked::Progress(_)
         | Asked::Vouch(_)
+        | Asked::Salvage(_)
         | Asked::HashState(_)
         | Asked::StateHash(_)
         | Asked::HandOver(_)
@@ -266,6 +304,7 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Ping(_)
         | Asked::Doubt(_)
         | Asked::Hashes(_)
+        | Asked::Contradicts(_)
         | Asked::WantSnapshot(_) => caller != Caller::Operator,
     }
 }

@@ -47,6 +47,8 @@ impl Solo {
             consensus: Handle::current(),
             boot: Boot(0),
             draw_secret: [0; 32],
+            started_us: 0,
+            relocation: None,
         };
         let config = Config {
             id: secrets.replica,

@@ -19,9 +19,16 @@ pub struct Relocation {
     /// Of one replica's relocations, the one with the highest serial holds. Its first address has 0.
     pub serial: u64,
     /// Where it is now.
+    #[serde(serialize_with = "as_list")]
     pub to: Addresses,
     #[serde(with = "hex")]
     signature: [u8; 64],
+}
+
+/// A file's own `parties = ` lines may be edited, as for a tunnel. These are signed, and so must not
+/// look like them. Either form is read.
+fn as_list<S: serde::Serializer>(to: &Addresses, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq([&to.parties, &to.peers, &to.http])
 }
 
 impl file::Versioned for Relocation {
@@ -37,7 +44,8 @@ impl Signable for Statement<'_> {
 }
 
 impl Relocation {
-    pub(crate) fn sign(
+    /// The word of `operator` that `replica` is at `to`, from `serial` on.
+    pub fn sign(
         genesis: &Genesis,
         operator: &Identity,
         replica: ReplicaId,
@@ -48,7 +56,8 @@ impl Relocation {
         Self { replica, serial, to, signature }
     }
 
-    pub(crate) fn is_valid(&self, genesis: &Genesis) -> bool {
+    /// Whether the operator has signed it.
+    pub fn is_valid(&self, genesis: &Genesis) -> bool {
         let body = Statement(self.replica, self.serial, &self.to);
         let signed = Signed { body, signer: genesis.operator, signature: self.signature };
         self.replica < REPLICAS as ReplicaId && signed.verify(genesis.cluster).is_ok()

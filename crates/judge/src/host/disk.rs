@@ -75,6 +75,12 @@ pub trait LogDisk: Send + Sync + 'static {
     /// Replaces the vote.
     fn save_vote(&self, vote: Vote) -> io::Result<()>;
 
+    /// The last record saved.
+    fn record(&self) -> Option<Bytes>;
+
+    /// Replaces the record, a few hundred bytes in which a replica keeps what Raft knows nothing of.
+    fn save_record(&self, record: Bytes) -> io::Result<()>;
+
     /// Adds an entry at the end.
     fn append(&self, entry: LogEntry) -> io::Result<()>;
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use tokio::runtime::Handle;
+use tollgate_wire::Relocation;
 
 pub use self::cpu::{Cpu, Job, Pool};
 pub use self::disk::{
@@ -38,6 +39,10 @@ pub struct Host {
     pub boot: Boot,
     /// Likewise, and never shown to anyone. The entropy of this replica's audit draws follows from it.
     pub draw_secret: [u8; 32],
+    /// When this run began, by the wall clock. It only makes a first guess at which run is the later.
+    pub started_us: u64,
+    /// This replica's latest relocation as this run began, if it has ever been replaced.
+    pub relocation: Option<Relocation>,
 }
 
 /// Whom the transport knows to be at the other end of a call.

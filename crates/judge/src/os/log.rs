@@ -100,6 +100,14 @@ impl LogDisk for FileLog {
         self.log.write().save_vote(Borsh(vote)).map(drop)
     }
 
+    fn record(&self) -> Option<Bytes> {
+        self.log.read().log_state().user_data.clone().map(|record| record.0)
+    }
+
+    fn save_record(&self, record: Bytes) -> io::Result<()> {
+        self.log.write().save_user_data(Some(Payload(record))).map(drop)
+    }
+
     fn append(&self, entry: LogEntry) -> io::Result<()> {
         self.log.write().append([(Borsh(entry.position), Payload(entry.commands))]).map(drop)
     }
@@ -125,7 +133,7 @@ impl raft_log::Types for Types {
     type LogPayload = Payload;
     type Vote = Borsh<Vote>;
     type Callback = Callback;
-    type UserData = Borsh<()>;
+    type UserData = Payload;
 
     fn log_index(position: &Borsh<Position>) -> u64 {
         position.0.index
@@ -168,9 +176,9 @@ macro_rules! decode_fixed {
     )*};
 }
 
-decode_fixed!(Position => 16, Vote => 17, () => 0);
+decode_fixed!(Position => 16, Vote => 17);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Payload(Bytes);
 
 impl Payload {

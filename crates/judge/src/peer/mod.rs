@@ -15,7 +15,7 @@ use tollgate_protocol::{LogTime, Root, Signed, encode};
 use tollgate_wire::REPLICAS;
 
 pub(crate) use self::hashes::{Made, Wanted};
-pub use self::report::{Report, Standing, Vouch};
+pub use self::report::{Disk, Report, Salvage, Standing, Vouch};
 use crate::host::{Link, Network};
 use crate::proto::{self, HandOver, Nothing, Request, request, response};
 use crate::{Position, ReplicaId};
@@ -46,6 +46,12 @@ impl Peers {
         report(self.wait(replica, request::Kind::Vouch(encode(vouch).into())).await?)
     }
 
+    /// Has the judge go on from the disk of `replica`, in a new epoch. What only the lost disks held
+    /// is undone.
+    pub async fn salvage(&self, replica: ReplicaId, order: &Signed<Salvage>) -> io::Result<Report> {
+        report(self.wait(replica, request::Kind::Salvage(encode(order).into())).await?)
+    }
+
     /// Has every replica hash its state at one index, and returns that index.
     pub async fn hash_state(&self, leader: ReplicaId) -> io::Result<u64> {
         Ok(position(self.wait(leader, request::Kind::HashState(Nothing {})).await?)?.index)
@@ -73,6 +79,15 @@ impl Peers {
 
     pub(crate) async fn barrier(&self, leader: ReplicaId) -> io::Result<Position> {
         position(self.ask(leader, request::Kind::Barrier(Nothing {})).await?)
+    }
+
+    /// Whether what `peer` has committed rules out `entry`.
+    pub(crate) async fn contradicts(&self, peer: ReplicaId, entry: Position) -> io::Result<bool> {
+        let entry = proto::Position { term: entry.term, index: entry.index };
+        match self.ask(peer, request::Kind::Contradicts(entry)).await? {
+            response::Kind::Contradicts(does) => Ok(does),
+            _ => Err(unexpected()),
+        }
     }
 
     pub(crate) async fn want_snapshot(&self, leader: ReplicaId) -> io::Result<()> {
@@ -166,7 +181,8 @@ impl Peers {
         link: Link,
         requests: impl Stream<Item = request::Kind> + Send + 'static,
     ) -> BoxStream<'static, io::Result<response::Kind>> {
-        let requests = requests.map(|kind| Request { kind: Some(kind) }).boxed();
+        let requests =
+            requests.map(|kind| Request { kind: Some(kind), ..Request::default() }).boxed();
         let responses = self.0.exchange(peer, link, requests);
         responses.map(|response| response?.kind.ok_or_else(unexpected)).boxed()
     }

@@ -20,6 +20,32 @@ pub enum Standing {
     Leading,
 }
 
+/// What a disk is worth as a witness to what was committed. The disk itself keeps this mark.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub enum Disk {
+    /// It began empty, and has yet to catch up.
+    #[default]
+    Blank,
+    /// It has found that the judge has yet to be founded.
+    Founding,
+    /// It has held all that its replica had acknowledged, and still does unless it is an old copy.
+    Whole,
+    /// The operator has said that the judge is to go on from it, and too few others are whole yet.
+    Source,
+}
+
 /// A replica's answer to a roll call.
 ///
 /// It tells only what the replica holds, never its floor. A floor may be an uncommitted entry that
@@ -34,6 +60,10 @@ pub struct Report {
     pub last: Position,
     /// How far it has rejoined.
     pub standing: Standing,
+    /// What its disk is worth.
+    pub disk: Disk,
+    /// The first term after the last restore that its disk has been through, or 0.
+    pub restored: u64,
 }
 
 /// Says that the replicas which are silent hold nothing that the rest lack.
@@ -45,4 +75,17 @@ pub struct Vouch {
 
 impl Signable for Vouch {
     const PURPOSE: &'static str = "tollgate 1 vouch";
+}
+
+/// Gives up whatever was only on disks that are lost.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Salvage {
+    /// The one run that it is for, whose disk the judge is to go on from.
+    pub boot: Boot,
+    /// The first term of a new epoch.
+    pub term: u64,
+}
+
+impl Signable for Salvage {
+    const PURPOSE: &'static str = "tollgate 1 salvage";
 }

@@ -1,6 +1,8 @@
 //! The rejoin rule: what a replica may do before it knows that its disk is whole.
 
-use crate::peer::{Report, Standing};
+use tollgate_protocol::TERMS_PER_EPOCH;
+
+use crate::peer::{Disk, Report, Standing};
 use crate::position::{Boot, Position};
 
 /// A bound on everything that a replica may have forgotten and that can still matter.
@@ -60,10 +62,13 @@ impl Gate {
     /// itself. An entry whose leader had died was already on a quorum of disks, and not all of
     /// those are lost. One call is not enough: the entry can reach a peer just after it answered,
     /// and leave the leader just before it does.
+    ///
+    /// That no more than a minority of disks is lost must be [borne out](has_witnesses).
     pub fn handle_roll_call(&mut self, own: &Report, peers: &[Option<Report>]) {
         let (Self::Closed { roll } | Self::Behind { roll, .. }) = self else { return };
         let previous = std::mem::replace(roll, Roll::of(peers));
-        if peers.iter().all(Option::is_some) && previous.boots == roll.boots {
+        let is_settled = peers.iter().all(Option::is_some) && previous.boots == roll.boots;
+        if is_settled && has_witnesses(own, peers) {
             self.handle_floor(Floor::over(own, peers));
         }
     }
@@ -100,7 +105,13 @@ impl Gate {
             Self::Closed { roll } => {
                 *self = Self::Behind { roll: std::mem::take(roll), floor: found };
             }
-            Self::Behind { floor, .. } => floor.last = floor.last.min(found.last),
+            Self::Behind { floor, .. } => {
+                floor.last = floor.last.min(found.last);
+                // A floor that gives entries up holds only in the epoch that says so.
+                if found.term / TERMS_PER_EPOCH > floor.term / TERMS_PER_EPOCH {
+                    floor.term = found.term;
+                }
+            }
             Self::Open { .. } => {}
         }
     }
@@ -152,12 +163,67 @@ impl Gate {
     }
 }
 
+/// Whether the disks in a roll call hold all that was committed, or all that the operator wants kept.
+///
+/// Every committed entry is on one of any majority of whole disks. While a disk is being founded
+/// nothing may be committed, or the loss of three others would look like a kill during founding.
+pub fn has_witnesses(own: &Report, peers: &[Option<Report>]) -> bool {
+    let has = |disk| everyone(own, peers).any(|report| report.disk == disk);
+    (has_whole_majority(own, peers) || has(Disk::Source)) && !has(Disk::Founding)
+}
+
+/// Whether a majority of the whole cluster have answered with whole disks.
+pub fn has_whole_majority(own: &Report, peers: &[Option<Report>]) -> bool {
+    let replicas = peers.len() + 1;
+    everyone(own, peers).filter(|report| report.disk >= Disk::Whole).count() > replicas / 2
+}
+
+/// The mark that this replica's disk earns by a roll call. A blank one also becomes whole when its
+/// gate opens.
+///
+/// Founding takes two steps, and no disk takes the second until all have taken the first. So a
+/// blank disk beside a whole one has been lost, and was not merely killed early.
+pub fn next_mark(own: &Report, peers: &[Option<Report>]) -> Disk {
+    let disks = || everyone(own, peers).map(|report| report.disk);
+    let is_founded = disks().any(|disk| disk >= Disk::Whole);
+    let is_new = !is_founded
+        && peers.iter().all(Option::is_some)
+        && everyone(own, peers).all(|report| report.last == Position::default());
+    match own.disk {
+        Disk::Blank if is_new => Disk::Founding,
+        Disk::Founding if is_founded => Disk::Whole,
+        Disk::Founding if is_new && disks().all(|disk| disk == Disk::Founding) => Disk::Whole,
+        Disk::Source if has_whole_majority(own, peers) => Disk::Whole,
+        disk => disk,
+    }
+}
+
+/// The first term after the last restore, if two peers have gone on from that. One might lie, or
+/// have been restored by mistake.
+pub fn last_restore(peers: &[Option<Report>]) -> Option<u64> {
+    let gone_on = peers.iter().flatten().filter(|report| report.last.term >= report.restored);
+    let mut terms = Vec::from_iter(gone_on.map(|report| report.restored));
+    terms.sort_unstable();
+    terms.into_iter().nth_back(1)
+}
+
+pub fn everyone<'a>(
+    own: &'a Report,
+    peers: &'a [Option<Report>],
+) -> impl Iterator<Item = &'a Report> {
+    peers.iter().flatten().chain([own])
+}
+
 /// The slot of the peer to ask for a barrier, if the peers look able to commit one.
 pub fn barrier_leader(peers: &[Option<Report>]) -> Option<usize> {
+    latest_leader(peers).filter(|_| has_quorum(peers, Standing::Behind))
+}
+
+/// The slot of the peer that believes that it leads, in the latest term.
+pub fn latest_leader(peers: &[Option<Report>]) -> Option<usize> {
     let reports = peers.iter().enumerate().filter_map(|(slot, peer)| Some((slot, (*peer)?)));
     let leaders = reports.filter(|(_, report)| report.standing == Standing::Leading);
-    let (slot, _) = leaders.max_by_key(|(_, report)| report.term)?;
-    has_quorum(peers, Standing::Behind).then_some(slot)
+    leaders.max_by_key(|(_, report)| report.term).map(|(slot, _)| slot)
 }
 
 /// Whether the peers that stand at least at `least` are a majority of the whole cluster.

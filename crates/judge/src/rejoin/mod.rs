@@ -1,5 +1,6 @@
 //! Rejoining: [`gate`] is the rule, and this is the replica that follows it.
 
+mod advice;
 mod gate;
 #[cfg(test)]
 mod model;
@@ -12,14 +13,19 @@ use futures::future::join_all;
 use openraft::raft::VoteRequest;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::Signed;
+use tollgate_protocol::{Signable, Signed, TERMS_PER_EPOCH};
 
-use self::gate::{Gate, barrier_leader};
+use self::advice::{SUPERSEDED, describe, refusal_to_vouch};
+use self::gate::{
+    Gate, barrier_leader, everyone, has_witnesses, last_restore, latest_leader, next_mark,
+};
+use crate::halt::{Halt, Stopped};
 use crate::host::Vote;
-use crate::peer::{Peers, Report, Vouch, others};
+use crate::peer::{Disk, Peers, Report, Salvage, Vouch, others};
 use crate::raft::{self, Raft};
+use crate::roster::Roster;
 use crate::state::Machine;
-use crate::{Boot, ReplicaId};
+use crate::{Boot, Host, Position, ReplicaId};
 
 /// How long a roll call waits for a peer.
 const ROLL_CALL: Duration = Duration::from_millis(500);
@@ -27,6 +33,8 @@ const ROLL_CALL: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_millis(25);
 /// How often a replica that cannot rejoin says why.
 const COMPLAINT: Duration = Duration::from_secs(5);
+/// A leader that has no quorum falls silent well within this time.
+const LOYALTY: Duration = Duration::from_secs(10);
 /// The candidate in a vote that only raises the term.
 pub(crate) const NOBODY: ReplicaId = ReplicaId::MAX;
 
@@ -35,7 +43,9 @@ pub(crate) struct Rejoin {
     boot: Boot,
     raft: Raft,
     peers: Peers,
+    roster: Arc<Roster>,
     machine: Arc<Machine>,
+    halt: Halt,
     gate: watch::Sender<Gate>,
     /// What this replica waits for; nothing once it serves parties.
     obstacle: watch::Sender<Option<String>>,
@@ -44,14 +54,23 @@ pub(crate) struct Rejoin {
 }
 
 impl Rejoin {
-    pub fn new(id: ReplicaId, boot: Boot, raft: Raft, peers: Peers, machine: Arc<Machine>) -> Self {
+    pub fn new(
+        id: ReplicaId,
+        host: &Host,
+        raft: Raft,
+        roster: Arc<Roster>,
+        machine: Arc<Machine>,
+        halt: &Halt,
+    ) -> Self {
         let obstacle = watch::Sender::new(Some("it has yet to hear from its peers".to_owned()));
         Self {
             id,
-            boot,
+            boot: host.boot,
             raft,
-            peers,
+            peers: Peers::new(host.network.clone()),
+            roster,
             machine,
+            halt: halt.clone(),
             gate: watch::Sender::default(),
             obstacle,
             calling: Mutex::new(()),
@@ -63,95 +82,197 @@ impl Rejoin {
     }
 
     pub fn obstacle(&self) -> Option<String> {
-        self.obstacle.borrow().clone()
+        match self.roster.is_superseded() {
+            true => Some(SUPERSEDED.to_owned()),
+            false => self.obstacle.borrow().clone(),
+        }
     }
 
-    /// Whether this replica has applied all that it may ever have told a party.
+    /// Whether this process is its replica's latest, and has applied all that the replica may ever
+    /// have told a party.
     pub fn is_serving(&self) -> bool {
-        self.obstacle.borrow().is_none()
+        self.obstacle.borrow().is_none() && !self.roster.is_superseded()
     }
 
     pub async fn report(&self) -> io::Result<Report> {
+        // The mark speaks of the term and the log, so it must be no newer than they are.
+        let (disk, restored) = self.roster.disk();
         // Raft's metrics can lag behind what it has already sent.
         let state = self.raft.with_raft_state(|state| {
             let last = state.log_ids.last().copied().map(raft::position).unwrap_or_default();
             (state.vote_ref().leader_id.term, last)
         });
         let (term, last) = state.await.map_err(io::Error::other)?;
-        Ok(Report {
-            boot: self.boot,
-            term,
-            last,
-            standing: self.gate.borrow().standing(self.raft.is_leader()),
-        })
+        let standing = self.gate.borrow().standing(self.raft.is_leader());
+        Ok(Report { boot: self.boot, term, last, standing, disk, restored })
     }
 
-    /// Takes the operator's word for the peers that do not answer now.
+    /// A report for a peer, who will rely on this disk to remember its own mark and that peer.
+    pub async fn answer_roll_call(&self) -> io::Result<Report> {
+        let report = self.report().await?;
+        self.roster.flush().await.map(|()| report)
+    }
+
+    /// Takes the operator's word for the peers that do not answer now. If the word is false then
+    /// entries are undone, which nobody here can tell, so a new epoch begins either way.
     pub async fn vouch(&self, vouch: &Signed<Vouch>) -> io::Result<Report> {
-        let genesis = &self.machine.genesis;
-        if vouch.signer != genesis.operator || vouch.verify(genesis.cluster).is_err() {
-            return Err(io::Error::other("only the operator can vouch; use the operator's key"));
+        self.authenticate(vouch, vouch.body.boot)?;
+        let _calling = self.calling.lock().await;
+        if self.gate().is_open() {
+            return self.report().await;
         }
-        if vouch.body.boot != self.boot {
-            return Err(io::Error::other("the operator vouched for an earlier run; vouch again"));
+        let (own, peers) = self.call_roll().await?;
+        if let Some(why) = refusal_to_vouch(&own, &peers) {
+            return Err(io::Error::other(format!("vouching could lose data, since {why}")));
         }
-        tracing::warn!("the operator vouches for this replica's disk");
-        self.call_roll(true).await?;
+        let term = everyone(&own, &peers).map(|report| report.term).max().unwrap_or_default();
+        self.begin_epoch((term / TERMS_PER_EPOCH + 1).saturating_mul(TERMS_PER_EPOCH)).await?;
+        tracing::warn!("the operator vouches for this replica's disk; a new epoch begins");
+        let (mut gate, own) = (self.gate(), self.report().await?);
+        gate.handle_vouch(&own, &peers);
+        self.move_gate(gate, &own, &peers).await?;
         self.report().await
     }
 
-    /// Ends once this replica serves, or Raft has stopped.
-    pub async fn run(&self) -> io::Result<()> {
+    /// Takes the operator's word that the judge is to go on without the disks that are lost.
+    pub async fn salvage(self: &Arc<Self>, order: &Signed<Salvage>) -> io::Result<Report> {
+        self.authenticate(order, order.body.boot)?;
+        let _calling = self.calling.lock().await;
+        let (own, peers) = self.call_roll().await?;
+        if peers.contains(&None) || has_witnesses(&own, &peers) || order.body.term <= own.term {
+            return Err(io::Error::other(
+                "the replicas are not as the operator found them; look again",
+            ));
+        }
+        self.begin_epoch(order.body.term).await?;
+        tracing::warn!("the operator gives up the lost disks; a new epoch begins at {}", own.last);
+        self.roster.mark(Disk::Source, own.restored)?;
+        self.halt.spawn(self.clone().retire_source());
+        self.answer_roll_call().await
+    }
+
+    fn authenticate(&self, word: &Signed<impl Signable>, boot: Boot) -> io::Result<()> {
+        let genesis = &self.machine.genesis;
+        if word.signer != genesis.operator || word.verify(genesis.cluster).is_err() {
+            return Err(io::Error::other("only the operator can ask that; use the operator's key"));
+        }
+        if boot != self.boot {
+            return Err(io::Error::other("the operator spoke of an earlier run; try again"));
+        }
+        Ok(())
+    }
+
+    async fn begin_epoch(&self, term: u64) -> io::Result<()> {
+        let raising = timeout(LOYALTY, self.raise_term(term)).await;
+        raising
+            .map_err(|_| io::Error::other("this replica follows a working leader; wait for it"))?
+    }
+
+    /// Rejoins, and ends once another process has taken this one's place or Raft has stopped.
+    pub async fn run(self: &Arc<Self>) -> io::Result<()> {
         let mut complain_at = Instant::now() + COMPLAINT;
         let floor = loop {
-            let obstacle = self.call_roll(false).await?;
+            let obstacle = self.advance().await?;
             let gate = self.gate();
             if let Some(floor) = gate.floor().filter(|_| gate.is_open()) {
                 break floor;
             }
+            self.obstacle.send_replace(Some(obstacle));
             if Instant::now() >= complain_at {
-                tracing::warn!("still rejoining: {obstacle}");
+                tracing::warn!("still rejoining: {}", self.obstacle().unwrap_or_default());
                 complain_at += COMPLAINT;
             }
-            self.obstacle.send_replace(Some(obstacle));
             sleep(PAUSE).await;
         };
         self.raft.runtime_config().elect(true);
+        self.halt.spawn(self.clone().retire_source());
         self.obstacle
             .send_replace(Some(format!("it has yet to apply its log up to {}", floor.last)));
         let _ = self.machine.progress().wait_for(|progress| progress.applied >= floor.last).await;
         self.obstacle.send_replace(None);
         tracing::info!("rejoined");
+        self.roster.superseded().await;
+        self.raft.runtime_config().elect(false);
+        tracing::warn!("{SUPERSEDED}");
         Ok(())
     }
 
-    /// Moves the gate as far as the peers' answers allow, and says what stands in its way.
-    async fn call_roll(&self, vouched: bool) -> io::Result<String> {
-        let _calling = self.calling.lock().await;
-        let others = Vec::from_iter(others(self.id));
-        let ask =
-            async |&peer: &ReplicaId| timeout(ROLL_CALL, self.peers.report(peer)).await.ok()?.ok();
-        let reports = join_all(others.iter().map(ask)).await;
-        let (mut gate, own) = (self.gate(), self.report().await?);
-        gate.handle_roll_call(&own, &reports);
-        if vouched {
-            gate.handle_vouch(&own, &reports);
+    /// Calls the roll for as long as this disk is a source. The operator's word was for one loss,
+    /// and must not excuse the next.
+    async fn retire_source(self: Arc<Self>) {
+        while self.roster.disk().0 == Disk::Source {
+            sleep(PAUSE).await;
+            let _calling = self.calling.lock().await;
+            if self.call_roll().await.is_err() {
+                return;
+            }
         }
+    }
+
+    /// Moves the gate as far as the peers' answers allow, and says what stands in its way.
+    async fn advance(&self) -> io::Result<String> {
+        let _calling = self.calling.lock().await;
+        if self.gate().floor().is_none() && self.roster.claim()? {
+            self.gate.send_replace(Gate::default());
+        }
+        let (own, peers) = self.call_roll().await?;
+        let mut gate = self.gate();
+        gate.handle_roll_call(&own, &peers);
         if gate.floor().is_none()
-            && let Some(slot) = barrier_leader(&reports)
-            && let Ok(barrier) = self.peers.barrier(others[slot]).await
+            && let Some(leader) = self.working_leader(&peers).await
+            && let Ok(barrier) = self.peers.barrier(leader).await
         {
             gate.handle_barrier(barrier);
         }
+        self.move_gate(gate, &own, &peers).await?;
+        Ok(describe(self.id, &self.gate(), &own, &peers))
+    }
+
+    /// The peer to ask for a barrier. It may have a quorum of which this replica reaches too few.
+    async fn working_leader(&self, peers: &[Option<Report>]) -> Option<ReplicaId> {
+        let leader = others(self.id).nth(latest_leader(peers)?)?;
+        let has_quorum =
+            barrier_leader(peers).is_some() || self.peers.ping(leader).await.ok()?.is_some();
+        has_quorum.then_some(leader)
+    }
+
+    /// This replica's report and its peers'. The disk gets the mark that they earn it.
+    async fn call_roll(&self) -> io::Result<(Report, Vec<Option<Report>>)> {
+        let ask = async |peer| timeout(ROLL_CALL, self.peers.report(peer)).await.ok()?.ok();
+        let mut peers = join_all(others(self.id).map(ask)).await;
+        // One answer may have shown that another came from a process which has been superseded.
+        for (peer, report) in others(self.id).zip(&mut peers) {
+            report.take_if(|report| !self.roster.lists(peer, report.boot));
+        }
+        let own = self.report().await?;
+        let is_undone = last_restore(&peers) > Some(own.restored.max(own.last.term));
+        if is_undone && own.last != Position::default() && own.disk != Disk::Source {
+            self.halt.stop(Stopped::Undone("it is from before a restore".to_owned()));
+        }
+        self.halt.check()?;
+        self.roster.mark(next_mark(&own, &peers), own.restored)?;
+        self.roster.flush().await?;
+        Ok((own, peers))
+    }
+
+    /// Puts `gate` in force, once the disk holds all that it rests on.
+    async fn move_gate(
+        &self,
+        mut gate: Gate,
+        own: &Report,
+        peers: &[Option<Report>],
+    ) -> io::Result<()> {
+        gate.handle_log(own.last);
         if let Some(floor) = gate.floor() {
             self.raise_term(floor.term).await?;
+            let (disk, _) = self.roster.disk();
+            let disk = if gate.is_open() { disk.max(Disk::Whole) } else { disk };
+            self.roster.mark(disk, restore_to_join(own, peers))?;
+            self.roster.adopt_disk()?;
+            self.roster.flush().await?;
         }
-        gate.handle_log(own.last);
-        let silent = others.iter().zip(&reports).filter(|(_, report)| report.is_none());
-        let obstacle =
-            describe(&gate, &own, silent.map(|(peer, _)| format!("replica {peer}")).collect());
         self.gate.send_replace(gate);
-        Ok(obstacle)
+        Ok(())
     }
 
     /// Raft has no call for this but a vote, so the replica votes for nobody.
@@ -171,15 +292,7 @@ impl Rejoin {
     }
 }
 
-fn describe(gate: &Gate, own: &Report, silent: Vec<String>) -> String {
-    match gate.floor() {
-        Some(floor) => format!("its log ends at {}, and must reach {}", own.last, floor.last),
-        None if silent.is_empty() => "it is calling the roll".to_owned(),
-        None => format!(
-            "it cannot tell whether its disk is up to date, since {} did not answer and the rest \
-             have no working leader; start the missing replicas, on empty disks if need be, or, if \
-             they are gone for good, use `tollgate operator vouch`",
-            silent.join(", ")
-        ),
-    }
+/// The first term after the restore from which the judge goes on.
+fn restore_to_join(own: &Report, peers: &[Option<Report>]) -> u64 {
+    everyone(own, peers).map(|report| report.restored).max().unwrap_or_default()
 }

@@ -23,6 +23,7 @@ use tollgate_wire::ReplicaId;
 #[derive(Clone, Default)]
 struct LogContents {
     state: LogState,
+    record: Option<Bytes>,
     entries: BTreeMap<u64, LogEntry>,
 }
 
@@ -58,7 +59,7 @@ impl Log {
         &self,
         change: impl FnOnce(&mut LogState, &mut BTreeMap<u64, LogEntry>),
     ) -> io::Result<()> {
-        let LogContents { state, entries } = &mut *self.written.lock();
+        let LogContents { state, entries, .. } = &mut *self.written.lock();
         change(state, entries);
         state.last = entries.values().last().map_or(state.purged, |entry| entry.position);
         Ok(())
@@ -80,6 +81,15 @@ impl LogDisk for Log {
 
     fn save_vote(&self, vote: Vote) -> io::Result<()> {
         self.write(|state, _| state.vote = Some(vote))
+    }
+
+    fn record(&self) -> Option<Bytes> {
+        self.written.lock().record.clone()
+    }
+
+    fn save_record(&self, record: Bytes) -> io::Result<()> {
+        self.written.lock().record = Some(record);
+        Ok(())
     }
 
     fn append(&self, entry: LogEntry) -> io::Result<()> {

@@ -90,6 +90,8 @@ impl Actor {
             consensus: Handle::current(),
             boot,
             draw_secret: blake3::hash(&boot.0.to_le_bytes()).into(),
+            started_us: world.now_ms() * 1000,
+            relocation: None,
         };
         let id = node.index() as u64;
         let config = Config {

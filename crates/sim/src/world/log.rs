@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 
+use bytes::Bytes;
 use tollgate_judge::Position;
 use tollgate_judge::host::{Flushed, LogDisk, LogEntry, LogState, Vote};
 
@@ -23,6 +24,7 @@ pub struct Log {
 #[derive(Clone, Default)]
 struct Image {
     vote: Option<Vote>,
+    record: Option<Bytes>,
     purged: Position,
     entries: VecDeque<LogEntry>,
 }
@@ -30,6 +32,7 @@ struct Image {
 #[derive(Clone)]
 enum Write {
     Vote(Vote),
+    Record(Bytes),
     Append(LogEntry),
     Truncate(u64),
     Purge(Position),
@@ -69,13 +72,14 @@ impl Image {
                 *position > self.last() && position.index == self.last().index + 1
             }
             Write::Truncate(index) => *index > self.purged.index,
-            Write::Purge(_) => true,
+            Write::Record(_) | Write::Purge(_) => true,
         }
     }
 
     fn apply(&mut self, write: Write) {
         match write {
             Write::Vote(vote) => self.vote = Some(vote),
+            Write::Record(record) => self.record = Some(record),
             Write::Append(entry) => self.entries.push_back(entry),
             Write::Truncate(index) => self.entries.truncate(self.place(index)),
             Write::Purge(last) => {
@@ -121,6 +125,14 @@ impl LogDisk for Drive {
 
     fn save_vote(&self, vote: Vote) -> io::Result<()> {
         self.write(Write::Vote(vote))
+    }
+
+    fn record(&self) -> Option<Bytes> {
+        self.disk().log.visible.record.clone()
+    }
+
+    fn save_record(&self, record: Bytes) -> io::Result<()> {
+        self.write(Write::Record(record))
     }
 
     fn append(&self, entry: LogEntry) -> io::Result<()> {

@@ -11,6 +11,7 @@ mod prune;
 mod register;
 mod replace;
 mod restore;
+mod salvage;
 mod status;
 mod vouch;
 mod wait;
@@ -56,6 +57,7 @@ enum Command {
     Restore(restore::Args),
     Replace(replace::Args),
     Vouch(vouch::Args),
+    Salvage(salvage::Args),
     Issue(issue::Args),
     Register(register::Args),
     Prune(prune::Args),
@@ -77,6 +79,7 @@ pub fn execute(Args { dir, command }: Args, output: Output) -> anyhow::Result<()
             Command::Restore(args) => restore::execute(args, &open()?, output),
             Command::Replace(args) => replace::execute(args, &open()?, output),
             Command::Vouch(args) => vouch::execute(args, &open()?, output).await,
+            Command::Salvage(args) => salvage::execute(args, &open()?, output).await,
             Command::Issue(args) => issue::execute(args, &open()?, output).await,
             Command::Prune(args) => prune::execute(args, &open()?, output).await,
             Command::Audits(args) => audits::execute(args, &open()?, output).await,

@@ -1,8 +1,6 @@
 //! Makes a replica's disk out of a backup.
 
 use std::fmt;
-use std::fs::{self, File};
-use std::io::BufReader;
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
@@ -15,13 +13,13 @@ use crate::output::Output;
 /// Put a backup on one replica's disk, after every replica's has been lost
 ///
 /// All that the judge acknowledged after the backup is undone. While any replica's disk survives,
-/// start the others on empty ones instead.
+/// see `tollgate operator salvage` instead.
 #[derive(clap::Args)]
 pub struct Args {
     /// A file made by `tollgate operator backup`
     file: PathBuf,
 
-    /// The replica's data directory, which must be empty
+    /// The replica's data directory, which must be empty or hold a restore that failed
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
 }
@@ -38,13 +36,9 @@ pub fn execute(Args { file, data }: Args, office: &Office, output: Output) -> an
         "a replica is running. One lost disk needs no backup: start its replica on an empty one. \
          To roll the whole judge back, first stop all five"
     );
-    let is_empty = fs::read_dir(&data).map_or(true, |mut entries| entries.next().is_none());
-    ensure!(is_empty, "{} is not empty; move what is there aside", data.display());
     // Nobody knows the lost judge's last term. Its epoch was an earlier second's, or the first.
     let term = UNIX_EPOCH.elapsed()?.as_secs() * TERMS_PER_EPOCH;
-    let position = File::open(&file).and_then(|backup| {
-        tollgate_judge::restore(office.cluster.genesis.cluster, BufReader::new(backup), &data, term)
-    });
+    let position = tollgate_judge::restore(office.cluster.genesis.cluster, &file, &data, term);
     let position = position.with_context(|| format!("cannot restore {}", file.display()))?;
     output.print(&Report { data, index: position.index })
 }

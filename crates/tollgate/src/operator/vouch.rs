@@ -12,9 +12,10 @@ use crate::patience::patiently;
 
 /// Let a restarted replica rejoin though too few of its peers can confirm its disk
 ///
-/// Vouch only for a disk that has been neither emptied nor restored from a copy: if it has, and the
-/// missing replicas held the other copies, acknowledged claims are lost. Bringing the missing
-/// replicas back, on empty disks if need be, is always safe and needs no vouching.
+/// You give your word that none of the replicas which answer runs on an old copy of its disk. If one
+/// does, and the missing replicas held the other copies, acknowledged claims, verdicts and payments
+/// are undone. Nobody can check that, so a new epoch begins, as after a restore. Three replicas must
+/// answer with whole disks. Bringing the missing ones back with their disks needs no vouching.
 #[derive(clap::Args)]
 pub struct Args {
     /// The waiting replica's number, from 0
@@ -48,7 +49,8 @@ impl fmt::Display for Report {
         let Self { replica, last_index } = self;
         write!(
             f,
-            "Replica {replica}, whose log ends at entry {last_index}, rejoins without its missing peers."
+            "Replica {replica}, whose log ends at entry {last_index}, rejoins without its missing \
+             peers, in a new epoch. If a disk is an old copy, what only those peers held is undone."
         )
     }
 }

@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use tollgate_client::Client;
-use tollgate_protocol::AnswerRef;
+use tollgate_protocol::{AnswerRef, TERMS_PER_EPOCH};
 
 use crate::judges::{ALL, Disk, Judges, short_log};
-use crate::patiently;
 use crate::traffic::Traffic;
+use crate::{patiently, until};
 
 /// Time for several elections, had anyone been willing to vote.
 pub const ELECTIONS: Duration = Duration::from_secs(3);
@@ -70,7 +70,19 @@ async fn with_three_or_four_disks_lost_all_that_a_surviving_one_was_sent_stays()
             let survives = survivors.contains(&replica);
             judges.boot(replica, if survives { Disk::Intact } else { Disk::Empty });
         }
+        for replica in ALL {
+            let advice = async || {
+                let status = judges.status(replica)?;
+                status["waiting_because"].as_str()?.contains("operator salvage").then_some(())
+            };
+            until("a replica to say that the judge needs the operator", advice).await;
+        }
+        assert!(judges.operate(&["salvage"]).unwrap_err().contains("would be undone"));
+        let epoch = judges.operate(&["salvage", "--accept-loss"]).unwrap()["epoch"].as_u64();
         judges.serving(&ALL).await;
+        let term = judges.status(laggard).unwrap()["term"].as_u64().unwrap();
+        assert_eq!(Some(term / TERMS_PER_EPOCH), epoch);
+        assert!(judges.operate(&["salvage", "--accept-loss"]).unwrap_err().contains("needs no"));
         let client = Client::connect(&judges.cluster());
         for told in answers.values() {
             let view = patiently("a read", client.answer(AnswerRef::Id(told.receipt.id))).await;

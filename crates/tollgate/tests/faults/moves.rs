@@ -66,3 +66,21 @@ async fn a_replaced_process_that_hears_of_its_successor_never_takes_that_address
         assert_eq!(judges.status(0), None);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replacement_at_the_same_address_outranks_a_process_with_the_earlier_file() {
+    let mut judges = Judges::start().await;
+    let first = judges.cluster();
+    judges.copy_disk(0);
+    judges.operate(&["replace", "0"]).unwrap();
+    judges.boot(0, Disk::Empty);
+    judges.serving(&ALL).await;
+
+    judges.restore_disk(0);
+    boot_with(&mut judges, 0, &first);
+    let is_shut_out = async || {
+        let (code, why) = get(&first.replicas[0].http, "/readyz")?;
+        (code == 503 && why.contains("another process has taken")).then_some(())
+    };
+    until("it to find that it is shut out", is_shut_out).await;
+}

@@ -115,6 +115,37 @@ async fn a_restored_judge_has_all_that_was_acknowledged_before_the_backup_and_no
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_replica_starts_on_a_failed_restore_or_goes_on_with_a_disk_from_before_one() {
+    let mut judges = Judges::start().await;
+    let path = judges.layout.dir().join("backup");
+    let (file, data) = (path.display().to_string(), judges.data(0).display().to_string());
+    judges.operate(&["backup", &file]).unwrap();
+    Traffic::start(&judges).await.flows().await;
+    judges.kill(&ALL);
+    judges.copy_disk(4);
+
+    let (whole, restore) = (fs::read(&path).unwrap(), ["restore", &file, "--data", &data]);
+    fs::remove_dir_all(&data).unwrap();
+    for length in [0, whole.len() - 1] {
+        fs::write(&path, &whole[..length]).unwrap();
+        assert!(judges.operate(&restore).unwrap_err().contains("damaged"));
+        judges.boot(0, Disk::Intact);
+        assert!(judges.last_words(0).await.contains("has not finished"));
+    }
+    fs::write(&path, whole).unwrap();
+    judges.operate(&restore).unwrap();
+    for replica in ALL {
+        judges.boot(replica, if replica == 0 { Disk::Intact } else { Disk::Empty });
+    }
+    judges.serving(&ALL).await;
+
+    judges.boot(4, Disk::Old);
+    assert!(judges.last_words(4).await.contains("from before a restore"));
+    judges.boot(4, Disk::Empty);
+    judges.serving(&ALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_replica_leaves_alone_a_disk_in_a_format_that_it_does_not_know() {
     let mut judges = Judges::start().await;
     judges.kill(&[0]);

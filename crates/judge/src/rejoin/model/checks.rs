@@ -4,8 +4,18 @@ use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
 use super::{Budget, NO_LOSS, ONE_LEADER, PROGRESS, Rule, Scope};
 
-const ONE_BOOT: Budget =
-    Budget { proposals: 1, campaigns: 0, barriers: 0, boots: 1, power_cuts: 0 };
+const ONE_BOOT: Budget = Budget {
+    proposals: 1,
+    campaigns: 0,
+    barriers: 0,
+    boots: 1,
+    power_cuts: 0,
+    wipes: 0,
+    vouches: 0,
+    replacements: 0,
+    moves_back: 0,
+};
+const REPLACEMENT: Budget = Budget { boots: 0, replacements: 1, ..ONE_BOOT };
 
 /// Five replicas, checked for safety.
 fn five(budget: Budget) -> Scope {
@@ -96,7 +106,14 @@ fn barriers_are_safe_against_a_rival_campaign_when_two_disks_are_lost() {
 #[test]
 #[ignore = "searches millions of states"]
 fn every_kind_of_fault_together_is_safe_and_recovers() {
-    holds(three(Budget { proposals: 1, campaigns: 1, barriers: 1, boots: 2, power_cuts: 1 }));
+    holds(three(Budget {
+        proposals: 1,
+        campaigns: 1,
+        barriers: 1,
+        boots: 2,
+        power_cuts: 1,
+        ..ONE_BOOT
+    }));
 }
 
 #[test]
@@ -145,4 +162,67 @@ fn a_replica_that_keeps_its_old_term_helps_a_deposed_leader_commit() {
 #[test]
 fn a_floor_that_is_never_lowered_can_bar_every_candidate() {
     breaks(Rule::KeepFloor, PROGRESS, three(Budget { power_cuts: 1, ..ONE_BOOT }));
+}
+
+#[test]
+fn a_successor_that_joins_by_a_barrier_is_safe_beside_its_predecessor() {
+    holds(without_roll_calls(Budget { barriers: 1, moves_back: 1, ..REPLACEMENT }));
+    holds(without_roll_calls(Budget { proposals: 0, campaigns: 1, barriers: 1, ..REPLACEMENT }));
+}
+
+#[test]
+fn a_successor_is_safe_beside_its_predecessor_when_a_peer_loses_its_disk() {
+    holds(without_roll_calls(Budget { barriers: 2, boots: 1, ..REPLACEMENT }));
+}
+
+#[test]
+fn a_successor_that_joins_by_a_roll_call_is_safe_beside_its_predecessor() {
+    holds(five(Budget { moves_back: 1, ..REPLACEMENT }));
+}
+
+#[test]
+fn a_replacement_is_safe_and_recovers_across_an_election_or_a_power_cut() {
+    holds(three(Budget { campaigns: 1, barriers: 1, ..REPLACEMENT }));
+    holds(three(Budget { power_cuts: 1, ..REPLACEMENT }));
+}
+
+#[test]
+fn empty_disks_lose_nothing_however_many_they_are_and_whoever_is_vouched_for() {
+    holds(three(Budget { boots: 0, campaigns: 1, wipes: 2, vouches: 1, ..ONE_BOOT }));
+    holds(three(Budget { boots: 0, power_cuts: 1, wipes: 2, vouches: 1, ..ONE_BOOT }));
+}
+
+#[test]
+fn without_the_roster_a_predecessor_under_the_same_name_loses_an_entry() {
+    breaks(Rule::SameName, NO_LOSS, without_roll_calls(Budget { barriers: 1, ..REPLACEMENT }));
+}
+
+#[test]
+fn going_by_addresses_loses_an_entry_when_a_move_is_taken_back() {
+    let budget = Budget { barriers: 1, ..REPLACEMENT };
+    holds(Scope { rule: Rule::ByAddress, ..without_roll_calls(budget) });
+    breaks(Rule::ByAddress, NO_LOSS, without_roll_calls(Budget { moves_back: 1, ..budget }));
+}
+
+#[test]
+fn a_roster_that_is_not_passed_on_lets_the_predecessor_vote() {
+    breaks(Rule::NoHearsay, NO_LOSS, without_roll_calls(Budget { barriers: 1, ..REPLACEMENT }));
+}
+
+#[test]
+fn a_roster_that_is_not_on_disk_lets_the_predecessor_back_when_its_peers_restart() {
+    let scope = Scope { progress: false, ..three(Budget { boots: 2, ..REPLACEMENT }) };
+    holds(scope);
+    breaks(Rule::ForgetRoster, NO_LOSS, scope);
+}
+
+#[test]
+fn counting_empty_disks_as_witnesses_loses_an_entry() {
+    breaks(Rule::CountEmptyDisks, NO_LOSS, three(Budget { boots: 0, wipes: 2, ..ONE_BOOT }));
+}
+
+#[test]
+fn vouching_for_an_empty_disk_loses_an_entry() {
+    let budget = Budget { boots: 0, wipes: 1, vouches: 1, ..ONE_BOOT };
+    breaks(Rule::VouchForEmptyDisks, NO_LOSS, without_roll_calls(budget));
 }

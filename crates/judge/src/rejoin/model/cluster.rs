@@ -5,14 +5,20 @@
 
 use super::Rule;
 use super::log::Log;
-use crate::rejoin::gate::Gate;
-use crate::{Boot, Report, Standing};
+use crate::rejoin::gate::{Gate, next_mark};
+use crate::{Boot, Disk, Report, Standing};
 
 pub type Id = usize;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Cluster {
+    pub rule: Rule,
+    /// The latest process of each replica, and then the predecessor if there is one.
     pub replicas: Vec<Replica>,
+    /// The replica that has been replaced.
+    pub replaced: Option<Id>,
+    /// Whether its successor has been stopped for good.
+    pub is_moved_back: bool,
     /// The longest log that any leader has committed.
     pub committed: Log,
     /// One bit for each term that has been won.
@@ -36,6 +42,9 @@ pub struct Replica {
     pub barrier: Option<Log>,
     /// Its disk was emptied or rolled back, and its gate has not opened since.
     pub lost: bool,
+    pub disk: Disk,
+    /// Whether its roster has the successor.
+    pub knows: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -52,8 +61,11 @@ pub enum Role {
 
 impl Cluster {
     /// Replicas at their first boot.
-    pub fn fresh(replicas: usize) -> Self {
+    pub fn fresh(replicas: usize, rule: Rule) -> Self {
         Self {
+            rule,
+            replaced: None,
+            is_moved_back: false,
             replicas: vec![Replica::default(); replicas],
             committed: Log::default(),
             won: 0,
@@ -63,7 +75,7 @@ impl Cluster {
     }
 
     pub fn ids(&self) -> std::ops::Range<Id> {
-        0..self.replicas.len()
+        0..self.replicas.len() - usize::from(self.replaced.is_some())
     }
 
     pub fn peers(&self, id: Id) -> impl Iterator<Item = Id> + use<> {
@@ -71,7 +83,7 @@ impl Cluster {
     }
 
     pub fn quorum(&self) -> usize {
-        self.replicas.len() / 2 + 1
+        self.ids().len() / 2 + 1
     }
 
     pub fn leads(&self, id: Id) -> bool {
@@ -85,13 +97,16 @@ impl Cluster {
             term: replica.term.into(),
             last: replica.log.last(),
             standing: replica.gate.standing(self.leads(id)),
+            disk: if self.rule == Rule::CountEmptyDisks { Disk::Whole } else { replica.disk },
+            restored: 0,
         }
     }
 
     pub fn campaign(&mut self, id: Id) {
+        let votes = 1 << self.place(id);
         let replica = &mut self.replicas[id];
         replica.term += 1;
-        replica.role = Role::Candidate { votes: 1 << id };
+        replica.role = Role::Candidate { votes };
     }
 
     /// Whether `voter` would vote for `candidate` in `term`.
@@ -107,8 +122,9 @@ impl Cluster {
         if !self.grants(voter, candidate, term) {
             return;
         }
+        self.exchange_rosters(candidate, voter);
         self.replicas[voter].follow(term);
-        let votes = votes | 1 << voter;
+        let votes = votes | 1 << self.place(voter);
         self.replicas[candidate].role = Role::Candidate { votes };
         if votes.count_ones() as usize >= self.quorum() {
             self.term_won_twice |= self.won & 1 << term != 0;
@@ -130,10 +146,12 @@ impl Cluster {
         else {
             return;
         };
-        let replica = &mut self.replicas[follower];
+        let replica = &self.replicas[follower];
         if !replica.gate.admits_leader() || replica.term > term {
             return;
         }
+        self.exchange_rosters(leader, follower);
+        let replica = &mut self.replicas[follower];
         replica.follow(term);
         let sent = log.prefix(log.shared(replica.log) + 1);
         if !replica.log.holds(sent) {
@@ -144,15 +162,16 @@ impl Cluster {
             replica.settle();
         }
 
-        matched[leader] = log.len();
-        matched[follower] = matched[follower].max(sent.len());
+        let [own, other] = [leader, follower].map(|id| self.place(id));
+        matched[own] = log.len();
+        matched[other] = matched[other].max(sent.len());
         let holders = matched.iter().filter(|&&len| len >= sent.len()).count();
         if holders >= self.quorum() && sent.last_term() == term {
             self.commit(sent);
             // Which acknowledgements committed it no longer matters, and would only split states.
             matched[self.ids()].iter_mut().for_each(|len| *len = sent.len().max(*len));
         }
-        matched[leader] = 0;
+        matched[own] = 0;
         self.replicas[leader].role = Role::Leader { matched };
     }
 
@@ -163,17 +182,21 @@ impl Cluster {
         self.commits_diverged |= !self.committed.holds(log);
     }
 
-    /// Starts a new run of `id` on a disk that holds `term` and `log`.
-    pub fn boot(&mut self, id: Id, term: u8, log: Log) {
+    /// Starts a new run of `id` on a disk that holds `term` and `log`, and bears the mark `disk`.
+    pub fn boot(&mut self, id: Id, term: u8, log: Log, disk: Disk) {
         let old = &self.replicas[id];
-        let lost = old.lost || (term, log) != (old.term, old.log);
+        let is_intact = (term, log, disk) == (old.term, old.log, old.disk);
+        let lost = old.lost || !is_intact;
+        let remembers = old.knows && is_intact && self.rule != Rule::ForgetRoster;
+        let knows = remembers || self.replaced == Some(id);
         let (boot, overwritten) = (old.boot + 1, old.overwritten);
-        self.replicas[id] = Replica { term, log, overwritten, boot, lost, ..Replica::default() };
+        self.replicas[id] =
+            Replica { term, log, overwritten, boot, lost, disk, knows, ..Replica::default() };
     }
 
     /// Gives `id`'s gate an input, and then does what the driver does.
-    pub fn drive(&mut self, id: Id, rule: Rule, input: impl FnOnce(&mut Gate, &Report)) {
-        let own = self.report(id);
+    pub fn drive(&mut self, id: Id, input: impl FnOnce(&mut Gate, &Report)) {
+        let (own, rule) = (self.report(id), self.rule);
         let replica = &mut self.replicas[id];
         input(&mut replica.gate, &own);
         if let Some(floor) = replica.gate.floor().filter(|_| rule != Rule::KeepTerm) {
@@ -182,13 +205,20 @@ impl Cluster {
         replica.settle();
     }
 
-    /// Hears the next peer in `id`'s roll call, and ends the call after the last.
+    /// Gives `id` the answers to a roll call, as the driver does.
+    pub fn end_roll_call(&mut self, id: Id, answers: &[Option<Report>]) {
+        let mark = next_mark(&self.report(id), answers);
+        self.drive(id, |gate, own| gate.handle_roll_call(own, answers));
+        self.replicas[id].disk = self.replicas[id].disk.max(mark);
+    }
+
+    /// Hears `peer`, the next in `id`'s roll call, and ends the call after the last.
     ///
     /// The order is fixed, which loses nothing while any replica can play any part.
-    pub fn hear_next(&mut self, id: Id, rule: Rule) {
-        let peer = self.peers(id).nth(self.replicas[id].call.len()).expect("a call under way");
+    pub fn hear(&mut self, id: Id, peer: Id) {
+        self.exchange_rosters(id, peer);
         let mut heard = self.report(peer);
-        if rule == Rule::IgnoreBoots {
+        if self.rule == Rule::IgnoreBoots {
             heard.boot = Boot(0);
         }
         let call = &mut self.replicas[id].call;
@@ -201,26 +231,27 @@ impl Cluster {
             report.last = first.last.max(heard.last);
             report.standing = Standing::Behind;
         }
-        if self.replicas[id].call.len() + 1 == self.replicas.len() {
-            let call = std::mem::take(&mut self.replicas[id].call);
-            self.drive(id, rule, |gate, own| {
-                gate.handle_roll_call(own, &call);
-                if rule == Rule::OneCall {
-                    gate.handle_roll_call(own, &call);
-                }
-            });
+        if self.replicas[id].call.len() + 1 == self.ids().len() {
+            let mut call = std::mem::take(&mut self.replicas[id].call);
+            self.drop_superseded(id, &mut call);
+            self.end_roll_call(id, &call);
+            if self.rule == Rule::OneCall {
+                self.end_roll_call(id, &call);
+            }
         }
     }
 
     /// Whether some replica that lacks a committed entry leads after it, or could be elected now.
     pub fn can_lose_an_entry(&self) -> bool {
-        let mut lacking = self.ids().filter(|&id| !self.replicas[id].log.holds(self.committed));
+        let mut lacking =
+            self.processes().filter(|&id| !self.replicas[id].log.holds(self.committed));
         self.commits_diverged
             || lacking.any(|id| {
                 let replica = &self.replicas[id];
-                let votes = self.peers(id).filter(|&voter| self.grants(voter, id, u8::MAX));
+                let voters = self.callees(id).filter(|&voter| self.grants(voter, id, u8::MAX));
+                let votes = voters.fold(0u8, |votes, voter| votes | 1 << self.place(voter));
                 self.leads(id) && replica.term >= self.committed.last_term()
-                    || replica.gate.is_open() && 1 + votes.count() >= self.quorum()
+                    || replica.gate.is_open() && 1 + votes.count_ones() as usize >= self.quorum()
             })
     }
 }
@@ -235,6 +266,7 @@ impl Replica {
         self.gate.handle_log(self.log.last());
         if self.gate.is_open() {
             self.lost = false;
+            self.disk = Disk::Whole;
             self.call.clear();
         }
     }

@@ -1,26 +1,29 @@
 //! A model check of the rejoin rule, and of the weaker rules that one might be tempted by.
 //!
 //! A [`Scope`] grants so many proposals, campaigns and faults, and the checker tries them in every
-//! order. A minority of disks may be lost at once; one counts as lost until its gate opens.
+//! order. A minority of disks may be lost at once; one counts as lost until its gate opens. A
+//! replica may be replaced while its old process lives on, and then any call may reach either.
 
 mod checks;
 mod cluster;
 mod log;
 mod progress;
+mod replacement;
 
 use stateright::{Model, Property};
 
 use self::cluster::{Cluster, Id, Replica, Role};
 use self::log::Log;
+use super::advice::refusal_to_vouch;
 use super::gate::barrier_leader;
-use crate::{Report, Standing};
+use crate::{Disk, Report, Standing};
 
 const NO_LOSS: &str = "no committed entry can be lost";
 const ONE_LEADER: &str = "a term has one leader";
 const PROGRESS: &str = "the cluster can recover";
 
 /// How the model drives the gate. All but the first are mistakes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Rule {
     Shipped,
     /// Trust the disk.
@@ -37,6 +40,18 @@ enum Rule {
     KeepTerm,
     /// Stop calling the roll once a floor is known.
     KeepFloor,
+    /// Know a peer by its address, which a successor under the same host name shares.
+    SameName,
+    /// Know a peer by its address, which changes with a move and again when that is taken back.
+    ByAddress,
+    /// Keep the roster in memory alone.
+    ForgetRoster,
+    /// Learn of a successor only from that process itself.
+    NoHearsay,
+    /// Count an empty disk in a roll call like any other.
+    CountEmptyDisks,
+    /// Let the operator vouch for an empty disk.
+    VouchForEmptyDisks,
 }
 
 /// What may still happen.
@@ -49,6 +64,14 @@ struct Budget {
     boots: u8,
     /// Boots of every replica at once, on intact disks.
     power_cuts: u8,
+    /// Boots on an empty disk, however many are lost already, so long as one is not.
+    wipes: u8,
+    /// The operator's word for a disk, which is true unless that is an old copy.
+    vouches: u8,
+    /// Successors on empty disks, whose predecessors live on. One at most.
+    replacements: u8,
+    /// The operator stops the successor, and lists its predecessor's address again.
+    moves_back: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,9 +103,20 @@ enum Step {
         id: Id,
         term: u8,
         log: Log,
+        disk: Disk,
     },
+    Wipe(Id),
     PowerCut,
-    HearNext(Id),
+    Replace(Id),
+    MoveBack,
+    Hear {
+        id: Id,
+        peer: Id,
+    },
+    Vouch {
+        id: Id,
+        silent: Id,
+    },
     AskBarrier {
         id: Id,
         leader: Id,
@@ -100,7 +134,7 @@ impl Model for Scope {
     type Action = Step;
 
     fn init_states(&self) -> Vec<Self::State> {
-        let fresh = Cluster::fresh(self.replicas);
+        let fresh = Cluster::fresh(self.replicas, self.rule);
         if self.fresh {
             return vec![(fresh, self.budget)];
         }
@@ -110,12 +144,13 @@ impl Model for Scope {
     }
 
     fn actions(&self, (cluster, budget): &Self::State, steps: &mut Vec<Step>) {
-        for id in cluster.ids() {
-            raft_steps(cluster, *budget, id, steps);
+        cluster.processes().for_each(|id| raft_steps(cluster, *budget, id, steps));
+        for id in cluster.processes().filter(|&id| Some(id) != cluster.predecessor()) {
             self.rejoin_steps(cluster, *budget, id, steps);
-            if budget.boots > 0 {
-                steps.extend(disks(cluster, id).map(|(term, log)| Step::Boot { id, term, log }));
-            }
+            self.fault_steps(cluster, *budget, id, steps);
+        }
+        if budget.moves_back > 0 && cluster.predecessor().is_some() {
+            steps.push(Step::MoveBack);
         }
         if budget.power_cuts > 0 {
             steps.push(Step::PowerCut);
@@ -130,22 +165,34 @@ impl Model for Scope {
             Step::Append { leader, follower } => cluster.append(leader, follower),
             Step::Campaign(id) => cluster.campaign(id),
             Step::AskVote { candidate, voter } => cluster.ask_vote(candidate, voter),
-            Step::Boot { id, term, log } => self.boot(&mut cluster, id, term, log),
+            Step::Boot { id, term, log, disk } => self.boot(&mut cluster, id, term, log, disk),
+            Step::Wipe(id) => self.boot(&mut cluster, id, 0, Log::default(), Disk::Blank),
             Step::PowerCut => cluster.ids().for_each(|id| {
-                let Replica { term, log, .. } = cluster.replicas[id];
-                self.boot(&mut cluster, id, term, log);
+                let Replica { term, log, disk, .. } = cluster.replicas[id];
+                self.boot(&mut cluster, id, term, log, disk);
             }),
-            Step::HearNext(id) => cluster.hear_next(id, self.rule),
+            Step::Replace(id) => cluster.replace(id),
+            Step::MoveBack => cluster.move_back(),
+            Step::Hear { id, peer } => cluster.hear(id, peer),
+            Step::Vouch { id, silent } => {
+                let answers = answers_of_all_but(&cluster, id, silent);
+                let is_refused = refusal_to_vouch(&cluster.report(id), &answers).is_some();
+                if is_refused && self.rule != Rule::VouchForEmptyDisks {
+                    return None;
+                }
+                cluster.drive(id, |gate, own| gate.handle_vouch(own, &answers));
+            }
             Step::AskBarrier { id, leader } => {
+                cluster.exchange_rosters(id, leader);
                 cluster.replicas[id].barrier = Some(cluster.propose(leader));
             }
             Step::PassBarrier(id) => {
                 let barrier = cluster.replicas[id].barrier.take()?.last();
-                cluster.drive(id, self.rule, |gate, _| gate.handle_barrier(barrier));
+                cluster.drive(id, |gate, _| gate.handle_barrier(barrier));
             }
             Step::AskAllBut { id, silent } => {
                 let answers = self.quorum_answers(&cluster, id, silent)?;
-                cluster.drive(id, self.rule, |gate, own| gate.handle_vouch(own, &answers));
+                cluster.drive(id, |gate, own| gate.handle_vouch(own, &answers));
             }
         }
         (cluster != state.0).then_some((cluster, budget))
@@ -156,17 +203,40 @@ impl Model for Scope {
             Property::<Self>::always(NO_LOSS, |_, (cluster, _)| !cluster.can_lose_an_entry()),
             Property::<Self>::always(ONE_LEADER, |_, (cluster, _)| !cluster.term_won_twice),
             Property::<Self>::always(PROGRESS, |scope, (cluster, _)| {
-                !scope.progress || cluster.can_recover(scope.rule)
+                !scope.progress || cluster.can_recover()
             }),
         ]
     }
 }
 
 impl Scope {
-    fn boot(&self, cluster: &mut Cluster, id: Id, term: u8, log: Log) {
-        cluster.boot(id, term, log);
+    fn boot(&self, cluster: &mut Cluster, id: Id, term: u8, log: Log, disk: Disk) {
+        cluster.boot(id, term, log, disk);
         if self.rule == Rule::Ungated {
-            cluster.drive(id, self.rule, |gate, own| gate.handle_vouch(own, &[]));
+            cluster.drive(id, |gate, own| gate.handle_vouch(own, &[]));
+        }
+    }
+
+    fn fault_steps(&self, cluster: &Cluster, budget: Budget, id: Id, steps: &mut Vec<Step>) {
+        let lost = cluster.peers(id).filter(|&peer| cluster.replicas[peer].lost).count();
+        let may_lose = lost + 1 < cluster.quorum();
+        if budget.boots > 0 {
+            let disk = cluster.replicas[id].disk;
+            let copies = disks(cluster, id, may_lose).map(|(term, log)| (term, log, disk));
+            // An old copy that holds nothing can do all the harm that an empty disk can.
+            let empty = (may_lose && self.progress).then_some((0, Log::default(), Disk::Blank));
+            steps.extend(copies.chain(empty).map(|(term, log, disk)| Step::Boot {
+                id,
+                term,
+                log,
+                disk,
+            }));
+        }
+        if budget.wipes > 0 && lost + 1 < self.replicas {
+            steps.push(Step::Wipe(id));
+        }
+        if budget.replacements > 0 && may_lose {
+            steps.push(Step::Replace(id));
         }
     }
 
@@ -177,12 +247,17 @@ impl Scope {
             return;
         }
         if self.roll_calls && !gate.is_open() {
-            steps.push(Step::HearNext(id));
+            let next = cluster.peers(id).nth(call.len());
+            let peers = cluster.callees(id).filter(|&peer| Some(cluster.place(peer)) == next);
+            steps.extend(peers.map(|peer| Step::Hear { id, peer }));
         }
         if gate.floor().is_some() || !call.is_empty() {
             return;
         }
-        for peer in cluster.peers(id) {
+        for peer in cluster.callees(id) {
+            if budget.vouches > 0 {
+                steps.push(Step::Vouch { id, silent: peer });
+            }
             if budget.barriers > 0 && cluster.leads(peer) {
                 steps.push(Step::AskBarrier { id, leader: peer });
             }
@@ -193,8 +268,7 @@ impl Scope {
     }
 
     fn quorum_answers(&self, cluster: &Cluster, id: Id, silent: Id) -> Option<Vec<Option<Report>>> {
-        let answers: Vec<_> =
-            cluster.peers(id).map(|peer| (peer != silent).then(|| cluster.report(peer))).collect();
+        let answers = answers_of_all_but(cluster, id, silent);
         let heard = || answers.iter().flatten();
         let leader = barrier_leader(&answers).and_then(|slot| answers[slot]);
         let led = leader.is_some_and(|leader| heard().all(|report| report.term <= leader.term));
@@ -203,16 +277,21 @@ impl Scope {
     }
 }
 
+fn answers_of_all_but(cluster: &Cluster, id: Id, silent: Id) -> Vec<Option<Report>> {
+    cluster.peers(id).map(|peer| (peer != silent).then(|| cluster.report(peer))).collect()
+}
+
 fn raft_steps(cluster: &Cluster, budget: Budget, id: Id, steps: &mut Vec<Step>) {
     let replica = &cluster.replicas[id];
     match replica.role {
         Role::Leader { .. } => {
             steps.extend((budget.proposals > 0).then_some(Step::Propose(id)));
-            steps.extend(cluster.peers(id).map(|follower| Step::Append { leader: id, follower }));
+            steps.extend(cluster.callees(id).map(|follower| Step::Append { leader: id, follower }));
             return;
         }
         Role::Candidate { .. } => {
-            let voters = cluster.peers(id).filter(|&voter| cluster.grants(voter, id, replica.term));
+            let voters =
+                cluster.callees(id).filter(|&voter| cluster.grants(voter, id, replica.term));
             steps.extend(voters.map(|voter| Step::AskVote { candidate: id, voter }));
         }
         Role::Follower => {}
@@ -221,10 +300,8 @@ fn raft_steps(cluster: &Cluster, budget: Budget, id: Id, steps: &mut Vec<Step>) 
 }
 
 /// The disks on which `id` may boot: its own, and if one more may be lost, any that it once had.
-fn disks(cluster: &Cluster, id: Id) -> impl Iterator<Item = (u8, Log)> {
+fn disks(cluster: &Cluster, id: Id, may_lose: bool) -> impl Iterator<Item = (u8, Log)> {
     let Replica { term, log, overwritten, .. } = cluster.replicas[id];
-    let lost = cluster.peers(id).filter(|&peer| cluster.replicas[peer].lost).count();
-    let may_lose = lost + 1 < cluster.quorum();
     let prefixes = (0..=log.len()).map(move |len| log.prefix(len));
     let old = prefixes.chain([overwritten]).filter(move |_| may_lose);
     old.map(|log| (log.last_term(), log)).chain([(term, log)])
@@ -238,6 +315,10 @@ impl Budget {
             Step::AskBarrier { .. } => self.barriers -= 1,
             Step::Boot { .. } => self.boots -= 1,
             Step::PowerCut => self.power_cuts -= 1,
+            Step::Wipe(_) => self.wipes -= 1,
+            Step::Vouch { .. } => self.vouches -= 1,
+            Step::Replace(_) => self.replacements -= 1,
+            Step::MoveBack => self.moves_back -= 1,
             _ => {}
         }
     }

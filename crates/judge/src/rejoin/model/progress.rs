@@ -2,21 +2,25 @@
 
 use super::Rule;
 use super::cluster::{Cluster, Id};
-use crate::Report;
+use crate::rejoin::advice::refusal_to_vouch;
 use crate::rejoin::gate::barrier_leader;
+use crate::{Disk, Report};
 
 impl Cluster {
     /// Whether the cluster recovers whichever replicas are now gone for good, so long as they and
     /// the lost disks are a minority.
     ///
     /// It must do so unaided if none is gone or a quorum is open, and else once vouched for.
-    pub fn can_recover(&self, rule: Rule) -> bool {
-        (0..1u8 << self.replicas.len()).all(|set| {
+    /// Founding needs every replica, so until it is done none may be gone.
+    pub fn can_recover(&self) -> bool {
+        (0..1u8 << self.ids().len()).all(|set| {
             let alive: Vec<Id> = self.ids().filter(|id| set & 1 << id != 0).collect();
             let open = alive.iter().filter(|&&id| self.replicas[id].gate.is_open()).count();
-            let unaided = alive.len() == self.replicas.len() || open >= self.quorum();
-            let whole = alive.iter().filter(|&&id| !self.replicas[id].lost).count();
-            whole < self.quorum() || self.clone().recover(&alive, !unaided, rule)
+            let are_all_alive = alive.len() == self.ids().len();
+            let unaided = are_all_alive || open >= self.quorum();
+            let counts = |id: Id| are_all_alive || self.replicas[id].disk == Disk::Whole;
+            let whole = alive.iter().filter(|&&id| !self.replicas[id].lost && counts(id)).count();
+            whole < self.quorum() || self.clone().recover(&alive, !unaided)
         })
     }
 
@@ -24,15 +28,19 @@ impl Cluster {
     pub fn led_by(mut self, leader: Id) -> Self {
         // Of equal logs, the last one's replica campaigns.
         let order: Vec<Id> = self.peers(leader).chain([leader]).collect();
-        assert!(self.recover(&order, false, Rule::Shipped), "a fresh cluster must start");
+        let rule = std::mem::replace(&mut self.rule, Rule::Shipped);
+        assert!(self.recover(&order, false), "a fresh cluster must start");
+        self.rule = rule;
         self
     }
 
     /// Runs `alive` without faults. Tells whether all then are open and hold a new committed entry.
-    fn recover(&mut self, alive: &[Id], vouch: bool, rule: Rule) -> bool {
+    fn recover(&mut self, alive: &[Id], vouch: bool) -> bool {
         let term = self.replicas.iter().map(|replica| replica.term).max().unwrap_or(0) + 1;
-        for &id in alive {
-            self.call_roll(id, alive, vouch, rule);
+        // Founding takes two rounds of calls before the one that gives a floor.
+        let is_founding = alive.iter().any(|&id| self.replicas[id].disk != Disk::Whole);
+        for _ in 0..if is_founding { 3 } else { 1 } {
+            alive.iter().for_each(|&id| self.call_roll(id, alive, vouch));
         }
         let open = alive.iter().filter(|&&id| self.replicas[id].gate.is_open());
         let Some(&leader) = open.max_by_key(|&&id| self.replicas[id].log.last()) else {
@@ -49,7 +57,7 @@ impl Cluster {
         }
         self.replicate(leader, alive);
         for &id in alive {
-            self.pass_barrier(id, alive, rule);
+            self.pass_barrier(id, alive);
         }
         let log = self.replicas[leader].log;
         alive.iter().all(|&id| self.replicas[id].gate.is_open() && self.replicas[id].log == log)
@@ -60,22 +68,20 @@ impl Cluster {
         self.peers(id).map(|peer| alive.contains(&peer).then(|| self.report(peer))).collect()
     }
 
-    fn call_roll(&mut self, id: Id, alive: &[Id], vouch: bool, rule: Rule) {
+    fn call_roll(&mut self, id: Id, alive: &[Id], vouch: bool) {
         let gate = &self.replicas[id].gate;
-        if gate.is_open() || rule == Rule::KeepFloor && gate.floor().is_some() && !vouch {
+        if gate.is_open() || self.rule == Rule::KeepFloor && gate.floor().is_some() && !vouch {
             return;
         }
         let answers = self.answers(id, alive);
-        self.drive(id, rule, |gate, own| {
-            gate.handle_roll_call(own, &answers);
-            gate.handle_roll_call(own, &answers);
-            if vouch {
-                gate.handle_vouch(own, &answers);
-            }
-        });
+        self.end_roll_call(id, &answers);
+        self.end_roll_call(id, &answers);
+        if vouch && refusal_to_vouch(&self.report(id), &answers).is_none() {
+            self.drive(id, |gate, own| gate.handle_vouch(own, &answers));
+        }
     }
 
-    fn pass_barrier(&mut self, id: Id, alive: &[Id], rule: Rule) {
+    fn pass_barrier(&mut self, id: Id, alive: &[Id]) {
         if self.replicas[id].gate.floor().is_none()
             && let Some(slot) = barrier_leader(&self.answers(id, alive))
         {
@@ -83,7 +89,7 @@ impl Cluster {
             let barrier = self.propose(leader);
             self.replicate(leader, alive);
             if self.committed.holds(barrier) {
-                self.drive(id, rule, |gate, _| gate.handle_barrier(barrier.last()));
+                self.drive(id, |gate, _| gate.handle_barrier(barrier.last()));
                 self.replicate(leader, alive);
             }
         }

@@ -2,7 +2,7 @@
 //! later" is exact and costs nothing.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,12 +27,15 @@ mod disks;
 mod distance;
 mod failover;
 mod handover;
+mod hosts;
 mod intake;
 mod links;
+mod losses;
 mod partitions;
 mod pipeline;
 mod readings;
 mod refusals;
+mod replacements;
 mod signed_log;
 mod slowness;
 mod stolen_key;
@@ -42,6 +45,9 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Long enough for many commits, and too short for an election.
 const MOMENT: Duration = Duration::from_millis(300);
 const RETENTION_BYTES: u64 = 256 << 10;
+
+/// Stands in for the wall clock, by which a later process starts later.
+static STARTS: AtomicU64 = AtomicU64::new(1);
 
 struct Node {
     id: ReplicaId,
@@ -104,6 +110,8 @@ async fn boot_at(
         cpu: cpu.clone(),
         consensus: tokio::runtime::Handle::current(),
         boot: Boot(u64::from_le_bytes(tollgate_wire::random())),
+        started_us: STARTS.fetch_add(1, Ordering::Relaxed),
+        relocation: None,
     };
     let config = Config {
         id,

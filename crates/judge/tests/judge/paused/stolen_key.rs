@@ -56,7 +56,7 @@ fn wire(Position { term, index }: Position) -> Option<proto::Position> {
 
 impl Node {
     async fn answers(&self, caller: Caller, kind: Kind) -> bool {
-        let requests = stream::iter([Request { kind: Some(kind) }]).boxed();
+        let requests = stream::iter([Request { kind: Some(kind), ..Request::default() }]).boxed();
         let mut responses = self.replica.exchange(caller, requests);
         matches!(timeout(MOMENT, responses.next()).await, Ok(Some(Ok(_))))
     }
@@ -248,4 +248,20 @@ async fn a_follower_installs_no_snapshot_on_one_replicas_word() {
     follower.answers(Caller::Replica(thief.id), snapshot).await;
     let is_installed = wire(follower.state.position().unwrap()) == position;
     assert!(!is_installed, "one replica's word replaced a follower's state");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_denies_committed_entries_is_refused_and_stops_nobody() {
+    let bench = Bench::new().await;
+    sleep(SECOND).await;
+    let [a, b, c, d, thief] = bench.roles();
+    for node in [a, b, c, d] {
+        let mut append = node.append(thief.id, vec![]);
+        let position = wire(Position { term: bench.term() + 1, index: 1 });
+        append.previous = wire(Position::default());
+        append.entries[0].position = position;
+        append.committed = position;
+        assert!(!node.answers(Caller::Replica(thief.id), Kind::Append(append)).await);
+    }
+    bench.assert_unharmed().await;
 }

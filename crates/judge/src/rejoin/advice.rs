@@ -1,0 +1,48 @@
+//! What a replica that cannot rejoin tells the operator. No advice here can lose data unannounced.
+
+use super::gate::{Gate, everyone, has_whole_majority, has_witnesses};
+use crate::peer::{Disk, Report, others};
+use crate::{Position, ReplicaId};
+
+pub const SUPERSEDED: &str = "another process has taken this one's place, so it is shut out; stop \
+    it. If it is the one that should run, stop the other, use `tollgate operator replace`, and \
+    restart this one with the new cluster file";
+
+pub fn describe(id: ReplicaId, gate: &Gate, own: &Report, peers: &[Option<Report>]) -> String {
+    let silent = others(id).zip(peers).filter(|(_, report)| report.is_none());
+    let silent = Vec::from_iter(silent.map(|(peer, _)| format!("replica {peer}"))).join(", ");
+    let is_founding = everyone(own, peers).any(|report| report.disk == Disk::Founding)
+        || everyone(own, peers).all(|it| it.disk == Disk::Blank && it.last == Position::default());
+    if silent.is_empty() && !is_founding && !has_witnesses(own, peers) {
+        return "fewer than three disks are whole, so those that are lost may hold the only copy of \
+                something acknowledged; bring one of them back if you can, and otherwise see what \
+                `tollgate operator salvage` says would be lost"
+            .to_owned();
+    }
+    match gate.floor() {
+        Some(floor) => format!("its log ends at {}, and must reach {}", own.last, floor.last),
+        None if silent.is_empty() => "it is calling the roll".to_owned(),
+        None => format!(
+            "it cannot tell whether its disk is up to date, since {silent} did not answer and the \
+             rest have no working leader; bring the missing replicas back with the disks that they \
+             have; {}",
+            match refusal_to_vouch(own, peers) {
+                Some(why) => format!("`tollgate operator vouch` cannot help, since {why}"),
+                None => "if they are gone for good, `tollgate operator vouch --help` says what \
+                         going on without them may lose"
+                    .to_owned(),
+            }
+        ),
+    }
+}
+
+/// Why the operator's word is not enough. Nobody can vouch for a disk that is known to be lost.
+pub fn refusal_to_vouch(own: &Report, peers: &[Option<Report>]) -> Option<&'static str> {
+    if own.disk < Disk::Whole {
+        Some("this replica began on an empty disk, and has yet to catch up")
+    } else if !has_whole_majority(own, peers) {
+        Some("fewer than three replicas answer with whole disks")
+    } else {
+        None
+    }
+}

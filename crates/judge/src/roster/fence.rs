@@ -1,0 +1,143 @@
+//! The roster, applied to every message of every call, in both directions.
+//!
+//! A call's first message each way carries the sender's roster, and so does the first after each
+//! change. A call ends as soon as either side knows that either process has been superseded.
+
+use std::future::ready;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use parking_lot::Mutex;
+
+use super::{Incarnation, Roster, Stamp};
+use crate::ReplicaId;
+use crate::host::{Link, Network};
+use crate::proto::{Request, Response};
+
+type Requests = BoxStream<'static, Request>;
+type Responses = BoxStream<'static, io::Result<Response>>;
+
+/// One end of one call.
+struct Call {
+    roster: Arc<Roster>,
+    /// This process as the call began. One that has since claimed a later number must call again.
+    own: Incarnation,
+    /// The process at the other end, once it has said.
+    other: OnceLock<(ReplicaId, Incarnation)>,
+    /// The version of the roster that it was last sent.
+    told: Mutex<Option<u64>>,
+}
+
+impl Call {
+    fn new(roster: &Arc<Roster>) -> Arc<Self> {
+        let own = roster.known.borrow().own;
+        Arc::new(Self { roster: roster.clone(), own, other: OnceLock::new(), told: None.into() })
+    }
+
+    /// Reads a message's stamp, if it has one. News in it is taken up only if `is_heeded`.
+    fn hear(&self, stamp: &[u8], is_heeded: bool) -> io::Result<Option<Stamp>> {
+        if stamp.is_empty() {
+            return Ok(None);
+        }
+        let stamp: Stamp = borsh::from_slice(stamp)?;
+        let sender = incarnation(&stamp, stamp.sender).ok_or(io::ErrorKind::InvalidData)?;
+        self.other.get_or_init(|| (stamp.sender, sender));
+        if is_heeded {
+            self.roster.merge(&stamp.latest)?;
+        }
+        Ok(Some(stamp))
+    }
+
+    /// Fails if the process at either end has been superseded.
+    fn check(&self) -> io::Result<()> {
+        let known = self.roster.known.borrow();
+        let mut ends =
+            self.other.get().copied().into_iter().chain([(self.roster.config.id, self.own)]);
+        match ends.find(|&(replica, it)| known.latest(replica) > Some(it)) {
+            Some((replica, _)) => Err(io::Error::other(format!(
+                "another process has taken the place of this one as replica {replica}"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// The stamp for the next message.
+    fn tell(&self) -> io::Result<Bytes> {
+        let mut told = self.told.lock();
+        let Some((stamp, version)) = self.roster.stamp(*told)? else { return Ok(Bytes::new()) };
+        *told = Some(version);
+        Ok(stamp)
+    }
+
+    /// Lets a response in. A peer that has not taken up this process's claim might still count its
+    /// predecessor, so what it says is worth nothing.
+    fn receive(&self, response: Response) -> io::Result<Response> {
+        let is_unknown = |stamp| incarnation(&stamp, self.roster.config.id) < Some(self.own);
+        if self.hear(&response.roster, true)?.is_some_and(is_unknown) || self.other.get().is_none()
+        {
+            return Err(io::Error::other("the peer has yet to hear of this process"));
+        }
+        self.check().map(|()| response)
+    }
+
+    /// Lets a response out. A superseded caller gets only the roster, which tells it so.
+    fn send(&self, response: io::Result<Response>) -> io::Result<Response> {
+        let kind = match self.check() {
+            Ok(()) => response?.kind,
+            Err(why) if self.other.get().is_none() => return Err(why),
+            Err(_) => None,
+        };
+        let roster = if self.other.get().is_some() { self.tell()? } else { Bytes::new() };
+        Ok(Response { kind, roster })
+    }
+}
+
+fn incarnation(stamp: &Stamp, replica: ReplicaId) -> Option<Incarnation> {
+    Some(stamp.latest.get(replica as usize)?.as_ref()?.incarnation())
+}
+
+/// The network, between the latest incarnations alone.
+pub struct Fenced {
+    pub network: Arc<dyn Network>,
+    pub roster: Arc<Roster>,
+}
+
+impl Network for Fenced {
+    fn exchange(&self, peer: ReplicaId, link: Link, requests: Requests) -> Responses {
+        let call = Call::new(&self.roster);
+        if let Err(why) = call.check() {
+            return stream::iter([Err(why)]).boxed();
+        }
+        let sending = call.clone();
+        let stamped = requests.scan((), move |(), request| {
+            let roster = sending.check().and_then(|()| sending.tell());
+            ready(roster.ok().map(|roster| Request { roster, ..request }))
+        });
+        let responses = self.network.exchange(peer, link, stamped.boxed());
+        responses.map(move |response| call.receive(response?)).boxed()
+    }
+}
+
+impl Roster {
+    /// Has `serve` answer those of `requests` that come while neither end is superseded.
+    ///
+    /// Only a caller that the transport knows for a replica `is_heeded`. Anyone else may hold a
+    /// retired key, with which it could claim that replica's place.
+    pub fn fence(
+        self: &Arc<Self>,
+        is_heeded: bool,
+        requests: Requests,
+        serve: impl FnOnce(Requests) -> Responses,
+    ) -> Responses {
+        let call = Call::new(self);
+        let (hearing, sending) = (call.clone(), call.clone());
+        let admitted = requests.take_while(move |request| {
+            ready(hearing.hear(&request.roster, is_heeded).and_then(|_| hearing.check()).is_ok())
+        });
+        let refusal = stream::once(async move { call.check().err().map(Err) }).filter_map(ready);
+        serve(admitted.boxed()).chain(refusal).map(move |response| sending.send(response)).boxed()
+    }
+}

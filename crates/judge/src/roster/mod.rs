@@ -1,0 +1,226 @@
+//! Which process counts as each replica.
+//!
+//! A replica's predecessor has its number and key, may be alive, and may be what a peer finds at its
+//! address. So a voter is one [`Incarnation`]. Each replica keeps a roster of the latest that it has
+//! heard of, sends it along with all that it says, and deals with no earlier one ([`fence`]). The
+//! literature on recovery without a disk calls this a crash vector.
+//!
+//! News goes to the log's store before the message that brought it goes to Raft, and that store's
+//! writes become durable in order. So whoever holds an entry knows of every incarnation that its
+//! leader knew of. That makes both ways to rejoin shut a predecessor out:
+//!
+//! - A **roll call** counts only peers that have the newcomer on their disks, and needs all four.
+//!   What they took from the predecessor is in their reports, and they take nothing more.
+//! - A **barrier** is appended by a leader that has heard of the newcomer. Every later leader holds
+//!   it, and so counts no vote or acknowledgement that the predecessor gives afterwards. The three
+//!   peers that hold it leave the predecessor no quorum of its own.
+//!
+//! A replica that has lost its disk learns the roster again from whoever gives it its floor.
+
+mod fence;
+mod incarnation;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tokio::sync::watch;
+use tollgate_protocol::encode;
+use tollgate_wire::{REPLICAS, Relocation};
+
+pub(crate) use self::fence::Fenced;
+use self::incarnation::{Credential, Incarnation, Rank};
+use crate::halt::{Halt, Stopped};
+use crate::host::LogDisk;
+use crate::peer::Disk;
+use crate::{Boot, Config, Host, ReplicaId};
+
+type Credentials = [Option<Credential>; REPLICAS];
+
+/// What a replica keeps beside its vote.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Record {
+    latest: Credentials,
+    /// The serial under which this disk was first used, or last rejoined.
+    serial: Option<u64>,
+    disk: Disk,
+    /// The first term after the last restore that this disk has been through, or 0.
+    restored: u64,
+}
+
+impl Record {
+    /// The record of a disk that holds a backup, from which the judge is to go on in `term`.
+    pub fn of_backup(term: u64) -> Self {
+        Self { disk: Disk::Source, restored: term, ..Self::default() }
+    }
+}
+
+/// A roster as it travels.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Stamp {
+    /// Its own place in `latest` says which process it is, since a superseded one sends no stamp.
+    sender: ReplicaId,
+    latest: Credentials,
+}
+
+pub(crate) struct Roster {
+    config: Config,
+    relocation: Option<Relocation>,
+    log: Arc<dyn LogDisk>,
+    halt: Halt,
+    known: watch::Sender<Known>,
+    /// The last version of the record that has been flushed.
+    flushed: AtomicU64,
+}
+
+struct Known {
+    record: Record,
+    own: Incarnation,
+    /// How often the record has been saved.
+    version: u64,
+}
+
+impl Known {
+    fn latest(&self, replica: ReplicaId) -> Option<Incarnation> {
+        Some(self.record.latest.get(replica as usize)?.as_ref()?.incarnation())
+    }
+}
+
+impl Roster {
+    /// Reads the record, and enters this process in it unless it is outranked.
+    pub fn open(config: &Config, host: &Host, halt: &Halt) -> Result<Arc<Self>, Stopped> {
+        let saved = host.log.record().map(|bytes| borsh::from_slice::<Record>(&bytes));
+        let mut record = saved.transpose().map_err(|it| Stopped::disk(&it))?.unwrap_or_default();
+        let serial = host.relocation.as_ref().map_or(0, |it| it.serial);
+        let rank = Rank { serial, is_on_own_disk: *record.serial.get_or_insert(serial) >= serial };
+        let own = Incarnation { rank, number: host.started_us, boot: host.boot };
+        let roster = Self {
+            config: config.clone(),
+            relocation: host.relocation.clone(),
+            log: host.log.clone(),
+            halt: halt.clone(),
+            known: watch::Sender::new(Known { record, own, version: 0 }),
+            flushed: AtomicU64::new(0),
+        };
+        roster.claim().map_err(|error| Stopped::disk(&error))?;
+        Ok(Arc::new(roster))
+    }
+
+    /// Makes this process its replica's latest if its rank allows, and says whether that took a
+    /// change. Only one that has yet to take part in Raft may, since it must then rejoin afresh.
+    pub fn claim(&self) -> io::Result<bool> {
+        let Config { id, genesis, identity, .. } = &self.config;
+        self.update(|known| {
+            match known.latest(*id) {
+                Some(it) if it == known.own || it.rank > known.own.rank => return false,
+                Some(it) if it > known.own => match it.number.checked_add(1) {
+                    Some(number) => known.own.number = number,
+                    None => return false,
+                },
+                _ => {}
+            }
+            let own = Credential::sign(genesis, identity, known.own, self.relocation.clone());
+            known.record.latest[*id as usize] = Some(own);
+            true
+        })
+    }
+
+    /// Whether another process has taken this one's place.
+    pub fn is_superseded(&self) -> bool {
+        let known = self.known.borrow();
+        known.latest(self.config.id) != Some(known.own)
+    }
+
+    /// Ends once one has.
+    pub async fn superseded(&self) {
+        let mut known = self.known.subscribe();
+        drop(known.wait_for(|known| known.latest(self.config.id) != Some(known.own)).await);
+    }
+
+    /// Whether `boot` is the latest run of `replica` that this one has heard of.
+    pub fn lists(&self, replica: ReplicaId, boot: Boot) -> bool {
+        self.known.borrow().latest(replica).is_some_and(|it| it.boot == boot)
+    }
+
+    /// What this replica's disk is worth, and the first term after its last restore.
+    pub fn disk(&self) -> (Disk, u64) {
+        let Record { disk, restored, .. } = self.known.borrow().record;
+        (disk, restored)
+    }
+
+    /// Changes what the disk is worth, and the last restore that it has been through.
+    pub fn mark(&self, disk: Disk, restored: u64) -> io::Result<()> {
+        let marking = self.update(|Known { record, .. }| {
+            let is_changed = (record.disk, record.restored) != (disk, restored);
+            (record.disk, record.restored) = (disk, restored);
+            is_changed
+        });
+        marking.map(drop)
+    }
+
+    /// Makes the disk this process's own, once that has found its place free.
+    pub fn adopt_disk(&self) -> io::Result<()> {
+        let adopting = self.update(|Known { record, own, .. }| {
+            record.serial.replace(own.rank.serial) != Some(own.rank.serial)
+        });
+        adopting.map(drop)
+    }
+
+    /// Waits until all that is known now would survive a power cut.
+    pub async fn flush(&self) -> io::Result<()> {
+        let version = self.known.borrow().version;
+        if self.flushed.load(Ordering::Acquire) < version {
+            self.halt.disk(self.log.sync().await)?;
+            self.flushed.fetch_max(version, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// Takes up what is news in `latest`, and fails if any of that is forged.
+    fn merge(&self, latest: &Credentials) -> io::Result<()> {
+        for (replica, credential) in (0..).zip(latest) {
+            let Some(credential) = credential else { continue };
+            let is_news = |known: &Known| Some(credential.incarnation()) > known.latest(replica);
+            if !is_news(&self.known.borrow()) {
+                continue;
+            }
+            if !credential.is_valid(&self.config.genesis, replica) {
+                return Err(io::Error::other("a peer's roster is forged"));
+            }
+            self.update(|known| {
+                let is_news = is_news(known);
+                if is_news {
+                    known.record.latest[replica as usize] = Some(credential.clone());
+                }
+                is_news
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The roster and its version, unless that is `told`. Fails if this process is superseded.
+    fn stamp(&self, told: Option<u64>) -> io::Result<Option<(Bytes, u64)>> {
+        let (known, sender) = (self.known.borrow(), self.config.id);
+        if known.latest(sender) != Some(known.own) {
+            return Err(io::Error::other(format!("this is no longer replica {sender}")));
+        }
+        let stamp = || encode(&Stamp { sender, latest: known.record.latest.clone() }).into();
+        Ok((told != Some(known.version)).then(|| (stamp(), known.version)))
+    }
+
+    /// Makes `change`, which says whether it is one. It is written before anyone can see it.
+    fn update(&self, change: impl FnOnce(&mut Known) -> bool) -> io::Result<bool> {
+        let mut written = Ok(());
+        let is_changed = self.known.send_if_modified(|known| {
+            let is_changed = change(known);
+            if is_changed {
+                known.version += 1;
+                written = self.halt.disk(self.log.save_record(encode(&known.record).into()));
+            }
+            is_changed
+        });
+        written.map(|()| is_changed)
+    }
+}

@@ -1,0 +1,162 @@
+//! More is lost than the judge can survive. Only the operator gives anything up, in a new epoch.
+
+use std::io;
+
+use tollgate_judge::{Report, Salvage, Stopped, Vouch};
+use tollgate_protocol::TERMS_PER_EPOCH;
+
+use super::hosts::{A_WHILE, Hosts, Start};
+use super::*;
+
+impl Hosts {
+    /// Has the first three acknowledge 5,000 while the other two are cut off.
+    async fn split() -> (Self, [usize; 5]) {
+        let (hosts, all) = Self::founded().await;
+        hosts.connect(&all[..3]);
+        hosts.connect(&all[3..]);
+        assert!(hosts.issue(&all[..3], 5000).await);
+        hosts.assert_balance(&all[..3], 5000).await;
+        (hosts, all)
+    }
+
+    async fn vouch(&self, process: usize) -> io::Result<Report> {
+        let (peers, id) = (self.peers(process), self[process].id);
+        let vouch = Vouch { boot: peers.report(id).await?.boot };
+        peers.vouch(id, &identity(0).sign(genesis().cluster, vouch)).await
+    }
+
+    async fn salvage(&self, process: usize, signer: &Identity) -> io::Result<Report> {
+        let (peers, id) = (self.peers(process), self[process].id);
+        let order = Salvage { boot: peers.report(id).await?.boot, term: 7 * TERMS_PER_EPOCH };
+        peers.salvage(id, &signer.sign(genesis().cluster, order)).await
+    }
+
+    fn epoch(&self, process: usize) -> u64 {
+        self[process].replica.status().term / TERMS_PER_EPOCH
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_empty_disks_wait_for_the_operator_or_for_a_lost_one_to_come_back() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::split().await;
+    let disk = hosts.kill(a);
+    let empty = [hosts.wipe(a).await, hosts.wipe(b).await, hosts.wipe(c).await];
+    let all = [&empty[..], &[d, e]].concat();
+    hosts.connect(&all);
+    hosts.assert_silent(&all).await;
+    assert!(hosts.obstacle(empty[0]).contains("operator salvage"));
+    assert!(hosts.vouch(empty[0]).await.is_err());
+
+    hosts.kill(empty[0]);
+    let all = [hosts.start(a, disk).await, empty[1], empty[2], d, e];
+    hosts.connect(&all);
+    hosts.assert_balance(&all, 5000).await;
+    assert_eq!(hosts.epoch(d), 0);
+}
+
+/// The two that are left run on, and one of them still leads the other.
+#[tokio::test(start_paused = true)]
+async fn a_salvage_begins_a_new_epoch_survives_a_power_cut_and_excuses_no_later_loss() {
+    for (source, cuts_power) in [(0, false), (1, false), (1, true)] {
+        let (mut hosts, mut all) = Hosts::founded().await;
+        assert!(hosts.salvage(all[source], &identity(0)).await.is_err(), "nothing is lost");
+        for process in &mut all[2..] {
+            *process = hosts.wipe(*process).await;
+        }
+        hosts.connect(&all);
+        sleep(SECOND).await;
+        assert!(hosts.salvage(all[source], &identity(1)).await.is_err());
+        hosts.salvage(all[source], &identity(0)).await.unwrap();
+        for process in all.iter_mut().filter(|_| cuts_power) {
+            *process = hosts.restart(*process).await;
+        }
+        hosts.connect(&all);
+        hosts.assert_balance(&all, 100).await;
+        assert_eq!(all.map(|it| hosts.epoch(it)), [7; 5]);
+
+        sleep(SECOND).await;
+        for process in &mut all[2..] {
+            *process = hosts.wipe(*process).await;
+        }
+        hosts.connect(&all);
+        hosts.assert_silent(&all[2..]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_can_vouch_for_an_empty_disk() {
+    let (mut hosts, [away, b, c, d, e]) = Hosts::split().await;
+    hosts.connect(&[away]);
+    let [b, c] = [hosts.wipe(b).await, hosts.wipe(c).await];
+    hosts.connect(&[b, c, d, e]);
+    sleep(SECOND).await;
+    assert!(hosts.obstacle(b).contains("cannot help"));
+    assert!(hosts.vouch(b).await.unwrap_err().to_string().contains("empty disk"));
+    hosts.connect(&[away, b, c, d, e]);
+    hosts.assert_balance(&[away, b, c, d, e], 5000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_true_vouch_begins_a_new_epoch_which_the_missing_replicas_can_join() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::split().await;
+    let c = hosts.restart(c).await;
+    hosts.connect(&[a, b, c]);
+    hosts.assert_silent(&[c]).await;
+    hosts.vouch(c).await.unwrap();
+    hosts.assert_balance(&[a, b, c], 5000).await;
+    let d = hosts.restart(d).await;
+    hosts.connect(&[a, b, c, d, e]);
+    hosts.assert_balance(&[d, e], 5000).await;
+    assert_eq!([a, b, c, d, e].map(|it| hosts.epoch(it)), [1; 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_whose_entries_a_false_vouch_has_undone_stop_when_they_come_back() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let copy = Start { log: hosts[c].log.after_power_cut(), ..Start::default() };
+    hosts.connect(&[a, b, c]);
+    hosts.connect(&[d, e]);
+    assert!(hosts.issue(&[a], 5000).await);
+    hosts.assert_balance(&[a, b], 5000).await;
+    hosts.kill(c);
+    hosts.connect(&[a, b]);
+
+    let c = hosts.start(c, copy).await;
+    hosts.connect(&[c, d, e]);
+    sleep(SECOND).await;
+    hosts.vouch(c).await.unwrap();
+    hosts.assert_balance(&[c, d, e], 100).await;
+    assert_eq!(hosts.epoch(d), 1);
+    hosts.connect(&[a, b, c, d, e]);
+    // With three to compare their hashes with, they might stop for that reason first.
+    [a, b].into_iter().for_each(|process| hosts.hide(process, e));
+    for process in [a, b] {
+        let why = timeout(A_WHILE, hosts[process].replica.stopped()).await;
+        assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+    }
+    hosts.assert_balance(&[c, d, e], 100).await;
+}
+
+/// Each disk takes its own time to flush, so the five are at different steps.
+#[tokio::test(start_paused = true)]
+async fn founding_needs_no_operator_whenever_the_power_is_cut_even_if_two_disks_are_lost() {
+    for (cut_ms, lost) in (0..600).step_by(20).flat_map(|ms| [(ms, 0), (ms, 2)]) {
+        let (mut hosts, mut all) = (Hosts::default(), [0, 1, 2, 3, 4]);
+        for id in all {
+            let log = Log::default();
+            *log.flush_time.lock() = Duration::from_millis(15 * id as u64);
+            hosts.start(id, Start { log, ..Start::default() }).await;
+        }
+        hosts.connect(&all);
+        sleep(Duration::from_millis(cut_ms)).await;
+        for process in &mut all {
+            *process = match *process < lost {
+                true => hosts.wipe(*process).await,
+                false => hosts.restart(*process).await,
+            };
+        }
+        hosts.connect(&all);
+        assert!(hosts.issue(&all, 100).await, "cut after {cut_ms} ms, with {lost} lost");
+        all.into_iter().for_each(|process| drop(hosts.kill(process)));
+    }
+}

@@ -1,0 +1,156 @@
+//! A replica is replaced while its old process lives on.
+
+use std::io;
+
+use tollgate_judge::Request;
+use tollgate_judge::host::{Caller, Link, Network};
+
+use super::hosts::{A_WHILE, Hosts, Start};
+use super::*;
+
+const SHUT_OUT: &str = "another process has taken this one's place";
+
+/// Cuts `old` off, and has a successor join `peers` and acknowledge 5,000 with the first two alone.
+async fn replace(hosts: &mut Hosts, old: usize, peers: &[usize]) -> usize {
+    hosts.connect(&[old]);
+    let new = hosts.start(old, Start { serial: 1, ..Start::default() }).await;
+    hosts.connect(&[peers, &[new]].concat());
+    hosts.assert_balance(&[new], 100).await;
+    hosts.connect(&peers[2..]);
+    hosts.connect(&[peers[0], peers[1], new]);
+    assert!(hosts.issue(&[new], 5000).await);
+    new
+}
+
+#[tokio::test(start_paused = true)]
+async fn peers_whose_names_lead_to_the_predecessor_get_no_quorum_with_it() {
+    for was_leader in [false, true] {
+        let (mut hosts, mut all) = Hosts::founded().await;
+        all.rotate_left(usize::from(was_leader));
+        let [a, b, c, d, old] = all;
+        let new = replace(&mut hosts, old, &[a, b, c, d]).await;
+        hosts.connect(&[c, d, old]);
+        hosts.assert_silent(&[c, d, old]).await;
+        assert!(hosts.obstacle(old).contains(SHUT_OUT));
+        hosts.connect(&[a, b, c, d, new]);
+        hosts.assert_balance(&[a, b, c, d, new], 5000).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_missed_the_replacement_hears_of_it_from_the_third_of_any_quorum() {
+    let (mut hosts, [a, b, c, away, old]) = Hosts::founded().await;
+    hosts.connect(&[away]);
+    replace(&mut hosts, old, &[a, b, c]).await;
+    hosts.connect(&[c, away, old]);
+    hosts.assert_silent(&[c, away, old]).await;
+}
+
+/// Only the successor has the write, and only two disks remember the successor.
+#[tokio::test(start_paused = true)]
+async fn peers_that_all_restart_and_lose_two_disks_still_know_the_predecessor_for_one() {
+    let (mut hosts, [a, b, c, d, old]) = Hosts::founded().await;
+    let new = replace(&mut hosts, old, &[a, b, c, d]).await;
+    hosts.connect(&[new]);
+    let [a, b] = [hosts.wipe(a).await, hosts.wipe(b).await];
+    let [c, d] = [hosts.restart(c).await, hosts.restart(d).await];
+    hosts.connect(&[a, b, c, d, old]);
+    hosts.assert_silent(&[a, b, c, d, old]).await;
+    hosts.connect(&[a, b, c, d, new]);
+    hosts.assert_balance(&[a, b, c, d, new], 5000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn acknowledgements_on_a_call_that_was_open_before_the_successor_came_count_for_nothing() {
+    let (mut hosts, [leader, b, c, d, old]) = Hosts::founded().await;
+    let new = hosts.start(old, Start { serial: 1, ..Start::default() }).await;
+    hosts[old].is_mute.store(true, Ordering::Relaxed);
+    hosts.connect(&[leader, b, c, d, new]);
+    sleep(SECOND).await;
+    [c, d, new].iter().for_each(|&it| hosts[it].log.stall());
+    assert!(!hosts.issue(&[leader], 5000).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_is_taken_back_lets_the_old_process_in_only_by_a_restart() {
+    let (mut hosts, [a, b, c, d, old]) = Hosts::founded().await;
+    let stand_in = replace(&mut hosts, old, &[a, b, c, d]).await;
+    hosts.kill(stand_in);
+    hosts.connect(&[c, d, old]);
+    hosts.assert_silent(&[c, d, old]).await;
+
+    let back = hosts.start(old, Start { serial: 2, ..hosts.kill(old) }).await;
+    hosts.connect(&[c, d, back]);
+    hosts.assert_silent(&[c, d, back]).await;
+    hosts.connect(&[a, b, c, d, back]);
+    hosts.assert_balance(&[a, b, c, d, back], 5000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_old_host_cannot_restart_into_its_successors_place_with_either_file() {
+    let (mut hosts, [a, b, c, d, id]) = Hosts::founded().await;
+    let new = replace(&mut hosts, id, &[a, b, c, d]).await;
+    let mut old = id;
+    for serial in [0, 1, 1] {
+        old = hosts.start(id, Start { serial, started_us: 1 << 60, ..hosts.kill(old) }).await;
+        hosts.connect(&[a, b, c, d, old]);
+        hosts.assert_silent(&[old]).await;
+        assert!(hosts.obstacle(old).contains(SHUT_OUT));
+        hosts.connect(&[a, b, c, d, new]);
+        hosts.assert_balance(&[new], 5000).await;
+    }
+}
+
+/// The operator has signed nothing, and each newcomer's clock is behind.
+#[tokio::test(start_paused = true)]
+async fn of_two_hosts_that_take_turns_only_the_last_to_start_counts() {
+    let (mut hosts, [a, b, c, d, id]) = Hosts::founded().await;
+    let (mut earlier, mut disk) = (id, Start::default());
+    for total in [200, 300, 400] {
+        hosts.connect(&[earlier]);
+        let later = hosts.start(id, disk).await;
+        hosts.connect(&[a, b, c, d, later]);
+        assert!(hosts.issue(&[later], total).await);
+        hosts.connect(&[c, d, earlier]);
+        hosts.connect(&[a, b, later]);
+        assert!(hosts.issue(&[later], total + 1).await);
+        hosts.assert_silent(&[c, d, earlier]).await;
+        (disk, earlier) = (hosts.kill(earlier), later);
+    }
+}
+
+/// Calls that the transport does not take for a replica's.
+struct Outside(Switch);
+
+impl Network for Outside {
+    fn exchange(
+        &self,
+        peer: ReplicaId,
+        _: Link,
+        requests: BoxStream<'static, Request>,
+    ) -> BoxStream<'static, io::Result<tollgate_judge::Response>> {
+        self.0.borrow()[&peer].exchange(Caller::Operator, requests)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_alone_takes_no_replicas_place() {
+    let bench = Bench::new().await;
+    let host = Host {
+        draw_secret: [7; 32],
+        log: Arc::new(Log::default()),
+        state: Arc::new(State::default()),
+        network: Arc::new(Outside(bench.switch.clone())),
+        cpu: Arc::new(Processor::default()),
+        consensus: tokio::runtime::Handle::current(),
+        boot: Boot(0),
+        started_us: u64::MAX,
+        relocation: None,
+    };
+    let (genesis, identity) = (genesis(), replica_identity(0));
+    let config = Config { id: 0, genesis, identity, log_retention_bytes: RETENTION_BYTES };
+    let thief = Replica::start(config, host).await.unwrap();
+    sleep(A_WHILE).await;
+    assert_eq!(thief.status().role, Role::Rejoining);
+    assert_eq!(bench.nodes[0].replica.status().waiting_because, None);
+}
