@@ -100,6 +100,10 @@ impl Shelf {
     pub(super) fn open(store: &impl Store, court: &mut Court) -> Self {
         let mut live = BTreeSet::new();
         store.each(Table::Disputes, |dispute: Dispute| {
+            // The court may then lack the model or the account that the dispute names.
+            if store.has_failed() {
+                return;
+            }
             court.agenda.extend(dispute.alarm.map(|alarm| (alarm, dispute.answer.no)));
             court.unclocked_work.0 += court.unclocked(&dispute).0;
             court.open_audits.insert(&dispute.answer);

@@ -73,6 +73,22 @@ fn a_row_that_a_failed_disk_hides_causes_no_panic() {
 }
 
 #[test]
+fn a_failed_disk_causes_no_panic_on_opening_while_a_crowds_clocks_are_being_started() {
+    let (mut room, lie) = (Courtroom::with(SETTINGS, 200), Run::lying(7, 7));
+    let answer = room.sell(&lie);
+    room.challenge(WATCHER, answer);
+    room.stop_following();
+    (RIVAL.0..200).for_each(|party| room.challenge(Party(party), answer));
+    // More games wait for this dissection than one act tells of it.
+    assert!(room.make_move(SERVER, answer, &lie));
+    for table in Table::ALL {
+        let damage = Cell::new(Some(table));
+        let store = Damaged { rows: room.rows(), table: &damage, admits_it: true };
+        Rules::open(store, &room.genesis).unwrap();
+    }
+}
+
+#[test]
 fn a_dispute_that_a_failed_disk_may_hide_is_not_begun_again() {
     let mut room = Courtroom::new();
     let answer = room.sell(&Run::honest());
