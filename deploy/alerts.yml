@@ -221,8 +221,8 @@ groups:
         expr: tollgate_mirror_stopped == 1
         labels: {severity: page}
         annotations:
-          summary: "Three replicas have signed what {{ $labels.instance }} can prove wrong, and it has stopped"
-          action: Stop buying and selling. Copy the evidence from its data directory, and run tollgate verify on it.
+          summary: "Three replicas have signed what {{ $labels.instance }} can prove wrong, or it has missed a restore, and it has stopped"
+          action: Stop buying and selling. Copy any evidence from its data directory, and run tollgate verify on it.
 
       - alert: ReplicaDeviated
         expr: tollgate_mirror_deviants > 0 and tollgate_mirror_stopped == 0

@@ -40,8 +40,33 @@ pub enum Error {
     )]
     Foreign,
     /// An earlier write has failed, for this reason.
-    #[error("{0}")]
-    Stopped(String),
+    #[error("{1}")]
+    Stopped(std::io::ErrorKind, String),
+}
+
+impl Error {
+    /// Tells a lack of room, and a write that may have failed for that, from damage.
+    pub fn kind(&self) -> std::io::ErrorKind {
+        use std::io::ErrorKind;
+
+        use rusqlite::ErrorCode;
+        match self {
+            Self::Database(error) => match error.sqlite_error_code() {
+                Some(ErrorCode::DiskFull) => ErrorKind::StorageFull,
+                Some(ErrorCode::SystemIoFailure | ErrorCode::CannotOpen) => ErrorKind::WriteZero,
+                _ => ErrorKind::Other,
+            },
+            Self::Io(error) => error.kind(),
+            Self::Stopped(kind, _) => *kind,
+            Self::Absent | Self::Foreign => ErrorKind::Other,
+        }
+    }
+}
+
+impl From<Error> for std::io::Error {
+    fn from(error: Error) -> Self {
+        Self::new(error.kind(), error)
+    }
 }
 
 /// What a use of the archive comes to.

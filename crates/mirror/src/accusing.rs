@@ -18,7 +18,7 @@ use crate::folder::Folder;
 use crate::frames;
 use crate::log::{Log, Signatures};
 use crate::parts::Parts;
-use crate::status::Deviation;
+use crate::status::{Deviation, Status};
 
 /// How long other replicas are given to sign the same, so that one file names them all.
 const GATHERING: Duration = Duration::from_secs(2);
@@ -166,6 +166,32 @@ fn signers<T: Signable>(parts: &Parts, signatures: &[Signed<T>]) -> BTreeSet<usi
     signatures.iter().filter_map(|it| parts.genesis.replica_that_signed(it)).collect()
 }
 
+/// A charge of wrong results or rows rests on the mirror's own state, and its evidence on the base.
+async fn check_own_disk(parts: &Parts, base: &Base) -> io::Result<()> {
+    let (state, folder, base) = (parts.host.state.clone(), parts.folder.clone(), base.clone());
+    let check = move || {
+        // An export ends in an error unless its rows are those that were written.
+        state.export()?.rows.try_for_each(|row| row.map(drop))?;
+        base.check_rows(&*folder)
+    };
+    parts.on_disk(check).await
+}
+
+/// The judge has begun a new epoch, and nobody can show that it went on from this mirror's log. That
+/// proves no fault, so there is no evidence. But the archive may hold what the judge has undone.
+pub async fn stop_for_restore(parts: &Parts) -> io::Result<()> {
+    let status = Status { stopped: true, restored: true, ..parts.status.borrow().clone() };
+    let (folder, history) = (parts.folder.clone(), parts.history.clone());
+    let saving = parts.on_disk(move || {
+        tracing::error!("{}", Status::RESTORED);
+        history.map_or(Ok(()), |it| it.note_deviation(Status::RESTORED.to_owned(), true))?;
+        status.save(&*folder)
+    });
+    saving.await?;
+    parts.status.send_modify(|now| (now.stopped, now.restored) = (true, true));
+    Ok(())
+}
+
 /// Saves the evidence and then tells of it. Its entries follow `after`, or else the base.
 async fn file(
     parts: &Parts,
@@ -179,6 +205,9 @@ async fn file(
         parts.tally.send_modify(|tally| tally.shun(accused));
         return Ok(());
     };
+    if charge.base().is_some() {
+        check_own_disk(parts, base).await?;
+    }
     let mut status = parts.status.borrow().clone();
     status.deviants.extend(&accused);
     status.stopped = REPLICAS - status.deviants.len() < QUORUM;

@@ -8,8 +8,9 @@
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_judge::Stopped;
 use tollgate_judge::host::{Staged, StateDisk};
-use tollgate_protocol::{Genesis, Head, Signed, Snapshot, encode};
+use tollgate_protocol::{Genesis, Head, Root, RowHasher, Signed, Snapshot, encode};
 use tollgate_rules::FORMAT;
 
 use crate::folder::{Draft, Folder};
@@ -30,9 +31,26 @@ pub struct Base {
 
 impl Base {
     pub fn read(folder: &dyn Folder) -> io::Result<Self> {
-        let saved = folder.read(FILE)?.map(|bytes| borsh::from_slice(&bytes)).transpose()?;
-        let base: Self = saved.unwrap_or_default();
-        base.discard_next(folder).map(|()| base)
+        let Some(bytes) = folder.read(FILE)? else { return Ok(Self::default()) };
+        let saved = borsh::from_slice::<(Self, Root)>(&bytes).ok();
+        let whole = saved.filter(|(base, checksum)| base.checksum() == *checksum);
+        whole.map(|(base, _)| base).ok_or_else(|| damaged(FILE))
+    }
+
+    fn checksum(&self) -> Root {
+        let mut hasher = RowHasher::default();
+        hasher.add(0, FILE.as_bytes(), &encode(self));
+        hasher.finish()
+    }
+
+    /// An error unless its rows are those that were signed. Reads them all.
+    pub fn check_rows(&self, folder: &dyn Folder) -> io::Result<()> {
+        let Some(mut file) = self.rows(folder)? else { return Ok(()) };
+        match frames::hash_rows(&mut file) {
+            Ok(hash) if hash == self.signatures[0].body.rows => Ok(()),
+            Err(error) if error.raw_os_error().is_some() => Err(error),
+            _ => Err(damaged(ROW_FILES[usize::from(self.is_in_second_file)])),
+        }
     }
 
     pub fn head(&self, genesis: &Genesis) -> Head {
@@ -45,7 +63,7 @@ impl Base {
             return Ok(None);
         }
         let name = ROW_FILES[usize::from(self.is_in_second_file)];
-        folder.open(name)?.map(Some).ok_or_else(|| io::Error::other(format!("{name} is missing")))
+        folder.open(name)?.map(Some).ok_or_else(|| damaged(name))
     }
 
     /// A file for the rows of the next base.
@@ -69,9 +87,15 @@ impl Base {
         rows.commit()?;
         let is_in_second_file = !self.is_in_second_file;
         let next = Self { signatures, skipped: self.skipped + skipped, is_in_second_file };
-        folder.write(FILE, &encode(&next))?;
+        folder.write(FILE, &encode(&(&next, next.checksum())))?;
         next.discard_next(folder).map(|()| next)
     }
+}
+
+/// The error for a part of the mirror's own disk that is not as it was written.
+pub fn damaged(what: &str) -> io::Error {
+    let why = Stopped::DiskFailed(format!("{what} is damaged or missing"));
+    io::Error::new(io::ErrorKind::InvalidData, why)
 }
 
 /// Puts the rows in `file` beside `state`. They must be known to have a signed hash.

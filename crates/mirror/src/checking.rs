@@ -11,9 +11,9 @@ use tollgate_judge::host::Pool;
 use tollgate_protocol::{Genesis, Refusal};
 
 use crate::QUORUM;
-use crate::accusing;
 use crate::log::{Signatures, Stored};
 use crate::parts::Parts;
+use crate::{accusing, base};
 
 /// How many groups of entries have their signatures checked while an earlier one is applied.
 const GROUPS_AHEAD: usize = 4;
@@ -71,7 +71,7 @@ fn groups(parts: &Parts) -> impl Stream<Item = io::Result<Vec<Stored>>> {
         let after = after.max(parts.learner.applied());
         let entries = parts.read_log(move |log| log.read(after, last)).await?;
         if entries.is_empty() && after < last {
-            return Err(io::Error::other("its log lacks an entry; empty its data directory"));
+            return Err(base::damaged("an entry of the log"));
         }
         let after = after + entries.len() as u64;
         let mut groups: Vec<Vec<Stored>> = vec![vec![]];

@@ -4,7 +4,7 @@
 //! anybody. A source that sends others, or none, costs a few seconds and is left for the next.
 //! So is one that is slower than the log, since the replicas purge what a mirror is too late for.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
@@ -17,8 +17,8 @@ use tollgate_wire::{LogPart, LogRequest, Record};
 
 use crate::log::Signatures;
 use crate::parts::Parts;
-use crate::snapshots;
 use crate::sources::{Patience, Source, Sources};
+use crate::{QUORUM, accusing, snapshots};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How far a source may fall behind twice the pace of log time.
@@ -39,6 +39,30 @@ const MAX_STRETCH_BYTES: usize = 2 << 30;
 /// Entries wait in memory until the log is flushed.
 const FLUSH_BYTES: usize = 8 << 20;
 
+/// A restore that can be proved is reported with its evidence, which is given this long to be filed.
+const RESTORE_PATIENCE: Duration = Duration::from_secs(8);
+
+/// What has been heard since the log last grew.
+#[derive(Default)]
+struct DeadEnd {
+    /// Those that have other entries after the tip than were signed, or no longer any.
+    replicas: BTreeSet<usize>,
+    /// Since when that has looked like a restore.
+    since: Option<Instant>,
+}
+
+impl DeadEnd {
+    fn is_restore(&mut self, parts: &Parts) -> bool {
+        let tip = parts.tip();
+        let seems_so = self.replicas.len() >= QUORUM
+            && tip.index > 0
+            && parts.learner.applied() >= tip.index
+            && parts.tally.borrow().has_epoch_after(&tip);
+        self.since = seems_so.then(|| self.since.unwrap_or_else(Instant::now));
+        self.since.is_some_and(|since| since.elapsed() >= RESTORE_PATIENCE)
+    }
+}
+
 /// Why a source is left.
 #[derive(Debug, PartialEq, Eq)]
 enum Miss {
@@ -48,21 +72,31 @@ enum Miss {
     Slow,
 }
 
-/// Returns only if the disk fails.
+/// Returns only if the disk fails, or the judge has gone where the mirror cannot follow.
 pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
     let count = sources.all.len();
     let (mut misses, mut is_compacted) = (0_usize, false);
+    let mut dead_end = DeadEnd::default();
     for (turn, source) in sources.all.iter().enumerate().cycle() {
         let before = parts.tip();
         let is_standing_in = sources.has_upstream && turn > 0;
         let until = is_standing_in.then(|| Instant::now() + UPSTREAM_PAUSE);
         let mut miss = follow(parts, source, until).await?;
-        if miss.is_none() {
+        let fell_back = miss.is_none();
+        if fell_back {
             miss = follow(parts, &sources.all[0], None).await?;
         }
         if parts.tip() != before {
+            dead_end = DeadEnd::default();
             tracing::debug!(?miss, "leaving a source of entries");
             (misses, is_compacted) = (0, false);
+        }
+        let is_from_replica = !sources.has_upstream || (turn > 0 && !fell_back);
+        if is_from_replica && matches!(miss, Some(Miss::Compacted | Miss::Wrong)) {
+            dead_end.replicas.insert(turn);
+        }
+        if dead_end.is_restore(parts) {
+            return accusing::stop_for_restore(parts).await;
         }
         misses += 1;
         is_compacted |= miss == Some(Miss::Compacted);
@@ -73,7 +107,7 @@ pub async fn run(parts: &Parts, sources: &Sources) -> io::Result<()> {
                  is of the judge's release"
             );
         }
-        if is_compacted && misses >= ROUNDS_BEFORE_SNAPSHOT * count {
+        if is_compacted && dead_end.since.is_none() && misses >= ROUNDS_BEFORE_SNAPSHOT * count {
             snapshots::join(parts, sources).await?;
             (misses, is_compacted) = (0, false);
         } else if misses.is_multiple_of(count) {

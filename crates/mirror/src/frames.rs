@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::encode;
+use tollgate_protocol::{Root, RowHasher, encode};
 use tollgate_wire::{Record, Row};
 
 /// A frame ends with the row or the entry that takes it past this.
@@ -41,6 +41,14 @@ pub fn read_rows(file: &mut dyn Read) -> io::Result<Option<Vec<Row>>> {
         value: value.into(),
     };
     Ok((!rows.is_empty()).then(|| rows.into_iter().map(row).collect()))
+}
+
+pub fn hash_rows(file: &mut dyn Read) -> io::Result<Root> {
+    let mut hasher = RowHasher::default();
+    while let Some(rows) = read_rows(file)? {
+        rows.iter().for_each(|row| hasher.add(row.table, &row.key, &row.value));
+    }
+    Ok(hasher.finish())
 }
 
 /// An empty frame ends the entries.

@@ -14,7 +14,7 @@ pub struct History(Mutex<Recorder>);
 impl History {
     /// Opens the one in `directory`, or makes one.
     pub fn open(directory: &Path, genesis: &Genesis) -> io::Result<Self> {
-        Recorder::open(directory, genesis).map(|it| Self(it.into())).map_err(io::Error::other)
+        Recorder::open(directory, genesis).map(|it| Self(it.into())).map_err(io::Error::from)
     }
 
     pub(crate) fn note_signature(&self, replica: usize, index: u64) {
@@ -24,18 +24,18 @@ impl History {
     /// Blocks.
     pub(crate) fn note_deviation(&self, finding: String, has_stopped: bool) -> io::Result<()> {
         let flush = self.0.lock().deviation(Deviation { finding, has_stopped });
-        flush.and_then(|flush| flush.wait()).map_err(io::Error::other)
+        flush.and_then(|flush| flush.wait()).map_err(io::Error::from)
     }
 }
 
 impl Witness for History {
     fn resume(&self, index: u64, rules: &mut LiveRules) -> io::Result<()> {
-        self.0.lock().resume(index, rules).map_err(io::Error::other)
+        self.0.lock().resume(index, rules).map_err(io::Error::from)
     }
 
     fn record(&self, entry: &AppliedEntry, rules: &mut LiveRules) -> io::Result<()> {
         let mut recorder = self.0.lock();
-        recorder.record(entry.index, &entry.acts, entry.events, rules).map_err(io::Error::other)?;
+        recorder.record(entry.index, &entry.acts, entry.events, rules)?;
         if let Some(unix_ms) = entry.unix_ms {
             recorder.clock(rules.now(), unix_ms);
         }
@@ -43,7 +43,7 @@ impl Witness for History {
     }
 
     fn flush(&self, rules: &mut LiveRules) -> io::Result<Durable> {
-        let flush = self.0.lock().flush(rules).map_err(io::Error::other)?;
-        Ok(Box::new(|| flush.wait().map_err(io::Error::other)))
+        let flush = self.0.lock().flush(rules)?;
+        Ok(Box::new(|| flush.wait().map_err(io::Error::from)))
     }
 }

@@ -46,13 +46,16 @@ impl Parts {
         let learner = Learner::open(genesis.clone(), host.clone(), witness).await?;
         let log = Log(host.log.clone());
         let reading = host.cpu.run(Pool::Disk, {
-            let (folder, log) = (folder.clone(), log.clone());
+            let (folder, log, genesis) = (folder.clone(), log.clone(), genesis.clone());
             move || {
-                io::Result::Ok((
-                    Base::read(&*folder)?,
-                    Status::read(&*folder)?,
-                    log.signed_up_to(u64::MAX)?,
-                ))
+                let base = Base::read(&*folder)?;
+                // The log is never trimmed past the base.
+                if log.purged() > base.head(&genesis).index {
+                    return Err(base::damaged("base"));
+                }
+                base.check_rows(&*folder)?;
+                base.discard_next(&*folder)?;
+                Ok((base, Status::read(&*folder)?, log.signed_up_to(u64::MAX)?))
             }
         });
         let (base, status, signed) = reading.await??;

@@ -132,7 +132,10 @@ async fn download(
 ) -> io::Result<Option<Download>> {
     let (mut stream, mut patience) = (source.read(LogRequest::Snapshot), Patience::new(PATIENCE));
     let tip = parts.tip();
-    let is_later = |head: &Head| head.number > tip.number && !is_fork(&tip, head);
+    // A later epoch may have undone entries that the mirror has, and a snapshot would not show it.
+    let may_follow = |head: &Head| tip.index == 0 || head.epoch() == tip.epoch();
+    let is_later =
+        |head: &Head| head.number > tip.number && !is_fork(&tip, head) && may_follow(head);
     let head = match patience.next(&mut stream).await {
         Some(LogPart::Start(head)) if is_later(&head) => head,
         _ => return Ok(None),

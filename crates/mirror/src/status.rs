@@ -27,8 +27,12 @@ pub struct Status {
     pub deviation: Option<Deviation>,
     /// Every replica that has signed something which this mirror rejects. They no longer count.
     pub deviants: BTreeSet<usize>,
-    /// Whether so many have that no quorum is left. The mirror then verifies nothing more.
+    /// Whether so many have that no quorum is left, or the judge has been `restored`. The mirror then
+    /// verifies nothing more.
     pub stopped: bool,
+    /// Whether the judge has begun a new epoch while the mirror was away, and cannot be followed into it.
+    #[serde(default)]
+    pub restored: bool,
 }
 
 /// A finding, and where its proof is.
@@ -42,6 +46,10 @@ pub struct Deviation {
 }
 
 impl Status {
+    /// What a mirror says once the judge has been [`restored`](Self::restored).
+    pub const RESTORED: &str = "The judge has been restored, or has otherwise begun a new epoch, \
+        while this mirror was away. Entries that the mirror has verified may have been undone.";
+
     /// How far it is behind what has been signed, in log time.
     pub fn lag_ms(&self) -> u64 {
         self.signed_log_time_ms.saturating_sub(self.log_time_ms)

@@ -82,6 +82,12 @@ impl Tally {
         signatures.find(|signatures| signatures.len() >= QUORUM)
     }
 
+    /// Whether a quorum has signed a head of a later epoch than `tip`'s.
+    pub fn has_epoch_after(&self, tip: &Head) -> bool {
+        let heads = self.heads.values().rev().flatten().map(|(_, vote)| &vote.signed.body);
+        heads.filter(|it| it.epoch() > tip.epoch()).any(|it| self.signatures_on(it).len() >= QUORUM)
+    }
+
     /// One from each replica that has signed the same log as `head`.
     pub fn signatures_on(&self, head: &Head) -> Signatures {
         let votes = self.heads.get(&head.number).into_iter().flatten().map(|(_, vote)| vote);

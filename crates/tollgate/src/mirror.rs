@@ -140,6 +140,7 @@ fn publish(probes: &Probes, status: &watch::Receiver<Status>) {
     gauge("mirror_stopped", "1 once a quorum has", |it| u8::from(it.stopped).into());
     let status = status.clone();
     probes.ready_when(move || match &*status.borrow() {
+        Status { restored: true, .. } => Err(format!("stopped. {}", Status::RESTORED)),
         Status { stopped: true, deviation: Some(deviation), .. } => {
             Err(format!("stopped. {}", deviation.finding))
         }

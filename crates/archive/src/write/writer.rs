@@ -1,5 +1,6 @@
 //! The thread that writes, and the queue in front of it.
 
+use std::io::ErrorKind;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
@@ -28,7 +29,7 @@ pub struct Writer {
 }
 
 /// How many jobs are durable, or why no more will be.
-struct Progress(Mutex<std::result::Result<u64, String>>, Condvar);
+struct Progress(Mutex<std::result::Result<u64, (ErrorKind, String)>>, Condvar);
 
 /// Changes that are on their way to the disk.
 pub struct Flush {
@@ -42,12 +43,13 @@ impl Flush {
         let Progress(done, changed) = &*self.progress;
         let done = done.lock().unwrap_or_else(PoisonError::into_inner);
         let done = changed.wait_while(done, |done| done.as_ref().is_ok_and(|&it| it < self.number));
-        done.unwrap_or_else(PoisonError::into_inner).clone().map(drop).map_err(Error::Stopped)
+        let done = done.unwrap_or_else(PoisonError::into_inner).clone();
+        done.map(drop).map_err(|(kind, why)| Error::Stopped(kind, why))
     }
 }
 
 impl Progress {
-    fn set(&self, done: std::result::Result<u64, String>) {
+    fn set(&self, done: std::result::Result<u64, (ErrorKind, String)>) {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = done;
         self.1.notify_all();
     }
@@ -62,8 +64,10 @@ impl Writer {
             let run = std::panic::AssertUnwindSafe(|| write(&db, &jobs, &told));
             match std::panic::catch_unwind(run) {
                 Ok(Ok(())) => {}
-                Ok(Err(error)) => told.set(Err(error.to_string())),
-                Err(_) => told.set(Err("the archive's thread has panicked".into())),
+                Ok(Err(error)) => told.set(Err((error.kind(), error.to_string()))),
+                Err(_) => {
+                    told.set(Err((ErrorKind::Other, "the archive's thread has panicked".into())))
+                }
             }
         })?;
         Ok(Self { queue: Some(queue), thread: Some(thread), sent: 0, progress })
@@ -130,4 +134,17 @@ fn checkpoint_if_due(db: &Connection) -> Result<()> {
         db.query_row("PRAGMA wal_checkpoint(RESTART)", [], |_| Ok(()))?;
     }
     Ok(())
+}
+
+#[test]
+fn a_write_that_finds_no_room_says_so() {
+    let directory = tempfile::tempdir().unwrap();
+    let genesis = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
+    drop(crate::Recorder::open(directory.path(), &genesis).unwrap());
+    let db = Connection::open(directory.path().join("archive.sqlite")).unwrap();
+    // No more pages than it has.
+    db.query_row("PRAGMA max_page_count = 1", [], |_| Ok(())).unwrap();
+    let large = Deviation { finding: "x".repeat(1 << 20), has_stopped: false };
+    let failure = Writer::start(db).unwrap().send_deviation(large).and_then(Flush::wait);
+    assert_eq!(std::io::Error::from(failure.unwrap_err()).kind(), ErrorKind::StorageFull);
 }

@@ -6,7 +6,7 @@
 use std::io::{self, Read};
 
 use tollgate_judge::{CheckedEntry, Learner, LocalHost};
-use tollgate_protocol::{Genesis, Head, Root, RowHasher};
+use tollgate_protocol::{Genesis, Head};
 use tollgate_rules::FORMAT;
 
 use super::{Charge, Finding, Rejection, read_header};
@@ -53,7 +53,7 @@ fn check_hashes(genesis: &Genesis, charge: &Charge, file: &mut dyn Read) -> Resu
     let mut log = match (charge, charge.base().and_then(<[_]>::first)) {
         (Charge::Forgery { log, .. }, _) => *log,
         (_, None) => Head::first(genesis, FORMAT).log,
-        (_, Some(base)) if hash_rows(file)? == base.body.rows => base.body.head.log,
+        (_, Some(base)) if frames::hash_rows(file)? == base.body.rows => base.body.head.log,
         (_, Some(_)) => return Err(Rejection::Unsound("its rows are not those that were signed")),
     };
     while let Some(records) = frames::read_records(file)? {
@@ -65,14 +65,6 @@ fn check_hashes(genesis: &Genesis, charge: &Charge, file: &mut dyn Read) -> Resu
         true => Ok(()),
         false => Err(Rejection::Unsound("its entries are not those that were signed")),
     }
-}
-
-fn hash_rows(file: &mut dyn Read) -> io::Result<Root> {
-    let mut hasher = RowHasher::default();
-    while let Some(rows) = frames::read_rows(file)? {
-        rows.iter().for_each(|row| hasher.add(row.table, &row.key, &row.value));
-    }
-    Ok(hasher.finish())
 }
 
 fn has_forgery(genesis: &Genesis, file: &mut dyn Read) -> io::Result<bool> {

@@ -1,5 +1,6 @@
 //! Real mirrors on real files, against a judge whose replicas sign what a test tells them to.
 
+mod damage;
 mod deviations;
 mod evidence;
 mod following;
@@ -37,7 +38,15 @@ impl Running {
     }
 
     async fn start_in(data: TempDir, judge: &Scripted, upstream: Option<Arc<dyn Judge>>) -> Self {
-        Self::start_on(Arc::new(Directory(data.path().to_owned())), data, judge, upstream).await
+        Self::try_in(data, judge, upstream).await.unwrap()
+    }
+
+    async fn try_in(
+        data: TempDir,
+        judge: &Scripted,
+        upstream: Option<Arc<dyn Judge>>,
+    ) -> std::io::Result<Self> {
+        Self::try_on(Arc::new(Directory(data.path().to_owned())), data, judge, upstream).await
     }
 
     async fn start_on(
@@ -46,10 +55,18 @@ impl Running {
         judge: &Scripted,
         upstream: Option<Arc<dyn Judge>>,
     ) -> Self {
-        let (genesis, (host, threads)) =
-            (judge.genesis.clone(), LocalHost::open(data.path()).unwrap());
+        Self::try_on(folder, data, judge, upstream).await.unwrap()
+    }
+
+    async fn try_on(
+        folder: Arc<dyn crate::Folder>,
+        data: TempDir,
+        judge: &Scripted,
+        upstream: Option<Arc<dyn Judge>>,
+    ) -> std::io::Result<Self> {
+        let (genesis, (host, threads)) = (judge.genesis.clone(), LocalHost::open(data.path())?);
         let config = Config {
-            history: Some(History::open(data.path(), &genesis).unwrap().into()),
+            history: Some(History::open(data.path(), &genesis)?.into()),
             genesis: genesis.clone(),
             judge: Arc::new(judge.network()),
             upstream: upstream.map(|it| Arc::new(Upstream(it)) as _),
@@ -57,22 +74,23 @@ impl Running {
             host,
             folder,
         };
-        let mirror = Arc::new(Mirror::open(config).await.unwrap());
+        let mirror = Arc::new(Mirror::open(config).await?);
         let running = mirror.clone();
         let task = tokio::spawn(async move { running.run().await.unwrap() });
-        Self { mirror, task, genesis, threads: Box::new(threads), data }
+        Ok(Self { mirror, task, genesis, threads: Box::new(threads), data })
     }
 
     /// Ends it without warning, and starts another on a copy of its files.
     async fn restart(self, judge: &Scripted) -> Self {
+        Self::start_in(self.kill().await, judge, None).await
+    }
+
+    /// Gives a copy of its files.
+    async fn kill(self) -> TempDir {
         self.task.abort();
         let _ = self.task.await;
         drop((self.mirror, self.threads));
-        let copy = tempfile::tempdir().unwrap();
-        let mut copying = std::process::Command::new("cp");
-        copying.arg("-r").arg(self.data.path().join(".")).arg(copy.path());
-        while !copying.status().unwrap().success() {}
-        Self::start_in(copy, judge, None).await
+        copy_of(&self.data)
     }
 
     async fn until(&self, holds: impl Fn(&Status) -> bool) -> Status {
@@ -98,6 +116,14 @@ impl Running {
         assert_eq!(check(&self.genesis, &file).await.unwrap(), deviation.finding);
         (deviation.finding, file)
     }
+}
+
+fn copy_of(data: &TempDir) -> TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    let mut copying = std::process::Command::new("cp");
+    copying.arg("-r").arg(data.path().join(".")).arg(copy.path());
+    while !copying.status().unwrap().success() {}
+    copy
 }
 
 async fn check(genesis: &Genesis, file: &[u8]) -> Result<Finding, Rejection> {

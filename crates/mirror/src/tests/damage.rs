@@ -1,0 +1,148 @@
+//! A mirror whose own disk is damaged, or that has missed a restore.
+//!
+//! `DAMAGES=1000 cargo test -p tollgate-mirror --lib random_damage -- --nocapture` tries more.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tempfile::TempDir;
+use tollgate_protocol::{RowHasher, TERMS_PER_EPOCH, encode};
+
+use super::judge::{Scripted, issue};
+use super::{Running, copy_of};
+
+/// A mirror that has a base, and entries after it.
+async fn based() -> (Scripted, Running) {
+    let mut judge = Scripted::after(3).await;
+    let mirror = Running::start(&judge).await;
+    mirror.until_level_with(&judge).await;
+    let at = judge.snapshot().await.head.index;
+    mirror.until_base_is_at(at).await;
+    judge.second(issue(100)).await;
+    mirror.until_level_with(&judge).await;
+    (judge, mirror)
+}
+
+fn flip(file: &Path, at: usize) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[at] ^= 0x10;
+    fs::write(file, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_mirror_does_not_start_on_a_damaged_base() {
+    let (judge, mirror) = based().await;
+    let data = mirror.kill().await;
+    for (name, at) in [("base", 23), ("base-1.rows", 60)] {
+        let copy = copy_of(&data);
+        flip(&copy.path().join(name), at);
+        let refusal = Running::try_in(copy, &judge, None).await.err().expect(name).to_string();
+        assert!(refusal.contains("the disk has failed") && refusal.contains(name), "{refusal}");
+    }
+}
+
+#[tokio::test]
+async fn a_mirror_whose_disk_is_damaged_while_it_runs_accuses_nobody() {
+    let (mut judge, mirror) = based().await;
+    flip(&mirror.data.path().join("base-1.rows"), 60);
+    judge.deviants = 0..5;
+    judge.second_as(issue(200), [issue(200), issue(201)]).await;
+    let failure = mirror.task.await.expect_err("it ends in an error").to_string();
+    assert!(failure.contains("DiskFailed") && failure.contains("base-1.rows"), "{failure}");
+    assert_eq!(mirror.mirror.status().borrow().deviation, None);
+}
+
+/// A judge that went back to its first second, in a new epoch, and has since outrun the old one.
+/// Its heads from those seconds are forgotten.
+async fn restored() -> Scripted {
+    let mut judge = Scripted::after(1).await;
+    judge.term = TERMS_PER_EPOCH;
+    for total in 200..208 {
+        judge.second(issue(total)).await;
+    }
+    judge.edit(|script| script.signed = Default::default());
+    judge.snapshot().await;
+    judge
+}
+
+#[tokio::test]
+async fn a_mirror_that_was_away_during_a_restore_stops_and_says_so() {
+    let away = async |has_entries: bool| {
+        let (data, judge) = (based().await.1.kill().await, restored().await);
+        let last = judge.last_index();
+        judge.edit(|script| script.compacted = if has_entries { 0 } else { last });
+        let mirror = Running::start_in(data, &judge, None).await;
+        let status = mirror.until(|it| it.stopped || it.verified == last).await;
+        assert!(status.restored && status.skipped == 0 && status.deviants.is_empty(), "{status:?}");
+        assert!(mirror.restart(&judge).await.mirror.status().borrow().stopped);
+        assert!(!Running::start(&judge).await.until_level_with(&judge).await.stopped);
+    };
+    tokio::join!(away(false), away(true));
+}
+
+#[tokio::test]
+async fn a_mirror_follows_a_new_epoch_that_goes_on_from_its_own_log() {
+    let (mut judge, mirror) = based().await;
+    let data = mirror.kill().await;
+    judge.term = TERMS_PER_EPOCH;
+    judge.second(issue(200)).await;
+    assert!(!Running::start_in(data, &judge, None).await.until_level_with(&judge).await.stopped);
+}
+
+fn files_under(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// Damages a file of `part` as `seed` decides, and says how.
+fn damage(data: &TempDir, part: &str, seed: u64) -> String {
+    let draw = |nth: u8, below: usize| {
+        let mut hasher = RowHasher::default();
+        hasher.add(nth, &[], &encode(&seed));
+        u32::from_le_bytes(encode(&hasher.finish())[..4].try_into().unwrap()) as usize % below
+    };
+    let mut files = files_under(data.path());
+    files.retain(|file| file.strip_prefix(data).unwrap().to_str().unwrap().starts_with(part));
+    files.sort();
+    let file = &files[draw(0, files.len())];
+    let mut bytes = fs::read(file).unwrap();
+    // A journal is made long, and ends in zeros.
+    let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+    let at = draw(1, written.max(1));
+    let how = if written == 0 { 3 } else { draw(2, 5) };
+    match how {
+        0 => bytes[at] ^= 1 << draw(3, 8),
+        1 => bytes.chunks_mut(512).nth(at / 512).unwrap().fill(0),
+        _ => bytes.truncate(at),
+    }
+    match (how, file.parent().unwrap()) {
+        (0..=2, _) => fs::write(file, &bytes[..bytes.len().min(written + 512)]).unwrap(),
+        (4, folder) if folder != data.path() => fs::remove_dir_all(folder).unwrap(),
+        _ => fs::remove_file(file).unwrap(),
+    }
+    format!("damage {how} at byte {at} of {}, seed {seed}", file.display())
+}
+
+#[tokio::test]
+async fn random_damage_stops_a_mirror_or_does_no_harm_and_never_makes_it_accuse() {
+    let (mut judge, mirror) = based().await;
+    let data = mirror.kill().await;
+    let signed = judge.snapshot().await;
+    judge.second(issue(200)).await;
+    let mut outcomes = BTreeMap::<_, usize>::new();
+    let count = std::env::var("DAMAGES").map_or(24, |count| count.parse().unwrap());
+    for (seed, part) in (0..count).zip(["state", "state/0/0.jnl", "log", "base"].iter().cycle()) {
+        let copy = copy_of(&data);
+        let what = damage(&copy, part, seed);
+        let mirror = Running::try_in(copy, &judge, None).await;
+        *outcomes.entry((part, mirror.is_ok())).or_default() += 1;
+        let Ok(mirror) = mirror else { continue };
+        let status = mirror.until(|it| it.stopped || it.verified == judge.last_index()).await;
+        assert_eq!((status.deviation, status.stopped), (None, false), "{what}");
+        let own = mirror.mirror.parts.learner.finished_snapshot(signed.head.index).await;
+        assert_eq!(own, Some(signed), "{what}");
+        mirror.kill().await;
+    }
+    println!("whether it started: {outcomes:?}");
+}

@@ -1,0 +1,16 @@
+# L8: a mirror missed a restore, or blamed the judge for its own disk
+
+**A damaged state.** With one bit flipped in a list of files, a mirror accused all five honest replicas of a wrong snapshot. It shares the replicas' store, so it now [does not start](bug-L4-journal-rot.md) on such a disk.
+Before it files a charge of wrong results or rows, it also reads its whole state against the digests, and its base against the signed hash. If either fails, it ends with its own disk's error.
+
+**The base was never checked.** A flipped bit made a mirror report entry 268,439,989 as verified. `base` now has a checksum, its rows are hashed at every start, and a log that has been trimmed past it is refused.
+The spare file of rows is deleted only after that.
+
+**A missed restore.** A mirror that came back 8,192 heads after a restore took a snapshot of the new history, and kept rows of the old in its archive. Heads that are far apart prove no fork, and nothing looked at their epochs.
+A mirror with any history now takes no snapshot of another epoch. It stops, with `restored` in its status, once a quorum has signed a later epoch and three replicas have for 8 s had no entries that lead there.
+The wait lets a restore that can be proved get its evidence first. A new epoch whose entries do go on from the mirror's log is followed.
+
+**Tests.** `tests::damage` in the mirror. Its random damages are to the state, the journal, the log and the base. Of 1,000, 512 kept it from starting. After the other 488 it made the signed hash of the rows, and accused nobody. That state is small and has never been compacted, and that test also passes without these fixes; the store's own test covers a compacted one.
+
+**Cost.** A start reads the state and the base, and so does each accusation. The format of `base` has changed. A mirror that is away for a new epoch, until the entries are gone, stops even if nothing that it had was undone.
+Flipped bits inside the archive's rows are still not found, since SQLite has no checksums. They change what the explorer shows, and never what the mirror verifies.
