@@ -19,7 +19,7 @@ The position went back, and the log was applied over rows from its own future. N
 
 **Where this falls short of "a quorum's hash".** A snapshot for a lagging replica is vouched for by heads, which cover all results and the ledger, and by its sender's digests. It is not vouched for by a quorum's hash of its rows.
 That hash needs a committed entry, and with two replicas down nothing commits until the snapshot has been installed. For the same reason a snapshot that no peer contradicts is taken from fewer than three.
-Rows that went wrong in the sender's memory, and have changed no result yet, would be copied. The next hash of all rows shows that.
+Rows that went wrong in the sender's memory, and have changed no result yet, would be copied. The next hash of all rows shows that. `a_snapshot_whose_head_is_right` is an expected failure for this.
 
 ## Tests
 
@@ -35,11 +35,13 @@ Rows that went wrong in the sender's memory, and have changed no result yet, wou
 | `version`, `lock`, `chosen` | 306 | 0 | 194 | 0 |
 
 The damages are a flipped bit, a zeroed sector, a cut, a missing file and a missing folder. The last row's 194 lost the whole generation's folder, and opened empty.
+Real processes had 75 more damages, to the log as well, after 160,000 claims: 67 stopped with "the disk has failed", and 8 rejoined with their peers' hash. Without `state/`, a replica whose log had been purged stopped.
 `paused::comparison` has the tests of 4 to 6.
 
 ## What it cost
 
-- **A start reads the whole state,** a thread for each table.
+- **A start reads the whole state,** a thread for each table. With 700,000 short answers (251 MB), on four cores and with the files in the system's cache, opening and checking the state took 0.6 s and the whole start 0.9 s.
+  That grows with the state, and a cold disk is slower. It has not been measured at 14 million answers.
 - A checkpoint reads each row that it writes over, and each row that it prunes.
 - Four small calls a second from each replica, and one more request between peers.
 - The data directory's format is 3. An older one is refused.

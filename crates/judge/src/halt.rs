@@ -13,6 +13,12 @@ pub enum Stopped {
     /// There is no room for what it must write.
     #[error("the disk is full ({0}); make room in the data directory and restart the replica")]
     DiskFull(String),
+    /// A write has failed, and the store does not say why.
+    #[error(
+        "a write has failed ({0}); see that the data directory has room and restart the replica, \
+         which then checks whether its disk is whole"
+    )]
+    WriteFailed(String),
     /// It cannot write, or cannot trust what it reads.
     #[error(
         "the disk has failed ({0}); if a restart does not help, move the data directory aside and \
@@ -41,7 +47,12 @@ pub enum Stopped {
 
 impl Stopped {
     pub(crate) fn disk(error: &io::Error) -> Self {
+        // A replica that has stopped fails every later use of its disk, for the first reason.
+        if let Some(why) = error.get_ref().and_then(|cause| cause.downcast_ref::<Self>()) {
+            return why.clone();
+        }
         match error.kind() {
+            io::ErrorKind::WriteZero => Self::WriteFailed(error.to_string()),
             io::ErrorKind::StorageFull
             | io::ErrorKind::QuotaExceeded
             | io::ErrorKind::FileTooLarge => Self::DiskFull(error.to_string()),
@@ -95,4 +106,11 @@ impl Halt {
             }
         });
     }
+}
+
+#[test]
+fn a_full_disk_is_not_called_a_failed_one_by_whatever_runs_into_it_next() {
+    let halt = Halt::default();
+    let _ = halt.disk::<()>(Err(io::ErrorKind::StorageFull.into()));
+    assert!(matches!(Stopped::disk(&halt.check().unwrap_err()), Stopped::DiskFull(_)));
 }

@@ -303,7 +303,8 @@ pub fn explain(error: fjall::Error) -> io::Error {
             io::Error::new(io::ErrorKind::ResourceBusy, "another replica is using it")
         }
         fjall::Error::Poisoned => {
-            io::Error::other("an earlier write to the state failed, perhaps for lack of room")
+            let why = "an earlier write to the state failed, perhaps for lack of room";
+            io::Error::new(io::ErrorKind::WriteZero, why)
         }
         other => damaged(other),
     }
@@ -375,6 +376,12 @@ mod tests {
         let before = from_disk();
         assert!(read(500).is_some());
         assert_eq!(from_disk(), before);
+    }
+
+    #[test]
+    fn a_write_that_failed_in_the_background_is_no_sign_of_a_failed_disk() {
+        let why = crate::halt::Stopped::disk(&explain(fjall::Error::Poisoned)).to_string();
+        assert!(why.contains("has room") && !why.contains("aside"), "{why}");
     }
 
     #[test]

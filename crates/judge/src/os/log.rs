@@ -18,11 +18,14 @@ use raft_log::api::raft_log_writer::RaftLogWriter;
 use raft_log::{Config, RaftLog, codeq};
 
 use super::directory::create_directory;
+use super::footprint::files_under;
 use crate::Position;
 use crate::host::{Flushed, LogDisk, LogEntry, LogState, Vote};
 
 /// Two files for each of four peers.
 const FILES_AHEAD: usize = 8;
+/// The least that a disk writes at once.
+const SECTOR_BYTES: usize = 512;
 
 pub struct FileLog {
     log: RwLock<RaftLog<Types>>,
@@ -41,9 +44,37 @@ impl FileLog {
         config.wal.flush_batch_wait = Some(Duration::from_micros(3));
         // More than a chunk: entries of the open chunk can be read from nowhere else.
         config.log_cache_capacity = Some(32 << 20);
-        let log = Self { log: RaftLog::open(Arc::new(config))?.into(), ahead: Mutex::default() };
+        let log =
+            Self { log: open_whole(directory, Arc::new(config))?.into(), ahead: Mutex::default() };
         log.purge(Position::default()).map(|()| log)
     }
+}
+
+/// A power cut can leave a file longer than what has reached it, so that it ends in sectors of zeros.
+/// `raft-log` forgives those only if they begin with a record. Without them, the record is merely torn.
+fn open_whole(directory: &Path, config: Arc<Config>) -> io::Result<RaftLog<Types>> {
+    RaftLog::open(config.clone()).or_else(|error| {
+        let is_torn = error.kind() == io::ErrorKind::InvalidData && cut_zeros(directory)?;
+        if is_torn { RaftLog::open(config) } else { Err(error) }
+    })
+}
+
+/// Says whether the last file ended in any.
+fn cut_zeros(directory: &Path) -> io::Result<bool> {
+    let files = files_under(directory).into_iter().map(|(path, _)| path);
+    // Their names are offsets, all of one width.
+    let Some(last) = files.filter(|it| it.extension() == Some("wal".as_ref())).max() else {
+        return Ok(false);
+    };
+    let bytes = std::fs::read(&last)?;
+    let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |at| at + 1);
+    let written = written.next_multiple_of(SECTOR_BYTES);
+    if written < bytes.len() {
+        let file = File::options().write(true).open(last)?;
+        file.set_len(written as u64)?;
+        file.sync_all()?;
+    }
+    Ok(written < bytes.len())
 }
 
 impl LogDisk for FileLog {

@@ -215,3 +215,55 @@ impl Staged for Incoming {
         Ok(())
     }
 }
+
+#[test]
+fn journals_do_not_pile_up_once_a_compaction_has_left_a_table_with_no_file() {
+    use fjall::{AbstractTree, SeqNo};
+
+    use crate::host::Key;
+
+    let directory = tempfile::tempdir().unwrap();
+    let state = FileState::open(directory.path()).unwrap();
+    let generation = state.current();
+    let [disputes, tokens] =
+        [Table::Disputes, Table::Tokens].map(|table| &generation.tables[table as usize]);
+    let changes = |rows: &[(Table, Option<usize>)]| {
+        let mut changes: Changes = vec![<_>::default(); Table::ALL.len()];
+        for &(table, bytes) in rows {
+            changes[table as usize].insert(Key::new(&[0; 8]), bytes.map(|it| vec![1; it].into()));
+        }
+        changes
+    };
+    let until = |holds: &dyn Fn() -> bool, what: &str| {
+        let mut looks = (0..12_000).inspect(|_| thread::sleep(Duration::from_millis(5)));
+        assert!(looks.any(|_| holds()), "gave up waiting until {what}");
+    };
+    let journals = || {
+        let files = fs::read_dir(directory.path().join("0")).unwrap().flatten();
+        files.filter(|file| file.path().extension() == Some("jnl".as_ref())).count()
+    };
+    let a_journal_full = (Table::Tokens, Some(65 << 20));
+
+    state.checkpoint(&changes(&[(Table::Disputes, Some(1))]), Position::default()).unwrap();
+    disputes.rotate_memtable_and_wait().unwrap();
+    // The journal with the deletion stays until the compaction is over.
+    let slow_flush = tokens.tree.get_flush_lock();
+    let ending = changes(&[(Table::Disputes, None), a_journal_full]);
+    generation.checkpoint(&ending, Position::default()).unwrap();
+    until(&|| journals() == 2, "the journal is sealed");
+    disputes.rotate_memtable_and_wait().unwrap();
+    until(&|| disputes.tree.sealed_memtable_count() == 0, "the deletion is in a file");
+    disputes.tree.major_compact(u64::MAX, SeqNo::MAX).unwrap();
+    assert_eq!(disputes.tree.table_count(), 0);
+    drop(slow_flush);
+
+    for _ in 0..2 {
+        state.checkpoint(&changes(&[a_journal_full]), Position::default()).unwrap();
+        until(&|| tokens.tree.get_highest_memtable_seqno().is_none(), "the tokens are in a file");
+    }
+    state.checkpoint(&Changes::new(), Position::default()).unwrap();
+    until(&|| journals() <= 2, "the old journals are deleted");
+    let mut rows = 0;
+    state.scan(Table::Disputes as TableNo, &mut |_| rows += 1).unwrap();
+    assert_eq!((rows, state.export().unwrap().rows.map(Result::unwrap).count()), (0, 1));
+}

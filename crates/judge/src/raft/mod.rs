@@ -60,7 +60,8 @@ pub(crate) async fn start(
     let starting = Seeded::scope(host.boot, Raft::new(id, settings, peers, log, applier));
     let starting = host.consensus.spawn(starting);
     let raft = starting.await.map_err(|error| broken(&error))?.map_err(|error| {
-        Stopped::DiskFailed(format!("the log and the state do not fit together: {error}"))
+        let unfit = format!("the log and the state do not fit together: {error}");
+        halt.check().map_or_else(|first| Stopped::disk(&first), |()| Stopped::DiskFailed(unfit))
     })?;
     let _consensus = host.consensus.enter();
     halt.spawn(stall::watch_state(raft.clone(), machine.progress(), muffler));

@@ -93,3 +93,23 @@ async fn a_snapshot_that_peers_contradict_and_no_quorum_bears_out_is_not_install
     sleep(20 * SECOND).await;
     assert_eq!(empty.reading("snapshots_installed"), 1);
 }
+
+/// L4, what is left of it: no result has shown the loss yet, and this store has no digests to show it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a wrong snapshot was installed")]
+async fn a_snapshot_whose_head_is_right_and_whose_rows_are_not_a_quorums_is_not_installed() {
+    let bench = settled().await;
+    let [leader, lost, ..] = bench.roles();
+    lost.replica.stop();
+    bench.unplug(lost.id);
+    lose_purchases(leader);
+    sleep(20 * SECOND).await;
+    let empty = boot(&bench.switch, lost.id, Log::default(), Arc::default()).await;
+    sleep(20 * SECOND).await;
+    let mut has_purchases = false;
+    empty.state.alter(|rows| {
+        has_purchases = rows.keys().any(|(table, _)| *table == Table::Purchases as u8);
+    });
+    let is_installed = empty.reading("snapshots_installed") > 0;
+    assert!(has_purchases || !is_installed, "a wrong snapshot was installed");
+}

@@ -1,0 +1,11 @@
+# C5, second half: the state's journals piled up after the last dispute
+
+**How it showed.** Disputes stopped while claims went on, and 8 to 11 journals of 64 MB collected where there should be 2.
+
+**Cause.** `fjall` deletes a journal only when every table has a file as new as its last write there. A compaction that meets a table's last rows and their deletions leaves it with no such file.
+
+**Fix.** When a checkpoint finds more than two journals, each table that can lose all its rows gets a file with a filler row. Scans, exports and digests leave that row out.
+
+**Test.** `journals_do_not_pile_up_once_a_compaction_has_left_a_table_with_no_file` holds one table's flush, so that the compaction always wins the race.
+
+**Cost.** Up to twelve small files are written at such a checkpoint.

@@ -1,0 +1,11 @@
+# L9: names that were never flushed, and a backup older than its hash
+
+Both were found by reading and with `strace`. Neither was seen to lose anything.
+
+**Names.** The data directory, `log/`, `state/` and each table's folder were not flushed in their parents. `os::directory::create_directory` now flushes the first three, and choosing a generation flushes `keyspaces/`.
+No test in CI can see a flush of a directory, so this has none.
+
+**The backup.** `operator backup` had the replicas hash their states, and then exported whichever checkpoint one of them had. After a restart on an old disk that could be an earlier one.
+Now one call commits the entry and exports the rows at it, and [three replicas must have their hash](bug-L4-journal-rot.md). The test is `a_backup_is_made_only_of_rows_whose_hash_three_replicas_have`.
+
+**Cost.** A few more flushes at a start.
