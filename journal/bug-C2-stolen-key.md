@@ -1,0 +1,47 @@
+# C2: one replica's key file forged acts, moved the clock and stopped all five
+
+## How it showed
+
+With a follower's key file and one `Forward` each, a script moved log time on by 3,600 s, issued itself 10^15 credits under a signature of zeros, and stopped all five
+replicas with the byte `0xff`. They stopped again at every start, each saying that its disk had failed. A replaced replica's key did as well, since a caller that gave no address was let in.
+
+## Cause
+
+The peers' port asked only for a certificate of the cluster. The leader copied a forwarded command into the log unread, and followers stored whatever a leader sent.
+
+## The fix
+
+- **Who calls.** A caller that gives no address gets only the operator's calls, and messages of 16 KiB. One that gives an address must show a pass, whose hash the replica
+  learns by calling that peer's listed address back (`os/pass.rs`). A vote in an append, a campaign, a succession or a snapshot must name the caller (`serve.rs`).
+- **What is forwarded.** It must be exactly one batch of acts, with the secret that it was sent with. The leader checks it again (`intake/checked.rs`).
+- **What is appended.** A follower checks the order, the form and every signature of an append before Raft sees it, on threads that parties' batches do not share (`vetting`).
+  A failure ends the call, and stores nothing. A mirror decodes and checks entries with the same code.
+- **The clock.** A follower makes an append wait that would take log time over 2 s beyond its own clock, with a sixteenth allowed for drift (`vetting/clock.rs`).
+- An entry that does not decode is a broken invariant, with no advice to empty the disk.
+
+A new key for each replacement was the other way to make a retired disk harmless. Calling back needs no new file, and also covers a key that is stolen from a replica which is still in use.
+
+## What is left
+
+[security.md](../docs/security.md#a-stolen-key) has the list. A key alone still signs receipts. A thief who also holds the replica's address is a member, and can fork the log or send a false snapshot.
+
+Making a leader show signed votes was considered and not built: a member can win them, by lying about its log. Nor can followers settle what is committed by asking each other, since two
+quorums of three may share only the thief. Quorums of four would do, and would give up surviving two crashes.
+
+A false snapshot could be caught by another replica's hash of the same rows. But replicas make checkpoints at different entries, and a hash at one entry needs a commit, which may need the follower that is waiting. That was not built either.
+
+## Tests
+
+In judge `paused::stolen_key`: `a_leader_logs_nothing_from_a_follower`, `a_follower_stores_no_entry_that_is_forged`, `a_leader_cannot_move_log_time_faster`, `nobody_leads_or_campaigns_in_anothers_name` and
+`an_entry_that_does_not_decode`. Over real TLS, `a_key_file_alone_gets_only_the_operators_calls`. Each fails with its check switched off.
+Three expected failures in `stolen_key` show what is left.
+
+The script does none of its three things now. Nor does a copy that gives the follower's listed address, which does all three to the old release.
+
+## What it cost
+
+- **Processor.** About 0.1 ms a claim on every replica: 2.4 to 2.6 s of a follower's 9.3 to 9.9 s, for 25,196 claims. That is a third more, and 0.23 of a core at 2,300 claims a second (calculated).
+  It was one run of the optimised debug build, on four cores of a busy machine, read from the threads' own clocks. The top rate was not measured again.
+- **Latency.** A batch's signatures are now checked up to three times in a row before it commits, where it was once.
+- **Availability.** After a replica starts, each peer must be able to call it once before that peer hears it. A follower whose clock stood still, as in a suspended machine, needs two other followers to tell it the time, or a restart.
+- **Protocol.** A header, the calls `Introduce` and `log_time`, and the secret in a `Forward`. Nothing changes on disk or for parties.

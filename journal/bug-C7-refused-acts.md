@@ -1,0 +1,39 @@
+# C7: a key with no account filled the log
+
+## How it showed
+
+One connection sent a batch of refused proofs again and again, and put 25 to 100 MiB a second into the log. A mirror that was away for 21 s skipped 5,387 entries.
+With well-signed contradictions of no answer, a mirror was 31 s behind after 40 s.
+
+## Cause
+
+The strangers' class had a weight and no ceiling, so it got all that was idle. Only the rules can refuse such an act, and by then it is in the log.
+
+## The fix
+
+Each replica charges a batch to a payer before the log, and gives back what the accepted acts took (`intake/quota.rs`). A payer that owes too much waits. Nothing is refused.
+
+| Payer | May owe | Its debt runs off at |
+|---|--:|--:|
+| All signers with no account | 1 MiB | 128 KiB a second |
+| A signer with an account, on a stranger's connection | 8 MiB | 128 KiB a second |
+| A bonded party, in each lane | 8 MiB | The same, or its guaranteed rate for moves and challenges |
+
+A signature counts as 1 KiB. The charge comes first, so hanging up saves nothing. One ceiling for all strangers would have put a buyer's stake or challenge behind the flood.
+
+A bonded party first paid after its signature was checked. Its flood then waited behind the signature queue and not in it, and `a_partys_connections_have_one_guarantee` failed. It now pays before.
+
+## Tests
+
+judge `paused::refusals`. The three that bound a flood fail without the wait, and `accepted_acts_are_held_to_no_quota` fails without the refund.
+
+Run once each, the first script now puts under 0.5 MiB a second into the log, and the mirror skips nothing. Under the second the mirror stays 0 s behind, with 4 MiB on its disk, at a pace of 0.98 to 1.00.
+
+## What it cost
+
+- A key with no account waits behind other such keys' floods. It can only prove or contradict, and honest parties do those with keys that have accounts.
+- A party whose acts are mostly refused is slowed to its quota, its accepted acts in that lane too.
+- A batch on a stranger's connection costs one look at its signer's account.
+- No format or protocol changes.
+
+Acts that are accepted have no quota, so a key with an account can still fill the log with repeats of its own claims.
