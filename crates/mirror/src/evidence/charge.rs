@@ -60,7 +60,7 @@ pub struct Finding {
     pub kind: Kind,
     /// It was done at this entry or before it.
     pub entry: u64,
-    /// The replicas that have signed it. They may all be honest if it is a [forged entry](Kind::ForgedEntry).
+    /// The replicas that have signed it. One that took a snapshot may not have seen a [forged entry](Kind::ForgedEntry).
     pub at_fault: BTreeSet<usize>,
     /// If the proof rests on the word of a quorum, those replicas. Either all of them are at fault, or
     /// all of `at_fault` are.
@@ -167,9 +167,9 @@ impl fmt::Display for Finding {
             Kind::WrongState => "A signed snapshot is not the state that the rules give",
         };
         let (entry, signers) = (self.entry, names(&self.at_fault));
-        // Only the replica that a batch is sent to checks it. The others take its word.
+        // Each replica checks an entry before it stores it, but signs a snapshot's heads too.
         if self.kind == Kind::ForgedEntry {
-            let doubt = "Any one replica may have put it there";
+            let doubt = "One that was sent a snapshot may never have seen it";
             return write!(f, "{what}, by entry {entry}. Signed by {signers}. {doubt}.");
         }
         write!(f, "{what}, by entry {entry}. At fault: {signers}")?;
