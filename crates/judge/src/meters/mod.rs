@@ -8,7 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 
 pub(crate) use self::histogram::Histogram;
-use crate::timing::CheckId;
+
+/// The index of an entry, and the place of a check among that entry's. It is the same on every
+/// replica, so it tells a check that is slow wherever it runs from a stop of one machine.
+pub(crate) type CheckId = (u64, u64);
 
 #[derive(Default)]
 pub(crate) struct Meter(AtomicU64);

@@ -24,7 +24,7 @@ use tollgate_rules::Observer;
 
 use self::laps::Laps;
 use crate::host::Cpu;
-use crate::meters::Meters;
+use crate::meters::{CheckId, Meters};
 
 thread_local! {
     static DISK_READS: Cell<DiskReads> = Cell::default();
@@ -34,10 +34,6 @@ thread_local! {
 
 /// How many slow checks a replica remembers.
 const SLOW_CHECKS: usize = 64;
-
-/// The index of an entry, and the place of a check among that entry's. It is the same on every
-/// replica, so it tells a check that is slow wherever it runs from a stop of one machine.
-pub type CheckId = (u64, u64);
 
 /// Until it is dropped, the calling thread's checks are those of one entry.
 pub struct Applying(());
