@@ -1,10 +1,15 @@
 //! When the log is cut short.
+//!
+//! Nothing is purged that a follower is being sent. So one that hangs, or is too slow, must be given
+//! up on, or its leader's disk would fill, and then the next leader's.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
 use super::convert::log_id;
 use super::handle::Raft;
@@ -15,34 +20,88 @@ use crate::state::ENTRY_OVERHEAD_BYTES;
 
 /// Time for Raft to go from a snapshot to the entries after it, which it then keeps by itself.
 const KEPT_AFTER: Duration = Duration::from_secs(2);
+/// How long a follower may take no part of its snapshot. The whole may take any time.
+const STALLED_TRANSFER: Duration = Duration::from_secs(20);
+/// The same if a whole retention is written meanwhile.
+const COSTLY_STALL: Duration = Duration::from_secs(1);
 
 /// The indexes of the snapshots that are being sent.
 ///
 /// Raft purges whatever follows a snapshot while it is on its way. One that took longer to send than
 /// the log is kept would be out of date on arrival, and so would the next, for ever.
 #[derive(Clone, Default)]
-pub struct Transfers(Arc<Mutex<Vec<Weak<u64>>>>);
+pub struct Transfers {
+    indexes: Arc<Mutex<Vec<Weak<u64>>>>,
+    wanted: watch::Sender<Purge>,
+}
+
+/// The purge that the retention calls for.
+#[derive(Clone, Copy, Default)]
+struct Purge {
+    last: u64,
+    /// How many entries that leaves.
+    kept: u64,
+}
 
 impl Transfers {
-    /// Keeps the entries after `index` for as long as `transfer` needs them.
+    /// Keeps the entries after `index` for as long as `transfer` needs them, and tells of `progress`.
+    /// Gives nothing once it has stalled.
     pub async fn keep_during<T>(
         &self,
         index: u64,
         halt: &Halt,
+        progress: &Notify,
         transfer: impl Future<Output = T>,
-    ) -> T {
+    ) -> Option<T> {
         let kept = Arc::new(index);
-        self.0.lock().push(Arc::downgrade(&kept));
-        let outcome = transfer.await;
+        self.indexes.lock().push(Arc::downgrade(&kept));
+        let outcome = tokio::select! {
+            biased;
+            outcome = transfer => outcome,
+            () = self.stall(progress) => return None,
+        };
         halt.spawn(async move {
-            tokio::time::sleep(KEPT_AFTER).await;
+            sleep(KEPT_AFTER).await;
             drop(kept);
         });
-        outcome
+        Some(outcome)
+    }
+
+    async fn stall(&self, progress: &Notify) {
+        let mut wanted = self.wanted.subscribe();
+        loop {
+            let began = wanted.borrow().last;
+            let outgrown = async {
+                sleep(COSTLY_STALL).await;
+                let _ = wanted.wait_for(|purge| purge.last > began + purge.kept).await;
+            };
+            tokio::select! {
+                biased;
+                () = progress.notified() => {}
+                _ = timeout(STALLED_TRANSFER, outgrown) => return,
+            }
+        }
+    }
+
+    /// Ends once a follower that has stored the log up to `stored` has lost a whole retention on what
+    /// should be purged. One that starts far behind, as after a long transfer, need only keep pace.
+    pub fn left_behind(&self, stored: Arc<AtomicU64>) -> impl Future<Output = ()> + use<> {
+        let mut wanted = self.wanted.subscribe();
+        let mut least_held = wanted.borrow_and_update().last;
+        async move {
+            while wanted.changed().await.is_ok() {
+                let Purge { last, kept } = *wanted.borrow_and_update();
+                let held = last.saturating_sub(stored.load(Relaxed));
+                least_held = least_held.min(held);
+                if held > least_held + kept {
+                    return;
+                }
+            }
+        }
     }
 
     fn oldest(&self) -> Option<u64> {
-        let mut indexes = self.0.lock();
+        let mut indexes = self.indexes.lock();
         indexes.retain(|index| index.strong_count() > 0);
         indexes.iter().filter_map(Weak::upgrade).map(|index| *index).min()
     }
@@ -65,18 +124,19 @@ pub async fn compact(
         {
             return;
         }
-        if let Some(last) = last_to_purge(&*disk, retention_bytes) {
+        if let Some(purge @ Purge { last, .. }) = due_purge(&*disk, retention_bytes) {
             let _ = raft.trigger().purge_log(last.min(transfers.oldest().unwrap_or(last))).await;
+            transfers.wanted.send_replace(purge);
         }
     }
 }
 
 /// Takes all entries to be of one size. That is wrong just after a burst, and the next purge makes
 /// up for it.
-fn last_to_purge(disk: &dyn LogDisk, retention_bytes: u64) -> Option<u64> {
+fn due_purge(disk: &dyn LogDisk, retention_bytes: u64) -> Option<Purge> {
     let state = disk.state();
     let (last, entries) = (state.last.index, state.last.index - state.purged.index);
     let mean_weight = disk.size_bytes().checked_div(entries)? + ENTRY_OVERHEAD_BYTES as u64;
     let kept = retention_bytes / mean_weight;
-    (kept < entries).then(|| last - kept)
+    (kept < entries).then(|| Purge { last: last - kept, kept })
 }

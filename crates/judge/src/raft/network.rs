@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -17,6 +18,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
+use tokio::sync::Notify;
 
 use super::applier::SnapshotData;
 use super::compaction::Transfers;
@@ -90,6 +92,29 @@ fn unreachable<E: From<Unreachable<Types>>>(error: io::Error) -> E {
 
 type Appended = Result<AppendResult<Types>, RPCError<Types>>;
 
+/// Fails once the follower holds too much of the log back. Raft then purges, and sends a snapshot.
+fn until_left_behind(
+    appended: BoxStream<'static, io::Result<AppendResult<Types>>>,
+    transfers: &Transfers,
+) -> BoxStream<'static, io::Result<AppendResult<Types>>> {
+    let stored = Arc::new(AtomicU64::new(0));
+    let left_behind = transfers.left_behind(stored.clone()).boxed();
+    let appended = appended.inspect(move |result| {
+        if let Ok(Ok(Some(last))) = result {
+            stored.store(last.index, Relaxed);
+        }
+    });
+    let results = stream::unfold(Some((appended, left_behind)), async |state| {
+        let (mut appended, mut left_behind) = state?;
+        tokio::select! {
+            biased;
+            () = &mut left_behind => Some((Err(io::Error::other("it is too far behind")), None)),
+            result = appended.next() => Some((result?, Some((appended, left_behind)))),
+        }
+    });
+    results.boxed()
+}
+
 impl NetStreamAppend<Types> for Connection {
     fn stream_append<'s, S>(
         &'s mut self,
@@ -105,6 +130,10 @@ impl NetStreamAppend<Types> for Connection {
             response::Kind::Appended(appended) => Wire::decode(appended),
             _ => Err(unexpected()),
         });
+        let appended = match self.appends {
+            Link::Log => until_left_behind(appended.boxed(), &self.via.transfers),
+            _ => appended.boxed(),
+        };
         futures::future::ok(appended.map(|result| result.map_err(unreachable)).boxed()).boxed()
     }
 }
@@ -149,21 +178,42 @@ impl NetSnapshot<Types> for Connection {
         let position = snapshot.meta.last_log_id.map(Wire::encode);
         let end = snapshot_part::End { vote: Some(vote.encode()), position };
         let Connector { peers, cpu, transfers, halt, .. } = self.via.clone();
-        let parts = snapshot::parts(export, end, cpu, halt.clone()).map(request::Kind::Snapshot);
+        let sending = Arc::<Sending>::default();
+        let parts = snapshot::parts(export, end, cpu, halt.clone()).map({
+            let sending = sending.clone();
+            move |part| {
+                sending.progress.notify_one();
+                sending.is_done.store(part.end.is_some(), Relaxed);
+                request::Kind::Snapshot(part)
+            }
+        });
         let responses = peers.exchange(self.peer, Link::Bulk, parts);
         let mut responses = responses.chain(stream::iter([Err(unexpected())]));
         let installed = |response: io::Result<_>| match response? {
             response::Kind::Installed(vote) => Wire::decode(vote).map(SnapshotResponse::new),
             _ => Err(unexpected()),
         };
+        let transfer = async {
+            match transfers.keep_during(index, &halt, &sending.progress, responses.next()).await {
+                Some(response) => response,
+                // To begin again would not hasten an install, and this holds nothing any more.
+                None if sending.is_done.load(Relaxed) => responses.next().await,
+                None => Some(Err(io::Error::other("it takes no more of its snapshot"))),
+            }
+        };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            Some(response) = transfers.keep_during(index, &halt, responses.next()) => {
-                installed(response).map_err(unreachable)
-            }
+            Some(response) = transfer => installed(response).map_err(unreachable),
         }
     }
+}
+
+/// How far a snapshot has been read.
+#[derive(Default)]
+struct Sending {
+    progress: Notify,
+    is_done: AtomicBool,
 }
 
 impl NetTransferLeader<Types> for Connection {

@@ -1,0 +1,25 @@
+# C5: one hung follower stopped every leader from purging its log
+
+## How it showed
+
+With a retention of 16 MiB and one follower's disk frozen, the leader's log reached 180 MiB, and in a longer run 939. After a hand-over the next leader's grew too.
+
+## Cause
+
+Raft purges nothing that an open stream has yet to deliver, and nothing after a snapshot that is being sent. Neither had a limit, and the hung follower still answered keep-alives.
+
+## The fix
+
+- A stream of entries ends once its follower has fallen a whole retention further behind the purge than it has been. Raft then purges, and turns to a snapshot.
+  A follower that starts far behind, as after a long transfer, need only keep pace.
+- A snapshot's transfer ends once the follower has taken no part of it for 20 s, or for a second in which a whole retention was written. If the last part has gone, the leader only stops keeping the log for it.
+
+The limit of 20 s alone was not enough. It bounded the log, but at 11 MiB a second the leader still kept ten times its retention.
+
+## Test
+
+`a_follower_whose_disk_hangs_does_not_make_the_leaders_log_grow_without_bound`.
+
+## What it costs
+
+A follower whose disk stalls for that long in a transfer starts it again. A transfer that keeps moving, however slowly, still holds the log until it ends.
