@@ -31,7 +31,10 @@ const SLICE: Duration = Duration::from_millis(1);
 const LIGHT_PART: u32 = 500;
 /// After so long a heavy owner runs beside the light ones. Its moves are then as late as they may
 /// be, and it is right that the rounds grow longer and the judge's clock slows down.
-const LONGEST_HEAVY_WAIT: Duration = Duration::from_millis(250);
+///
+/// The judge's clock waits only for batches that have been read. A party at its guaranteed rate needs
+/// a hundredth of a thread for that, and a round of turns comes on top of this wait.
+const LONGEST_HEAVY_WAIT: Duration = Duration::from_millis(80);
 
 thread_local! {
     static SLICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -206,6 +209,16 @@ mod tests {
         for turns in [strangers, greedy] {
             assert!((10..200).contains(&turns.load(Relaxed)), "{turns:?} turns against 50");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_heavy_party_gets_a_hundredth_of_a_thread_however_long_the_line_is() {
+        let scheduler = Scheduler::default();
+        let _others = scheduler.heavy.threads.acquire().await;
+        let began = tokio::time::Instant::now();
+        let earned_at = Some(Instant::now() + Duration::from_secs(3600));
+        scheduler.in_turn(party(0), &mut Usage { earned_at, ..Usage::default() }, || ()).await;
+        assert!((SLICE..100 * SLICE).contains(&began.elapsed()), "{:?}", began.elapsed());
     }
 
     #[tokio::test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, Fuse};
 use futures::{Stream, StreamExt};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, coop};
 use tokio::time::Instant;
 use tollgate_protocol::{Act, Batch, Lane, SignedBatch};
 use tollgate_wire::{Ack, Response, Submission};
@@ -74,6 +74,8 @@ impl Session {
 
     async fn next_ack(&mut self) -> Option<Ack> {
         loop {
+            // Refusals wait for nothing, so one poll could otherwise make thousands.
+            coop::consume_budget().await;
             let credits = &self.credits;
             if let Some(job) =
                 self.overdrawn.take_if(|it| credits[it.charge.lane as usize].is_left())

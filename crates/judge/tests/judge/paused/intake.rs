@@ -147,3 +147,12 @@ async fn full_batches_of_claims_get_little_more_of_a_busy_replica_than_lone_clai
     let [in_full_batches, alone] = served.map(|it| it.load(Ordering::Relaxed));
     assert!((alone..=4 * alone).contains(&in_full_batches), "{in_full_batches} against {alone}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_of_empty_submissions_lets_other_work_run() {
+    let bench = Bench::new().await;
+    let empty = stream::repeat(Submission { id: 0, term: None, batch: Bytes::new() });
+    let acks = bench.nodes[0].replica.submit(empty.take(10_000).boxed());
+    let in_one_poll = acks.ready_chunks(10_000).next().await.unwrap().len();
+    assert!(in_one_poll <= 256, "{in_one_poll} refusals in one poll");
+}
