@@ -16,6 +16,7 @@ the ticker may add 900 ms. The limit is in log time, so a judge that is slow in 
 
 **Attendance.** The door pings each connection that has a ticket. A bonded party that closes its connection has left. One that stops answering is *absent* for the next 3 s of log time, unless another replica hears it.
 Followers report both lists in their soundings, so a new leader knows what the old one knew. The leader holds the clock while more keys are absent than present, and for up to 3 s afterwards.
+Only a new silence begins such a hold. At first a departure could too: one line fell silent, everybody else left, and an idle market stood still. A test of the door found that, on a starved machine.
 
 | Option | Why not |
 |---|---|

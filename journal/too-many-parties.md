@@ -4,6 +4,8 @@
 is done for it, unless it is in a dispute. The seated go undisturbed, and log time stands still until nobody waits. Separately, parties that use much of the port's thread
 wait in one line, so that the others and the clock do not wait for each of them.
 
+The hold has [since been bounded](bug-C3-crowd-stops-the-clock.md), and the wait in that line [shortened](bug-W12-crowd-starves-a-party.md).
+
 ## The problem
 
 A full room let each newcomer in by evicting the oldest party, which then dialled again. *Measured* with 4,200 processes on separate machines, a leader

@@ -7,7 +7,7 @@
 //! A few absences are those parties' own trouble, for which they have allowances. When more are absent
 //! than present, the fault is more likely the judge's, and the leader holds the clock.
 //!
-//! - A market that everybody has left has no absences, and settles.
+//! - Only silence begins such an outage, and no departure does. So a market that everybody has left settles.
 //! - A silent cheater holds nothing while one other bonded party is present.
 //! - A cheater that alone can still reach the judge does not outweigh two who cannot.
 //! - A crowd can feign an outage by falling silent. So the judge has a [`Reserve`] for these holds,
@@ -63,10 +63,12 @@ impl Roll {
 }
 
 /// How many parties are present at some replica, and how many of the rest are missed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Default)]
 pub(crate) struct Turnout {
     present: usize,
     absent: usize,
+    /// Each party that has fallen silent, with the place of the roll that says so.
+    silences: BTreeSet<(usize, u64)>,
 }
 
 impl Turnout {
@@ -78,7 +80,13 @@ impl Turnout {
             return Self::default();
         }
         let present = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.present));
-        Self { present: present.len(), absent: absent.difference(&present).count() }
+        let silences =
+            (0..).zip(&rolls).flat_map(|(at, it)| it.absent.iter().map(move |&it| (at, it)));
+        Self {
+            present: present.len(),
+            absent: absent.difference(&present).count(),
+            silences: silences.collect(),
+        }
     }
 }
 
@@ -209,6 +217,8 @@ pub(crate) struct Reserve {
     /// For when nobody is. It is as long as a challenge window too.
     total: Bucket,
     grace: Duration,
+    silences: BTreeSet<(usize, u64)>,
+    was_outage: bool,
     was_holding: bool,
     was_empty: bool,
     updated_at: Instant,
@@ -228,6 +238,8 @@ impl Reserve {
             partial: bucket(allowance),
             total: bucket(allowance.max(window)),
             grace: Duration::ZERO,
+            silences: BTreeSet::new(),
+            was_outage: false,
             was_holding: false,
             was_empty: false,
             updated_at: Instant::now(),
@@ -235,7 +247,7 @@ impl Reserve {
     }
 
     /// Whether to hold the clock from now until the next call.
-    pub fn holds(&mut self, Turnout { present, absent }: Turnout) -> bool {
+    pub fn holds(&mut self, Turnout { present, absent, silences }: Turnout) -> bool {
         let passed = std::mem::replace(&mut self.updated_at, Instant::now()).elapsed();
         if self.was_holding {
             self.bucket().spent += passed;
@@ -244,7 +256,9 @@ impl Reserve {
                 bucket.spent = bucket.spent.min(bucket.size).saturating_sub(passed / REFILL);
             }
         }
-        let is_outage = absent > present;
+        let is_outage =
+            absent > present && (self.was_outage || !silences.is_subset(&self.silences));
+        (self.was_outage, self.silences) = (is_outage, silences);
         self.was_empty = is_outage && present == 0;
         // A moment's silence earns only a moment's grace.
         self.grace = match is_outage && self.was_holding {
@@ -360,6 +374,16 @@ mod tests {
             market.cut(1);
             assert_eq!(market.held_in(10 * SECOND).await, 0);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_market_that_is_left_just_after_one_line_has_fallen_silent_settles() {
+        let mut market = Market::of([1, 2]).await;
+        market.cut(1);
+        market.connect(2, 1);
+        market.held_in(2 * SECOND).await;
+        market.heard.clear();
+        assert_eq!(market.held_in(MINUTE).await, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -207,6 +207,7 @@ fn run(
     let for_http = Listener::for_few(register(&operators, listeners.http)?);
     let open_door = async {
         let door = Door::new(&replica, directory.clone(), &secrets, PARTIES_ROOM_BYTES)?;
+        door.take_attendance();
         door.open(listeners.parties, lobby.handle())
     };
     parties.block_on(open_door).map_err(misconfigured)?;

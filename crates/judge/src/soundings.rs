@@ -86,7 +86,8 @@ impl Soundings {
     pub fn turnout(&self) -> Turnout {
         let (calls, now) = (self.calls.lock(), self.machine.now());
         let age = |call: &Call| call.roll.aged(call.at.elapsed(), now.since(call.log_time));
-        Turnout::of(calls.iter().flatten().map(age).chain([self.attendance.roll()]))
+        let rolls = calls.iter().map(|call| call.as_ref().map(age).unwrap_or_default());
+        Turnout::of(rolls.chain([self.attendance.roll()]))
     }
 
     /// Takes a peer's sounding, and gives the echo.

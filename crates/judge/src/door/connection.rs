@@ -3,6 +3,7 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hyper::service::service_fn;
@@ -129,7 +130,8 @@ impl Door {
             *key = key.or_else(|| self.tickets.confirm(&ticket));
         }
         let attendance = &self.replica.pings.soundings.attendance;
-        let line = caller.key.lock().map(|party| attendance.admit(party, began.elapsed()));
+        let party = caller.key.lock().filter(|_| self.takes_attendance.load(Ordering::Relaxed));
+        let line = party.map(|party| attendance.admit(party, began.elapsed()));
         let ping_period = line.as_ref().map(|line| line.ping_period);
         let ((stream, open_calls), caller) = (charge_tables(stream, &caller.tab), caller.clone());
         let service = service_fn(move |call| calls::answer(call, caller.clone(), &open_calls));

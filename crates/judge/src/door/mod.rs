@@ -11,12 +11,14 @@
 //! | `shares` | divides handshakes and queries among owners |
 //! | `seats` | says which parties must wait when there are too many |
 //! | `connection`, `calls` | serve one connection, and charge it for the memory that it holds |
+//! | `crowding` | says for how long the clock waits for them |
 //! | `hearing` | notices which parties fall silent |
 //! | `probe` | holds the leader's clock while a bonded party could not get in |
 
 mod caller;
 mod calls;
 mod connection;
+mod crowding;
 mod hearing;
 mod lobby;
 mod probe;
@@ -29,6 +31,7 @@ mod tickets;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::io::unix::AsyncFd;
@@ -66,6 +69,7 @@ pub(crate) struct Door {
     /// Turns to begin a party's handshake.
     handshakes: Semaphore,
     tickets: Tickets,
+    takes_attendance: AtomicBool,
     /// Where connections are served.
     runtime: Handle,
 }
@@ -90,6 +94,7 @@ impl Door {
             handshakes: Semaphore::new(HANDSHAKES_A_ROUND),
             room,
             tickets: Tickets::new(replica),
+            takes_attendance: false.into(),
             runtime: Handle::current(),
         }))
     }
@@ -101,13 +106,19 @@ impl Door {
         halt.spawn(self.clone().report());
         halt.spawn(self.clone().probe(socket.local_addr()?));
         halt.spawn(self.clone().hold_clock_while_crowded());
-        halt.spawn(self.clone().call_roll());
         socket.set_nonblocking(true)?;
         let _lobby = lobby.enter();
         #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]
         let socket = AsyncFd::new(socket)?;
         halt.spawn(self.clone().accept_all(socket));
         Ok(())
+    }
+
+    /// Makes this the door by whose lines the replica knows that parties can get in. It has one such,
+    /// since silence is counted on the runtime that reads the lines.
+    pub fn take_attendance(self: &Arc<Self>) {
+        self.takes_attendance.store(true, Ordering::Relaxed);
+        self.replica.halt.spawn(self.clone().call_roll());
     }
 
     /// Keeps the replica told of what the connections hold.

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tollgate_wire::{Pace, TicketKey};
 
 use super::Door;
+use super::crowding::{Crowding, POLL};
 use crate::attendance::{BEAT, Reserve, Turnout};
 
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
@@ -28,10 +29,6 @@ const PATIENCE: Duration = Duration::from_millis(300);
 /// A probe gives up, and tries again, about when a client does.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
-const POLL: Duration = Duration::from_millis(50);
-/// For how many polls a party that was evicted through no fault of its own is waited for. They are
-/// counted in place of time, since it cannot come back while this thread is stalled.
-const RETURN_POLLS: u32 = 10;
 
 impl Door {
     /// Keeps dialling `address` whenever this replica leads.
@@ -59,19 +56,17 @@ impl Door {
 
     /// A probe gets in even when the room or the seats are full, and so does not notice that.
     pub(super) async fn hold_clock_while_crowded(self: Arc<Self>) {
-        let mut seen = 0;
-        let mut is_crowded = || {
-            let count = self.room.parties_crowded_out();
-            std::mem::replace(&mut seen, count) < count || self.seats.are_awaited()
-        };
+        let machine = &self.replica.machine;
+        let mut crowding = Crowding::new(&machine.genesis.settings);
+        let mut holds =
+            || crowding.holds(machine.now(), self.room.parties_crowded_out(), &self.seats);
         loop {
             sleep(POLL).await;
-            if is_crowded() {
+            if holds() {
                 self.hold_clock_during(async {
-                    let mut quiet_polls = 0;
-                    while quiet_polls < RETURN_POLLS {
+                    sleep(POLL).await;
+                    while holds() {
                         sleep(POLL).await;
-                        quiet_polls = if is_crowded() { 0 } else { quiet_polls + 1 };
                     }
                 })
                 .await;

@@ -1,14 +1,15 @@
 //! How many connections bonded parties may keep, and who must wait when there are more.
 //!
 //! Each takes a **seat**. While all are taken a newcomer is told to wait, before any cryptography has
-//! been done for it, and those who are seated go undisturbed. There are three exceptions:
+//! been done for it, and those who are seated go undisturbed. There are four exceptions:
 //!
 //! - A party that is in a dispute always gets in, in place of one that is not.
 //! - Whoever has more than a few seats gives one up.
 //! - Seats change hands at a slow, steady rate.
+//! - Whoever is told to wait is given a **turn**, and gets in when it next asks after that.
 //!
 //! A party that waits may be a watcher or a standby, whose time is running out though it owes no move.
-//! So the leader holds the clock while it turns anyone away. Purchases and moves go on meanwhile.
+//! So the leader [holds the clock](super::crowding) while it turns anyone away. Purchases and moves go on meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,7 +25,7 @@ const SEATS_PER_PARTY: usize = 4;
 /// How often a seat goes to a party that is in no dispute, while all are taken.
 const TURNOVER: Duration = Duration::from_millis(100);
 /// A party that has no seat anywhere asks each replica again well within this.
-const RETURN: Duration = Duration::from_secs(12);
+pub(super) const RETURN: Duration = Duration::from_secs(12);
 /// How many seated parties are looked up for one newcomer.
 const CANDIDATES: usize = 8;
 
@@ -46,6 +47,11 @@ struct Hall {
     considered: u64,
     round_end: u64,
     turnover_at: Instant,
+    /// When each party that waits has its turn. Only bonded keys get in here.
+    turns: BTreeMap<PartyKey, Instant>,
+    last_turn: Instant,
+    /// When each party last got a seat after waiting. No dispute takes that from it for a while.
+    had_turns: BTreeMap<PartyKey, Instant>,
 }
 
 /// It is given up when it is dropped.
@@ -67,6 +73,9 @@ impl Seats {
             considered: 0,
             round_end: 0,
             turnover_at,
+            turns: BTreeMap::new(),
+            last_turn: turnover_at,
+            had_turns: BTreeMap::new(),
         };
         Self { count, hall: Arc::new(hall.into()) }
     }
@@ -80,9 +89,20 @@ impl Seats {
         self.hall.lock().turned_away_at.is_some_and(|at| at.elapsed() < RETURN)
     }
 
+    /// The latest turn that has been given.
+    pub fn last_turn(&self) -> Instant {
+        self.hall.lock().last_turn
+    }
+
+    /// Whether a party whose turn is no later than `last` may yet come to take it.
+    pub fn is_turn_awaited(&self, last: Instant) -> bool {
+        self.hall.lock().turns.values().any(|&turn| turn <= last && turn.elapsed() < RETURN)
+    }
+
     /// A seat for `party`, free or not. `unseated` is told if it must be given up.
     pub fn take(&self, party: PartyKey, unseated: &Arc<Notify>) -> Seat {
         let mut hall = self.hall.lock();
+        hall.turns.remove(&party);
         hall.issued += 1;
         let number = hall.issued;
         hall.taken.insert(number, (party, unseated.clone()));
@@ -106,20 +126,57 @@ impl Seats {
             return true;
         }
         self.hall.lock().turned_away_at = Some(Instant::now());
-        let must_get_in = is_in_dispute(party).await;
-        if must_get_in || self.hall.lock().take_turnover() {
+        let has_turn = self.hall.lock().is_due(party);
+        let is_disputing = is_in_dispute(party).await;
+        let mut are_all_kept = true;
+        if is_disputing || has_turn || self.hall.lock().take_turnover() {
             for _ in 0..CANDIDATES {
                 let Some((number, seated)) = self.hall.lock().next_candidate() else { break };
-                if !is_in_dispute(seated).await && self.hall.lock().unseat(number) {
+                let is_spared = is_disputing && self.hall.lock().has_just_had_turn(seated);
+                if is_spared || is_in_dispute(seated).await {
+                    continue;
+                }
+                if self.hall.lock().unseat(number) {
+                    self.hall.lock().handle_entry(party);
                     return true;
                 }
+                are_all_kept = false;
             }
+        }
+        // One that has only lost a race for a seat keeps its turn, or a rush would overfill the room.
+        let must_get_in = is_disputing || (has_turn && are_all_kept);
+        match must_get_in {
+            true => self.hall.lock().handle_entry(party),
+            false => self.hall.lock().give_turn(party),
         }
         must_get_in
     }
 }
 
 impl Hall {
+    /// A party has one turn at a time, so nobody waits for more turns than there are keys.
+    fn give_turn(&mut self, party: PartyKey) {
+        if !self.turns.contains_key(&party) {
+            self.last_turn = self.last_turn.max(Instant::now()) + TURNOVER;
+            self.turns.insert(party, self.last_turn);
+        }
+    }
+
+    fn is_due(&self, party: PartyKey) -> bool {
+        self.turns.get(&party).is_some_and(|&turn| turn <= Instant::now())
+    }
+
+    /// `party` has got into a full hall.
+    fn handle_entry(&mut self, party: PartyKey) {
+        if self.turns.remove(&party).is_some() {
+            self.had_turns.insert(party, Instant::now());
+        }
+    }
+
+    fn has_just_had_turn(&self, party: PartyKey) -> bool {
+        self.had_turns.get(&party).is_some_and(|at| at.elapsed() < RETURN)
+    }
+
     /// A party that would have too many itself gives up its own oldest.
     fn unseat_greedy(&mut self, newcomer: PartyKey) -> bool {
         let has_enough = self.by_party.get(&newcomer).is_some_and(|it| it.len() >= SEATS_PER_PARTY);
@@ -240,12 +297,23 @@ mod tests {
         let seats = Seats::new(SEATS.into());
         let _crowd = Vec::from_iter((0..SEATS).map(|it| enter(&seats, 2 * it + 1).unwrap()));
         assert!(!seats.are_awaited());
+        // A hundred others are in line before it, and keep asking.
+        let ask_all = || Vec::from_iter((1..=100).filter_map(|it| enter(&seats, 2 * it)));
+        assert!(ask_all().is_empty() && enter(&seats, 0).is_none());
+        let last = seats.last_turn();
         for _ in 0..100 {
+            tokio::time::sleep(TURNOVER).await;
+            drop(ask_all());
             assert!(enter(&seats, 0).is_none());
-            tokio::time::sleep(RETURN / 2).await;
-            assert!(seats.are_awaited());
+            assert!(seats.are_awaited() && seats.is_turn_awaited(last));
         }
-        tokio::time::sleep(RETURN / 2).await;
+        tokio::time::sleep(TURNOVER).await;
+        let watcher = enter(&seats, 0).expect("its turn has come");
+        assert!(!seats.is_turn_awaited(last));
+
+        let _more = Vec::from_iter((30..100).map(|it| enter(&seats, 2 * it + 1).unwrap()));
+        assert!(!watcher.has_lost_its_seat());
+        tokio::time::sleep(RETURN).await;
         assert!(!seats.are_awaited());
     }
 }

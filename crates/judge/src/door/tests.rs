@@ -144,6 +144,21 @@ impl Bench {
         assert_eq!(held_for(500).await, held_for(500).await);
     }
 
+    /// The same for a crowd, which lets the clock run for a while after each 12 s or more.
+    async fn assert_clock_stands_still_between_rounds(&self) {
+        let mut times = vec![];
+        for _ in 0..3 {
+            let before = self.held_clock_ms();
+            until(|| self.held_clock_ms() >= before + 500).await;
+            self.judge.ready().await;
+            times.push(self.now());
+        }
+        // One round may lie in the first span, in the second, or across the reading between them.
+        if times[0] != times[1] && times[1] != times[2] {
+            self.assert_clock_stands_still().await;
+        }
+    }
+
     async fn wait_for_clock(&self) {
         let before = self.now();
         until(|| self.now().since(before) > 1000).await;
@@ -403,13 +418,21 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
         let waits = |door: &Arc<Door>| door.replica.machine.meters.parties_told_to_wait.get();
         until(|| is_told_to_wait.load(Relaxed) && bench.doors.iter().all(|it| waits(it) > 0)).await;
         let both = [&server, &watcher].into_iter().flat_map(|party| everywhere(party.identity()));
-        let mut lines = join_all(both.map(|(party, replica)| bench.listen(party, replica))).await;
+        // On a starved machine a handshake may not begin in time, and a client then dials again.
+        let get_in = async |(party, replica)| loop {
+            match bench.cluster.as_party(party).dial(replica).await {
+                Ok(line) => break line.pulses(Pace::Quick),
+                Err(why) => assert!(!why.0.contains("told to wait"), "{why:?}"),
+            }
+        };
+        let mut lines = join_all(both.map(get_in)).await;
+        join_all(lines.iter_mut().map(assert_beating)).await;
         // By then every seat has come up for changing hands.
         let door = &bench.doors[0];
         let handshakes = || door.replica.machine.meters.handshakes.get();
         let enough = handshakes() + 2 * door.seats.taken() as u64;
         until(|| handshakes() > enough).await;
-        bench.assert_clock_stands_still().await;
+        bench.assert_clock_stands_still_between_rounds().await;
         join_all(lines.iter_mut().map(assert_beating)).await;
     };
     tokio::select! {
@@ -446,7 +469,7 @@ async fn log_time_stands_still_while_there_is_no_room_for_all_parties_that_are_i
     let crowd = parties.iter().flat_map(everywhere).map(|(party, id)| stay_connected(party, id));
     tokio::select! {
         _ = join_all(crowd) => {}
-        () = bench.assert_clock_stands_still() => {}
+        () = bench.assert_clock_stands_still_between_rounds() => {}
     }
     bench.wait_for_clock().await;
 }
@@ -613,4 +636,18 @@ async fn log_time_stands_still_while_the_parties_are_cut_off_though_a_cheater_ge
     }
     is_cut.send_replace(false);
     bench.wait_for_clock().await;
+}
+
+#[tokio::test]
+async fn a_key_loses_its_place_at_the_door_as_soon_as_the_least_stake_is_raised_above_its_own() {
+    let (bench, party) = (Bench::new().await, new_identity());
+    bench.bond(std::slice::from_ref(&party)).await;
+    assert!(bench.doors.iter().all(|door| door.tickets.has_priority(party.key())));
+
+    let terms = Terms { min_stake: Terms::default().min_stake.times(2), ..Terms::default() };
+    let client = Client::connect(bench.judge.cluster());
+    let amend = Act::Amend { version: 1, terms: terms.into() };
+    client.party(bench.judge.operator().clone()).act(amend).await.unwrap();
+    bench.judge.ready().await;
+    assert!(!bench.doors.iter().any(|door| door.tickets.has_priority(party.key())));
 }

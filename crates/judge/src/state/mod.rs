@@ -20,7 +20,8 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 use tollgate_protocol::{
-    AnswerNo, Done, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply, encoded_len,
+    Act, AnswerNo, Done, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply,
+    encoded_len,
 };
 use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
@@ -316,11 +317,17 @@ impl Machine {
                 *time += stopwatch.total();
                 self.hints.note_bond(*signer, rules.is_bonded(*signer));
                 for act in runs().flatten() {
-                    if let tollgate_protocol::Act::Issue { to, .. } = *act
+                    if let Act::Issue { to, .. } = *act
                         && rules.has_account(to)
                     {
                         self.hints.note_account(to);
                     }
+                }
+                // The least stake may have changed.
+                if *signer == self.genesis.operator
+                    && runs().flatten().any(|act| matches!(act, Act::Amend { .. }))
+                {
+                    self.hints.reset_bonds(rules.bonded_parties());
                 }
                 effects
             }

@@ -1,0 +1,118 @@
+//! A crowd of bonded parties slows the clock, and cannot stop it.
+//!
+//! While parties do not fit, log time goes in **rounds** of a quarter of a response window. In each, the
+//! clock is held until every party that was waiting has been able to take its [turn](super::seats).
+//! Those who come later wait for the next round, as a tick waits only for the batches ahead of it.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tollgate_protocol::{LogTime, Settings};
+
+use super::seats::{RETURN, Seats};
+
+pub(super) const POLL: Duration = Duration::from_millis(50);
+/// For how many polls a party that was evicted through no fault of its own is waited for. They are
+/// counted in place of time, since it cannot come back while this thread is stalled.
+const RETURN_POLLS: u32 = 10;
+
+pub(super) struct Crowding {
+    round_ms: u64,
+    round: Option<Round>,
+    evictions: u64,
+    quiet_polls: u32,
+}
+
+struct Round {
+    began: LogTime,
+    held_polls: u32,
+    /// The last turn that it waits for. That is fixed once everybody has had the time to ask for one.
+    last_turn: Option<Instant>,
+}
+
+impl Crowding {
+    pub fn new(settings: &Settings) -> Self {
+        let round_ms = settings.response_window_ms / 4;
+        Self { round_ms, round: None, evictions: 0, quiet_polls: RETURN_POLLS }
+    }
+
+    /// Whether to hold the clock until the next poll. So many parties have ever been `evicted`.
+    pub fn holds(&mut self, now: LogTime, evicted: u64, seats: &Seats) -> bool {
+        let is_crowded =
+            std::mem::replace(&mut self.evictions, evicted) < evicted || seats.are_awaited();
+        self.quiet_polls = if is_crowded { 0 } else { self.quiet_polls.saturating_add(1) };
+        self.round.take_if(|round| now.since(round.began) >= self.round_ms);
+        if self.quiet_polls >= RETURN_POLLS {
+            return false;
+        }
+        let round = self.round.get_or_insert(Round { began: now, held_polls: 0, last_turn: None });
+        if POLL * round.held_polls < RETURN {
+            round.held_polls += 1;
+            return true;
+        }
+        seats.is_turn_awaited(*round.last_turn.get_or_insert_with(|| seats.last_turn()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::sync::Arc;
+
+    use futures::FutureExt;
+    use futures::future::ready;
+    use tokio::sync::Notify;
+    use tollgate_protocol::PartyKey;
+
+    use super::*;
+
+    const SEATS: usize = 20;
+    const KEYS: u8 = 200;
+    const POLLS: u32 = 12_000;
+
+    /// Each key that is outside asks once a second. The first `disputing` are in disputes.
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_slows_the_clock_and_no_key_is_outside_for_half_a_window_of_it() {
+        for disputing in [0, SEATS as u8] {
+            let (settings, seats) = (Settings::default(), Seats::new(SEATS));
+            let (mut crowding, mut now) = (Crowding::new(&settings), LogTime(0));
+            let (mut inside, mut seated_at) = (BTreeMap::new(), [now; KEYS as usize]);
+            for poll in 0..POLLS {
+                inside.retain(|&key, (_, unseated): &mut (_, Arc<Notify>)| {
+                    seated_at[usize::from(key)] = now;
+                    unseated.notified().now_or_never().is_none()
+                });
+                for key in (0..KEYS).filter(|&key| u32::from(key) % 20 == poll % 20) {
+                    let party = PartyKey([key; 32]);
+                    if !inside.contains_key(&key)
+                        && seats.make_room(party, |it| ready(it.0[0] < disputing)).await
+                    {
+                        let unseated = Arc::default();
+                        inside.insert(key, (seats.take(party, &unseated), unseated));
+                    }
+                }
+                if !crowding.holds(now, 0, &seats) {
+                    now = now.after(POLL.as_millis() as u64);
+                }
+                let longest_ms = seated_at.iter().map(|&at| now.since(at)).max().unwrap();
+                assert!(longest_ms < settings.response_window_ms / 2, "{longest_ms} ms outside");
+                tokio::time::advance(POLL).await;
+            }
+            assert!(now > LogTime(30_000), "the clock got to {now:?} in ten minutes");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn endless_evictions_slow_the_clock_however_they_are_timed() {
+        for period in [1, RETURN_POLLS, RETURN_POLLS + 1] {
+            let (mut crowding, seats) = (Crowding::new(&Settings::default()), Seats::new(SEATS));
+            let mut now = LogTime(0);
+            for poll in 0..POLLS {
+                if !crowding.holds(now, (poll / period + 1).into(), &seats) {
+                    now = now.after(POLL.as_millis() as u64);
+                }
+            }
+            assert!((90_000..120_000).contains(&now.0), "{now:?} in ten minutes");
+        }
+    }
+}

@@ -1,0 +1,31 @@
+# C3: 512 idle stakes stopped log time for ever
+
+## How it showed
+
+512 keys kept four connections each to the leader, which is one more than it has seats. Log time gained nothing in 40 s. Raising the least stake did not unseat them.
+
+## Cause
+
+The leader held the clock for 12 s after it turned any bonded party away, however often that was. The door's list of bonded keys changed only at a key's own next act.
+
+## The fix
+
+- A party that is told to wait is given a **turn**, 100 ms after the last one. It gets in when it next asks after that, even if every seat is in a dispute. For 12 s no dispute takes the seat back.
+  A key has one turn at a time, so asking more often gains nothing over the others.
+- While parties do not fit, log time goes in rounds of a quarter of a response window. In each the clock is held for 12 s, and then until all who were waiting have been able to take their turns.
+  So a party that keeps asking is outside for under half a response window of log time. Evictions from a full room hold the clock for the same 12 s a round.
+- The door's list is made again whenever the operator amends the terms.
+
+The same crowd now leaves a pace of 0.18 (one run).
+
+## Tests
+
+Those in `door::crowding`, and `a_key_loses_its_place_at_the_door_as_soon_as_the_least_stake_is_raised_above_its_own`.
+
+Three tests had pinned a hold without end. The one in `door::seats` now sees that the watcher is waited for until its turn, and then gets in. Two in `door::tests` allow one round between their readings of the clock.
+One of those failed on a starved machine before any of this, in 1 run of 6, when a handshake was hung up on. It now dials again, as a client does, and still fails if a party in a dispute is told to wait.
+
+## What it costs
+
+In a crowd, a party that is outside can lose up to half a response window at a time, where it lost none. The pace falls further with each waiting key, by 100 ms a round.
+Parties that are evicted from a full room have no turns: they have 12 s in each round to come back. An amendment looks at every account once.
