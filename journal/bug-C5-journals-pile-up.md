@@ -4,8 +4,10 @@
 
 **Cause.** `fjall` deletes a journal only when every table has a file as new as its last write there. A compaction that meets a table's last rows and their deletions leaves it with no such file.
 
-**Fix.** When a checkpoint finds more than two journals, each table that can lose all its rows gets a file with a filler row. Scans, exports and digests leave that row out.
+**Fix.** When a checkpoint finds more than two journals, every table is flushed, and each that can lose all its rows gets a file with a filler row. Scans, exports and digests leave that row out.
 
 **Test.** `journals_do_not_pile_up_once_a_compaction_has_left_a_table_with_no_file` holds one table's flush, so that the compaction always wins the race.
 
-**Cost.** Up to twelve small files are written at such a checkpoint.
+**Cost.** Up to eighteen files are written at such a checkpoint.
+
+**What failed.** At first only those tables were flushed. The later journals then waited for the others until the next one was sealed, and the test failed 3 runs of 42 on one core. It now passed 109 of 109 there.

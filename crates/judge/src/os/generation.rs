@@ -259,11 +259,14 @@ impl Generation {
     /// [`FILLER`] then lets the journals go.
     pub fn release_journals(&self) -> fjall::Result<()> {
         if self.database.journal_count() > USUAL_JOURNALS {
+            // `fjall` asks only for what holds the oldest journal, and rows that shared a file with
+            // the filler could never be pruned.
+            for keyspace in self.tables.iter().chain([&self.position]) {
+                keyspace.rotate_memtable()?;
+            }
+            self.make_room()?;
             for table in Table::ALL.into_iter().filter(|&table| loses_rows(table)) {
                 let table = &self.tables[table as usize];
-                // Rows that share a file with the filler could never be pruned.
-                table.rotate_memtable()?;
-                self.make_room()?;
                 table.insert(FILLER, [])?;
                 table.rotate_memtable()?;
             }
