@@ -126,6 +126,8 @@ impl Replica {
             move || Machine::open(&config, host, halt)
         });
         let machine = Arc::new(machine.await.map_err(|error| Stopped::Broken(error.to_string()))??);
+        // Only now is the disk known to be this judge's, and fit to be written to.
+        roster.claim().map_err(|error| Stopped::disk(&error))?;
         let transfers = raft::Transfers::default();
         let muffler = raft::Muffler::default();
         let raft =

@@ -89,23 +89,21 @@ impl Known {
 }
 
 impl Roster {
-    /// Reads the record, and enters this process in it unless it is outranked.
+    /// Reads the record, and writes nothing until this process [claims](Self::claim) its place.
     pub fn open(config: &Config, host: &Host, halt: &Halt) -> Result<Arc<Self>, Stopped> {
         let saved = host.log.record().map(|bytes| borsh::from_slice::<Record>(&bytes));
         let mut record = saved.transpose().map_err(|it| Stopped::disk(&it))?.unwrap_or_default();
         let serial = host.relocation.as_ref().map_or(0, |it| it.serial);
         let rank = Rank { serial, is_on_own_disk: *record.serial.get_or_insert(serial) >= serial };
         let own = Incarnation { rank, number: host.started_us, boot: host.boot };
-        let roster = Self {
+        Ok(Arc::new(Self {
             config: config.clone(),
             relocation: host.relocation.clone(),
             log: host.log.clone(),
             halt: halt.clone(),
             known: watch::Sender::new(Known { record, own, version: 0 }),
             flushed: AtomicU64::new(0),
-        };
-        roster.claim().map_err(|error| Stopped::disk(&error))?;
-        Ok(Arc::new(roster))
+        }))
     }
 
     /// Makes this process its replica's latest if its rank allows, and says whether that took a

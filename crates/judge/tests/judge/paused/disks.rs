@@ -78,6 +78,28 @@ async fn a_row_that_cannot_be_read_is_never_reported_missing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_replica_that_refuses_its_state_writes_nothing_to_its_log() {
+    let (log, state) = (Arc::new(Log::default()), State::default());
+    *state.failure.lock() = Some(ErrorKind::InvalidData);
+    let (switch, is_mute, delays) = <_>::default();
+    let host = Host {
+        draw_secret: [7; 32],
+        log: log.clone(),
+        state: Arc::new(state),
+        network: Arc::new(Cable { switch, id: 0, is_mute, delays }),
+        cpu: Arc::new(Processor::default()),
+        consensus: tokio::runtime::Handle::current(),
+        boot: Boot(0),
+        started_us: 0,
+        relocation: None,
+    };
+    let (genesis, identity) = (genesis(), replica_identity(0));
+    let config = Config { id: 0, genesis, identity, log_retention_bytes: RETENTION_BYTES };
+    assert!(Replica::start(config, host).await.is_err());
+    assert_eq!(log.record(), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_log_stays_within_its_retention() {
     let bench = Bench::new().await;
     sleep(60 * SECOND).await;

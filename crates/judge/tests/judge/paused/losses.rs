@@ -160,3 +160,21 @@ async fn founding_needs_no_operator_whenever_the_power_is_cut_even_if_two_disks_
         all.into_iter().for_each(|process| drop(hosts.kill(process)));
     }
 }
+
+/// To the five, this is a power cut at the time of the copies.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "undone in the same epoch")]
+async fn three_old_copies_of_disks_undo_nothing_unannounced() {
+    let (mut hosts, mut all) = Hosts::founded().await;
+    let copies = all.map(|it| Start { log: hosts[it].log.after_power_cut(), ..Start::default() });
+    hosts.connect(&all[..3]);
+    hosts.connect(&all[3..]);
+    assert!(hosts.issue(&all[..3], 5000).await);
+    for (process, copy) in all[..3].iter_mut().zip(copies) {
+        hosts.kill(*process);
+        *process = hosts.start(*process, copy).await;
+    }
+    hosts.connect(&all);
+    let is_undone = hosts.balance(all[0]).await == Some(100);
+    assert!(!is_undone || hosts.epoch(all[0]) > 0, "undone in the same epoch");
+}
