@@ -71,6 +71,8 @@ pub struct Report {
 pub struct Vouch {
     /// The one run that it is for. The next may be on another disk, so it must not be replayed there.
     pub boot: Boot,
+    /// The operator is not sure of it, so a new epoch is to begin.
+    pub accepts_loss: bool,
 }
 
 impl Signable for Vouch {

@@ -113,8 +113,8 @@ impl Rejoin {
         self.roster.flush().await.map(|()| report)
     }
 
-    /// Takes the operator's word for the peers that do not answer now. If the word is false then
-    /// entries are undone, which nobody here can tell, so a new epoch begins either way.
+    /// Takes the operator's word for the peers that do not answer now. Nobody here can check it. A
+    /// true word undoes nothing, and a new epoch would restart every party, so only a doubt begins one.
     pub async fn vouch(&self, vouch: &Signed<Vouch>) -> io::Result<Report> {
         self.authenticate(vouch, vouch.body.boot)?;
         let _calling = self.calling.lock().await;
@@ -125,9 +125,11 @@ impl Rejoin {
         if let Some(why) = refusal_to_vouch(&own, &peers) {
             return Err(io::Error::other(format!("vouching could lose data, since {why}")));
         }
-        let term = everyone(&own, &peers).map(|report| report.term).max().unwrap_or_default();
-        self.begin_epoch((term / TERMS_PER_EPOCH + 1).saturating_mul(TERMS_PER_EPOCH)).await?;
-        tracing::warn!("the operator vouches for this replica's disk; a new epoch begins");
+        tracing::warn!("the operator vouches for this replica's disk");
+        if vouch.body.accepts_loss {
+            let term = everyone(&own, &peers).map(|report| report.term).max().unwrap_or_default();
+            self.begin_epoch((term / TERMS_PER_EPOCH + 1).saturating_mul(TERMS_PER_EPOCH)).await?;
+        }
         let (mut gate, own) = (self.gate(), self.report().await?);
         gate.handle_vouch(&own, &peers);
         self.move_gate(gate, &own, &peers).await?;

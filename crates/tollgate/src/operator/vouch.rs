@@ -14,13 +14,17 @@ use crate::patience::patiently;
 ///
 /// You give your word that none of the replicas which answer runs on an old copy of its disk. If one
 /// does, and the missing replicas held the other copies, acknowledged claims, verdicts and payments
-/// are undone. Nobody can check that, so a new epoch begins, as after a restore. Three replicas must
-/// answer with whole disks. Bringing the missing ones back with their disks needs no vouching.
+/// are undone. Unless you are certain, give --accept-loss. Three replicas must answer with whole
+/// disks. Bringing the missing ones back with their disks needs no vouching.
 #[derive(clap::Args)]
 pub struct Args {
     /// The waiting replica's number, from 0
     #[arg(value_parser = replica_parser())]
     replica: ReplicaId,
+
+    /// A disk may be an old copy: begin a new epoch, so that parties and mirrors notice any loss
+    #[arg(long)]
+    accept_loss: bool,
 }
 
 #[derive(serde::Serialize)]
@@ -30,7 +34,7 @@ struct Report {
 }
 
 pub async fn execute(
-    Args { replica }: Args,
+    Args { replica, accept_loss }: Args,
     office: &Office,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -39,7 +43,10 @@ pub async fn execute(
     let report =
         report.with_context(|| format!("replica {replica} does not answer; start it first"))?;
     ensure!(report.standing < Standing::Open, "replica {replica} needs no vouching");
-    let vouch = operator.sign(office.cluster.genesis.cluster, Vouch { boot: report.boot });
+    let vouch = operator.sign(
+        office.cluster.genesis.cluster,
+        Vouch { boot: report.boot, accepts_loss: accept_loss },
+    );
     let report = patiently(peers.vouch(replica, &vouch)).await??;
     output.print(&Report { replica, last_index: report.last.index })
 }
@@ -50,7 +57,7 @@ impl fmt::Display for Report {
         write!(
             f,
             "Replica {replica}, whose log ends at entry {last_index}, rejoins without its missing \
-             peers, in a new epoch. If a disk is an old copy, what only those peers held is undone."
+             peers. If a disk is an old copy, what only those peers held is undone."
         )
     }
 }

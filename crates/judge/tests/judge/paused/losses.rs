@@ -19,9 +19,9 @@ impl Hosts {
         (hosts, all)
     }
 
-    async fn vouch(&self, process: usize) -> io::Result<Report> {
+    async fn vouch(&self, process: usize, accepts_loss: bool) -> io::Result<Report> {
         let (peers, id) = (self.peers(process), self[process].id);
-        let vouch = Vouch { boot: peers.report(id).await?.boot };
+        let vouch = Vouch { boot: peers.report(id).await?.boot, accepts_loss };
         peers.vouch(id, &identity(0).sign(genesis().cluster, vouch)).await
     }
 
@@ -45,7 +45,7 @@ async fn three_empty_disks_wait_for_the_operator_or_for_a_lost_one_to_come_back(
     hosts.connect(&all);
     hosts.assert_silent(&all).await;
     assert!(hosts.obstacle(empty[0]).contains("operator salvage"));
-    assert!(hosts.vouch(empty[0]).await.is_err());
+    assert!(hosts.vouch(empty[0], false).await.is_err());
 
     hosts.kill(empty[0]);
     let all = [hosts.start(a, disk).await, empty[1], empty[2], d, e];
@@ -91,27 +91,29 @@ async fn nobody_can_vouch_for_an_empty_disk() {
     hosts.connect(&[b, c, d, e]);
     sleep(SECOND).await;
     assert!(hosts.obstacle(b).contains("cannot help"));
-    assert!(hosts.vouch(b).await.unwrap_err().to_string().contains("empty disk"));
+    assert!(hosts.vouch(b, false).await.unwrap_err().to_string().contains("empty disk"));
     hosts.connect(&[away, b, c, d, e]);
     hosts.assert_balance(&[away, b, c, d, e], 5000).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_true_vouch_begins_a_new_epoch_which_the_missing_replicas_can_join() {
-    let (mut hosts, [a, b, c, d, e]) = Hosts::split().await;
-    let c = hosts.restart(c).await;
-    hosts.connect(&[a, b, c]);
-    hosts.assert_silent(&[c]).await;
-    hosts.vouch(c).await.unwrap();
-    hosts.assert_balance(&[a, b, c], 5000).await;
-    let d = hosts.restart(d).await;
-    hosts.connect(&[a, b, c, d, e]);
-    hosts.assert_balance(&[d, e], 5000).await;
-    assert_eq!([a, b, c, d, e].map(|it| hosts.epoch(it)), [1; 5]);
+async fn a_true_vouch_loses_nothing_and_begins_a_new_epoch_only_if_the_operator_is_unsure() {
+    for accepts_loss in [false, true] {
+        let (mut hosts, [a, b, c, d, e]) = Hosts::split().await;
+        let c = hosts.restart(c).await;
+        hosts.connect(&[a, b, c]);
+        hosts.assert_silent(&[c]).await;
+        hosts.vouch(c, accepts_loss).await.unwrap();
+        hosts.assert_balance(&[a, b, c], 5000).await;
+        let d = hosts.restart(d).await;
+        hosts.connect(&[a, b, c, d, e]);
+        hosts.assert_balance(&[d, e], 5000).await;
+        assert_eq!([a, b, c, d, e].map(|it| hosts.epoch(it)), [u64::from(accepts_loss); 5]);
+    }
 }
 
-#[tokio::test(start_paused = true)]
-async fn replicas_whose_entries_a_false_vouch_has_undone_stop_when_they_come_back() {
+/// The first two acknowledge 5,000 with the third, whose old copy is then vouched for without them.
+async fn vouch_falsely(accepts_loss: bool) -> (Hosts, [usize; 5]) {
     let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
     let copy = Start { log: hosts[c].log.after_power_cut(), ..Start::default() };
     hosts.connect(&[a, b, c]);
@@ -124,17 +126,31 @@ async fn replicas_whose_entries_a_false_vouch_has_undone_stop_when_they_come_bac
     let c = hosts.start(c, copy).await;
     hosts.connect(&[c, d, e]);
     sleep(SECOND).await;
-    hosts.vouch(c).await.unwrap();
+    hosts.vouch(c, accepts_loss).await.unwrap();
     hosts.assert_balance(&[c, d, e], 100).await;
-    assert_eq!(hosts.epoch(d), 1);
-    hosts.connect(&[a, b, c, d, e]);
-    // With three to compare their hashes with, they might stop for that reason first.
-    [a, b].into_iter().for_each(|process| hosts.hide(process, e));
-    for process in [a, b] {
-        let why = timeout(A_WHILE, hosts[process].replica.stopped()).await;
-        assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+    (hosts, [a, b, c, d, e])
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_whose_entries_a_false_vouch_has_undone_stop_when_they_come_back() {
+    for accepts_loss in [false, true] {
+        let (hosts, [a, b, c, d, e]) = vouch_falsely(accepts_loss).await;
+        hosts.connect(&[a, b, c, d, e]);
+        // With three to compare their hashes with, they might stop for that reason first.
+        [a, b].into_iter().for_each(|process| hosts.hide(process, e));
+        for process in [a, b] {
+            let why = timeout(A_WHILE, hosts[process].replica.stopped()).await;
+            assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+        }
+        hosts.assert_balance(&[c, d, e], 100).await;
     }
-    hosts.assert_balance(&[c, d, e], 100).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "undone in the same epoch")]
+async fn a_false_vouch_of_which_the_operator_is_certain_begins_a_new_epoch() {
+    let (hosts, [.., process]) = vouch_falsely(false).await;
+    assert!(hosts.epoch(process) > 0, "undone in the same epoch");
 }
 
 /// Each disk takes its own time to flush, so the five are at different steps.

@@ -65,9 +65,11 @@ async fn acknowledgements_on_a_call_that_was_open_before_the_successor_came_coun
     let (mut hosts, [leader, b, c, d, old]) = Hosts::founded().await;
     let new = hosts.start(old, Start { serial: 1, ..Start::default() }).await;
     hosts[old].is_mute.store(true, Ordering::Relaxed);
+    // The successor reaches the four, and their names and their open calls lead to the predecessor.
     hosts.connect(&[leader, b, c, d, new]);
+    hosts.connect(&[leader, b, c, d, old]);
     sleep(SECOND).await;
-    [c, d, new].iter().for_each(|&it| hosts[it].log.stall());
+    [c, d].iter().for_each(|&it| hosts[it].log.stall());
     assert!(!hosts.issue(&[leader], 5000).await);
 }
 

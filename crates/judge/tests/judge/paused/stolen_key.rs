@@ -262,6 +262,7 @@ async fn a_leader_that_denies_committed_entries_is_refused_and_stops_nobody() {
         append.entries[0].position = position;
         append.committed = position;
         assert!(!node.answers(Caller::Replica(thief.id), Kind::Append(append)).await);
+        assert!(timeout(MOMENT, node.replica.stopped()).await.is_err());
     }
     bench.assert_unharmed().await;
 }

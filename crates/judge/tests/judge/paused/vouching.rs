@@ -17,16 +17,16 @@ async fn only_the_operators_own_signature_vouches_and_only_for_this_cluster_and_
     let peers = Peers::new(Arc::new(cable));
     let boot = peers.report(0).await.unwrap().boot;
     let (operator, cluster) = (identity(0), genesis().cluster);
-    let strangers = identity(7).sign(cluster, Vouch { boot });
+    let strangers = identity(7).sign(cluster, Vouch { boot, accepts_loss: false });
     let mut forged = strangers.clone();
     forged.signer = operator.key();
     for vouch in [
         strangers,
         forged,
-        operator.sign(ClusterId([2; 32]), Vouch { boot }),
-        operator.sign(cluster, Vouch { boot: Boot(!boot.0) }),
+        operator.sign(ClusterId([2; 32]), Vouch { boot, accepts_loss: false }),
+        operator.sign(cluster, Vouch { boot: Boot(!boot.0), accepts_loss: false }),
     ] {
         assert!(peers.vouch(0, &vouch).await.is_err());
     }
-    peers.vouch(0, &operator.sign(cluster, Vouch { boot })).await.unwrap();
+    peers.vouch(0, &operator.sign(cluster, Vouch { boot, accepts_loss: false })).await.unwrap();
 }
