@@ -1,5 +1,7 @@
 # Rejoining after a restart, a wipe or a rollback
 
+This is the first rule. Since then [a voter is one incarnation](bug-L1-same-name.md), and [an empty disk is no witness](bug-L3-advice-that-loses-data.md).
+
 ## The problem
 
 Raft assumes that a disk remembers. Ours may come back empty or as an old copy, and an old copy looks
