@@ -30,6 +30,7 @@ use tollgate_protocol::{AnswerNo, PartyKey, Refusal, Speed, Transcript};
 
 pub use crate::fitness::{check_fitness, thread_time};
 use crate::inboxes::{Inboxes, Message};
+use crate::scheduler::MOST_KEYS;
 pub use crate::setup::{Courier, Notice, Setup, Threads, Workers, equip};
 use crate::shard::{Shard, Shared};
 use crate::solver::Solver;
@@ -91,7 +92,10 @@ impl Advocate<Prosecution> {
         let keys: Vec<_> = challengers.iter().map(Party::key).collect();
         let (graph, settings) = (setup.manifest.graph.clone(), client.genesis().settings);
         let strategy = setup.strategy.clone();
-        let docket = || Prosecution::new(&keys, graph.clone(), settings, strategy.clone());
+        let docket = || {
+            let docket = Prosecution::new(&keys, graph.clone(), settings, strategy.clone());
+            if (2..=MOST_KEYS).contains(&keys.len()) { docket.with_arrivals() } else { docket }
+        };
         // Keeping track of a move is a small part of working it out, so shards need be only few.
         let shards = if keys.len() == 1 { 1 } else { setup.workers.count().get().isqrt() };
         Self::start(client, challengers, &keys, setup, shards, docket)

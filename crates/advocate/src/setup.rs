@@ -1,6 +1,8 @@
 //! What an advocate is given to work with.
 
+use std::fs;
 use std::num::NonZeroUsize;
+use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
 use sysinfo::System;
@@ -17,13 +19,23 @@ const ASSUMED_MEMORY_BYTES: usize = 8 << 30;
 /// A model with fewer weights reads a typical prompt in milliseconds, so by default it keeps no prefixes.
 const SMALL_MODEL_BYTES: usize = 4 << 20;
 
-/// The machine's, or the container's if that has less.
+/// The machine's, or the container's or the service's if that has less.
 static MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
     let Ok(mut system) = System::new() else { return ASSUMED_MEMORY_BYTES };
     system.refresh_memory();
     let bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
-    bytes.try_into().unwrap_or(usize::MAX)
+    let of_service = service_limit(|path| fs::read_to_string(path).ok());
+    bytes.min(of_service.unwrap_or(u64::MAX)).try_into().unwrap_or(usize::MAX)
 });
+
+/// The least limit on the memory of this process's control group and of those above it, such as
+/// systemd's `MemoryMax=` sets.
+fn service_limit(read: impl Fn(&Path) -> Option<String>) -> Option<u64> {
+    let groups = read(Path::new("/proc/self/cgroup"))?;
+    let own = Path::new(groups.lines().find_map(|line| line.strip_prefix("0::/"))?);
+    let limit = |group| read(&Path::new("/sys/fs/cgroup").join(group).join("memory.max"));
+    own.ancestors().filter_map(|group| limit(group)?.trim().parse().ok()).min()
+}
 
 /// An advocate's model, means and audience.
 #[derive(Clone)]
@@ -106,11 +118,14 @@ impl Setup {
         self.positions_in(self.hand_bytes)
     }
 
-    /// A trace has half a row of the cache for each position. The other half is almost all zeros.
     fn positions_in(&self, bytes: usize) -> u64 {
+        (bytes / self.position_bytes()).max(1) as u64
+    }
+
+    /// A trace has half a row of the cache for each position. The other half is almost all zeros.
+    pub fn position_bytes(&self) -> usize {
         let Manifest { image, context, .. } = *self.manifest;
-        let row_bytes = (LEAF_BYTES << image.depths.cache >> 1).div_ceil(context as usize);
-        (bytes / row_bytes).max(1) as u64
+        (LEAF_BYTES << image.depths.cache >> 1).div_ceil(context as usize)
     }
 }
 
@@ -195,5 +210,24 @@ struct Direct;
 impl Courier for Direct {
     fn send(&self, party: &Party, acts: Vec<Act>, listener: &Arc<dyn Listener>) {
         party.send(acts, listener);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_limit_on_a_service_or_on_a_group_above_it_counts() {
+        let read = |path: &Path| match path.to_str()? {
+            "/proc/self/cgroup" => Some("0::/system.slice/tollgate.slice/server.service\n".into()),
+            "/sys/fs/cgroup/system.slice/memory.max" => Some("max\n".into()),
+            "/sys/fs/cgroup/system.slice/tollgate.slice/memory.max" => Some("2000\n".into()),
+            "/sys/fs/cgroup/system.slice/tollgate.slice/server.service/memory.max" => {
+                Some("3000\n".into())
+            }
+            _ => None,
+        };
+        assert_eq!(service_limit(read), Some(2000));
     }
 }

@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use tollgate_client::{Client, Listener, News, Party};
-use tollgate_player::{Docket, PartyNo, Request};
+use tollgate_player::{Arrival, Docket, PartyNo, Request};
 use tollgate_protocol::{Act, AnswerRef, Event, LogTime, Outcome, PartyKey, Scope, Status};
 
 use crate::inboxes::{Inbox, Inboxes, Message};
@@ -151,7 +151,8 @@ impl<D: Docket + 'static> Shard<D> {
 
     fn flush(&mut self) {
         let requests = std::iter::from_fn(|| self.docket.poll_request()).collect();
-        self.serve(requests);
+        let arrivals = std::iter::from_fn(|| self.docket.poll_arrival()).collect();
+        self.serve(requests, arrivals);
         while let Some((party, acts)) = self.docket.poll_acts() {
             let Shared { setup, parties, .. } = &*self.shared;
             setup.courier.send(&parties[party.index()], acts, &self.listeners[party.index()]);
@@ -163,14 +164,19 @@ impl<D: Docket + 'static> Shard<D> {
     }
 
     /// Takes the scheduler's lock once for all the requests, and does the rest of them without it.
-    fn serve(&mut self, requests: Vec<Request>) {
+    fn serve(&mut self, requests: Vec<Request>, arrivals: Vec<Arrival>) {
         let now = self.shared.client.now();
-        if mem::replace(&mut self.planned_at, now) == now && requests.is_empty() {
+        if mem::replace(&mut self.planned_at, now) == now
+            && requests.is_empty()
+            && arrivals.is_empty()
+        {
             return;
         }
         let (mut to_fetch, mut discarded) = (Vec::new(), Vec::new());
         let rest: Vec<_> = self.shared.solver.plan(|scheduler| {
             scheduler.handle_time(now);
+            // These go first, so that none is noted for an answer that a request has since closed.
+            arrivals.into_iter().for_each(|arrival| scheduler.handle_arrival(arrival));
             let plan = |request| match request {
                 Request::Respond(line, duty) => {
                     let answer = duty.answer;

@@ -9,7 +9,7 @@ use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::sync::watch;
-use tollgate_player::{Line, Strategy, Trace, prepare};
+use tollgate_player::{Line, Preparation, Strategy, Trace};
 use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript, Turn};
 
 use crate::scheduler::{Hands, Job, Scheduler};
@@ -54,6 +54,7 @@ impl State {
         let has_share = || {
             spare.in_hand() < workers / 2
                 && !scheduler.is_falling_behind()
+                && !scheduler.is_short_of_hands()
                 && !scheduler.is_audit_next()
         };
         if !spare.is_empty() && (!scheduler.has_job() || has_share()) { spare.take() } else { None }
@@ -225,7 +226,8 @@ impl Solver {
     fn respond(&self, mut job: Job, made: &mut Made) -> MutexGuard<'_, State> {
         let mut trace = job.trace.take().unwrap_or_else(|| self.strategy.trace(&job.transcript));
         let course = Course::new(&self.manifest.graph, self.arity);
-        while prepare(course, trace.as_mut(), &job.duty) {
+        let mut preparation = Preparation::new(course, &job.duty);
+        while preparation.advance(trace.as_mut()) {
             let mut state = self.lock();
             if state.scheduler.must_yield(&job) {
                 job.trace = Some(trace);

@@ -1,7 +1,7 @@
 //! What speed a party declares, so that its operator does not have to choose one.
 //!
-//! It measures itself, and never declares more than half of the result. It opens at half of that
-//! again, and raises its speed only when its load calls for it. So a measurement that comes out lower
+//! It measures itself, and never declares more than a third of the result, since opponents choose work
+//! that is slower than the trial. It opens at a quarter, and raises its speed only when its load calls for it. So a measurement that comes out lower
 //! after a restart seldom falls short of what the party is already held to.
 
 use std::num::NonZeroUsize;
@@ -67,7 +67,7 @@ impl Speeds {
             (true, Side::Challenger) => (together / 2, 0),
         };
         let measured = Speed::new(together.max(by_threads));
-        Self { opening: Speed::new(together / 4), most: Speed::new(together / 2), measured }
+        Self { opening: Speed::new(together / 4), most: Speed::new(together / 3), measured }
     }
 
     /// What the owner of `account` should declare, if its load calls for `needed`.

@@ -130,12 +130,16 @@ pub fn check_fitness(
 pub fn make_trial_move(engine: &Engine, registered: &Manifest) -> Duration {
     let engine = engine.clone().with_threads(1).with_prefixes(0).with_own_count();
     let model = engine.model();
-    let output = 2.min(registered.context - 1);
-    let prompt = (TRIAL_NS / floor_speed(model.shape()).prefill_ns).clamp(8, 256) as u32;
-    let lengths = Lengths::plain(prompt.min(registered.context - output), output);
+    let lengths = trial_lengths(model.shape(), registered.context);
     let steps = Course::new(model.graph(), 2).most_steps(lengths);
     std::hint::black_box(trial(&engine, lengths, steps));
     Duration::from_micros(registered.floor.work(Side::Challenger, lengths, steps).0)
+}
+
+fn trial_lengths(shape: &Shape, context: u32) -> Lengths {
+    let output = 2.min(context - 1);
+    let prompt = (TRIAL_NS / floor_speed(shape).prefill_ns).clamp(8, 256) as u32;
+    Lengths::plain(prompt.min(context - output), output)
 }
 
 /// The costliest move of a game: a replay, and then all through the longest node of its last position.
@@ -172,6 +176,14 @@ mod tests {
     fn a_replay_can_be_left_after_the_batch_that_deadlines_allow_for() {
         let engine = Engine::single_threaded(narrow());
         assert!(engine.replay_positions() <= FloorSpeed::BATCH_POSITIONS as usize);
+    }
+
+    /// Known issue W9.
+    #[test]
+    #[should_panic(expected = "buyers can choose work that is never measured")]
+    fn the_trial_of_a_machine_includes_steered_work() {
+        let lengths = trial_lengths(&Shape::TINY, Shape::TINY.context as u32);
+        assert!(lengths.steering_tokens() > 0, "buyers can choose work that is never measured");
     }
 
     /// A clock by which each trial takes `trial`.

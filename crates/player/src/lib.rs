@@ -12,8 +12,8 @@ mod strategy;
 mod trace;
 mod vouching;
 
-pub use docket::{Defence, Docket, PartyNo, Prosecution, Request, Standby};
+pub use docket::{Arrival, Defence, Docket, PartyNo, Prosecution, Request, Standby};
 pub use floor::{Unfit, check_fitness, make_trial_move, manifest, outline};
-pub use strategy::{Honest, Line, Strategy, prepare, respond};
+pub use strategy::{Honest, Line, Preparation, Strategy, respond};
 pub use trace::Trace;
 pub use vouching::Vouching;

@@ -22,7 +22,8 @@ pub fn respond(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option
             Act::Dissect { answer, interval, roots: trace.roots(interval, &cuts()).into() }
         }
         Turn::Pick(stated) => {
-            while is_short_of(trace, interval) && prepare(course, trace, duty) {}
+            let mut preparation = Preparation::new(course, duty);
+            while is_short_of(trace, interval) && preparation.advance(trace) {}
             // If every cut is right, the fault is in the last segment, whose end is disputed already.
             let segment = early_fault(course, trace, duty)
                 .unwrap_or_else(|| trace.agreed(interval, &cuts(), stated));
@@ -35,11 +36,36 @@ pub fn respond(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> Option
     })
 }
 
-/// Re-executes a further stretch of what the move for `duty` needs, and says whether more may be left.
-pub fn prepare(course: Course<'_>, trace: &mut dyn Trace, duty: &Duty) -> bool {
-    match duty.turn {
-        Turn::Audit => !trace.refutes_claim() && trace.advance_to_end(),
-        _ => early_fault(course, trace, duty).is_none() && trace.advance(duty.interval),
+/// The re-execution that one move needs, a stretch at a time.
+pub struct Preparation<'a> {
+    course: Course<'a>,
+    duty: &'a Duty,
+    /// The first cut that has not been compared with the server's root. A cheater can make every stretch
+    /// one token long, and to compare costs more than that.
+    next_cut: u32,
+}
+
+impl<'a> Preparation<'a> {
+    /// For the move that `duty` asks for.
+    pub fn new(course: Course<'a>, duty: &'a Duty) -> Self {
+        Self { course, duty, next_cut: 0 }
+    }
+
+    /// Re-executes a further stretch, and says whether more may be left.
+    pub fn advance(&mut self, trace: &mut dyn Trace) -> bool {
+        let Self { course, duty, .. } = *self;
+        if duty.turn == Turn::Audit {
+            return !trace.refutes_claim() && trace.advance_to_end();
+        }
+        let reached = trace.reached().0;
+        if matches!(duty.turn, Turn::Pick(_)) && reached >= self.next_cut {
+            if early_fault(course, trace, duty).is_some() {
+                return false;
+            }
+            self.next_cut =
+                course.cuts(duty.interval).find(|&cut| cut > reached).unwrap_or(u32::MAX);
+        }
+        trace.advance(duty.interval)
     }
 }
 
@@ -130,5 +156,70 @@ impl Honest {
 impl Strategy for Honest {
     fn trace(&self, transcript: &Transcript) -> Box<dyn Trace> {
         Box::new(self.replay(transcript))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{Lengths, NodeIndex, Root, StepIndex};
+
+    use super::*;
+
+    /// A run that is decoded a position at a time, and agrees with every root.
+    struct Decoding {
+        reached: u32,
+        nodes_a_position: u32,
+        comparisons: usize,
+    }
+
+    impl Trace for Decoding {
+        fn advance(&mut self, interval: Interval) -> bool {
+            self.reached += self.nodes_a_position;
+            is_short_of(self, interval)
+        }
+
+        fn reached(&self) -> NodeIndex {
+            NodeIndex(self.reached)
+        }
+
+        fn roots(&mut self, _: Interval, cuts: &[u32]) -> Vec<Root> {
+            self.comparisons += 1;
+            vec![Root::from([0; 32]); cuts.len()]
+        }
+
+        fn cache_children(&mut self) -> [Root; 2] {
+            unreachable!()
+        }
+
+        fn prove(&mut self, _: NodeIndex, _: StepIndex) -> Vec<u8> {
+            unreachable!()
+        }
+
+        fn shed(&mut self) {}
+
+        fn heap_bytes(&self) -> usize {
+            0
+        }
+    }
+
+    #[test]
+    fn a_pick_that_must_decode_compares_once_for_each_cut_and_not_for_each_token() {
+        let model = Model::tiny();
+        let course = Course::new(model.graph(), 32);
+        let interval = course.whole(Lengths::plain(1, 8000));
+        let duty = Duty {
+            answer: AnswerNo(0),
+            interval,
+            round: 0,
+            turn: Turn::Pick(course.cuts(interval).map(|_| Root::from([0; 32])).collect()),
+            deadline: None,
+            sequence: None,
+            is_lodged: false,
+            is_following: false,
+        };
+        let nodes_a_position = model.graph().nodes_per_position();
+        let mut trace = Decoding { reached: 0, nodes_a_position, comparisons: 0 };
+        respond(course, &mut trace, &duty).unwrap();
+        assert!(trace.comparisons <= 33, "{} comparisons", trace.comparisons);
     }
 }

@@ -17,7 +17,7 @@ use tollgate_rules::{Quote, audit_price};
 use crate::exposure::Risk;
 use crate::filing::file;
 use crate::provider::OpenProvider;
-use crate::server::Shared;
+use crate::server::{Shared, steering_room};
 use crate::{Finished, Job, Progress};
 
 pub const BUSY: Decline = Decline::Busy { retry_after_ms: 250 };
@@ -185,6 +185,7 @@ impl Sale {
         let task = &self.order.body.task;
         // It is held until the receipt, because traces pile up here while the judge is away.
         let mut room = self.room_for(task.prompt_len + task.max_tokens.min(ASSURED_TOKENS))?;
+        let _room_for_steering = self.room_for(steering_room(config, task.steering_len))?;
         let Finished { output, cache_root, trace } = self.run(&mut room, cost).await?;
         let claim = Claim::new(self.order.clone(), &config.manifest.image, &output, cache_root);
         let lengths = claim.lengths();

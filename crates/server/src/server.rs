@@ -15,6 +15,7 @@ use tollgate_protocol::{
     AnswerId, Decline, Delivery, Manifest, Offer, Order, PartyKey, PlacedOrder, Refusal, Signed,
     Speed, Terms, Token,
 };
+use tollgate_vm::MAX_STEERING;
 use tollgate_wire::market::{MAX_CHECKS, OrderTaker, Seller, TakenOrder};
 
 use crate::capacity::FULL_FOR;
@@ -29,6 +30,9 @@ const PROVIDERS_OPENED_AT_ONCE: usize = 256;
 const QUERIES_AT_ONCE: usize = MAX_CHECKS;
 const HOUSEKEEPING: Duration = Duration::from_secs(10);
 const TERMS_BELIEVED_FOR: Duration = Duration::from_secs(30);
+/// A sale's steering is in its order, its run, its claim's pieces, their batches and the outbox's record.
+const STEERING_COPIES: usize = 7;
+
 /// A full server spends at most one part in so many of its time on measuring itself.
 const REST_PER_MEASUREMENT: u32 = 50;
 
@@ -123,6 +127,12 @@ impl Limits {
     }
 }
 
+/// The room that so many words of steering take until the receipt, in positions of a trace.
+pub(crate) fn steering_room(config: &Config, words: u32) -> u32 {
+    let bytes = STEERING_COPIES * size_of::<Token>() * words as usize;
+    bytes.div_ceil(config.advocate.setup().position_bytes()) as u32
+}
+
 impl Server {
     /// Stakes and offers for each provider, and files the claims that the last run left behind.
     pub async fn open(config: Config, providers: Vec<Provider>) -> Result<Self, OpenError> {
@@ -134,7 +144,8 @@ impl Server {
         };
         let providers =
             stream::iter(providers).map(open).buffered(PROVIDERS_OPENED_AT_ONCE).try_collect();
-        let positions = config.advocate.hand_positions().max(config.manifest.context.into());
+        let largest_order = config.manifest.context + steering_room(&config, MAX_STEERING as u32);
+        let positions = config.advocate.hand_positions().max(largest_order.into());
         let shared = Arc::new(Shared {
             providers: providers.await?,
             terms: config.client.overview().await.terms.into(),

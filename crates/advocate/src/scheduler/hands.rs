@@ -59,7 +59,8 @@ impl Hands {
     }
 
     pub(super) fn set_urgency(&mut self, no: HandNo, urgency: Urgency) {
-        self.hands[no.0].as_mut().expect("the job is in hand").urgency = urgency;
+        let hand = self.hands[no.0].as_mut().expect("the job is in hand");
+        hand.urgency = hand.urgency.min(urgency);
     }
 
     pub(super) fn urgency(&self, no: HandNo) -> Urgency {
@@ -73,6 +74,10 @@ impl Hands {
 
     pub fn taken(&self) -> usize {
         self.in_order + self.out_of_order
+    }
+
+    pub fn workers(&self) -> usize {
+        self.workers
     }
 
     pub fn short(&self) -> usize {

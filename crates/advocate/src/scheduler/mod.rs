@@ -17,6 +17,7 @@
 
 mod hands;
 mod pace;
+mod turns;
 mod urgency;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use tollgate_player::{Line, Trace};
+use tollgate_player::{Arrival, Line, Trace};
 use tollgate_protocol::{
     AnswerNo, Duty, FloorSpeed, Interval, LogTime, SequenceNo, Speed, Transcript, Turn,
 };
@@ -32,6 +33,8 @@ use tollgate_protocol::{
 pub(crate) use self::hands::Hands;
 use self::hands::{Hand, HandNo};
 use self::pace::Pace;
+pub(crate) use self::turns::MOST_KEYS;
+use self::turns::Turns;
 use self::urgency::Urgency;
 use crate::cache::{Cache, Form, Need};
 use crate::{Audit, Stats};
@@ -42,6 +45,9 @@ const WAITING_FOR_SHORT: usize = 8;
 
 /// So many audits are remembered, for checks that come to their answers later.
 const REMEMBERED_AUDITS: usize = 1 << 16;
+
+/// Beyond this much memory for transcripts, an answer keeps its own only while it has duties.
+const TRANSCRIPT_BYTES: usize = 64 << 20;
 
 /// An answer that a worker could take up, after its most urgent move.
 type Candidate = (Urgency, AnswerNo);
@@ -57,6 +63,9 @@ pub(crate) struct Scheduler {
     in_check: FxHashSet<AnswerNo>,
     /// The latest answers whose audits have been worked out here.
     audited: BTreeSet<AnswerNo>,
+    turns: Turns,
+    /// The memory of the transcripts that the entries have.
+    transcript_bytes: usize,
     pace: Pace,
     hands: Hands,
     cache: Cache,
@@ -96,6 +105,19 @@ pub(crate) struct Job {
 }
 
 impl Entry {
+    fn transcript_bytes(&self) -> usize {
+        self.transcript.as_deref().map_or(0, |it| {
+            size_of_val(it) + size_of_val(&it.prompt[..]) + size_of_val(&it.output[..])
+        })
+    }
+
+    /// Keeps the `total` of all entries' bytes up to date.
+    fn set_transcript(&mut self, transcript: Option<Arc<Transcript>>, total: &mut usize) {
+        *total -= self.transcript_bytes();
+        self.transcript = transcript;
+        *total += self.transcript_bytes();
+    }
+
     fn has_audit(&self) -> bool {
         self.duties.front().is_some_and(|(_, duty)| duty.turn == Turn::Audit)
     }
@@ -124,7 +146,21 @@ impl Scheduler {
     pub fn new(hands: Hands, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
         let (entries, fresh, begun, occupied, in_check, audited, stats) = Default::default();
         let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
-        Self { entries, fresh, begun, occupied, in_check, audited, pace, hands, cache, stats }
+        let (turns, transcript_bytes) = Default::default();
+        Self {
+            entries,
+            fresh,
+            begun,
+            occupied,
+            in_check,
+            audited,
+            turns,
+            transcript_bytes,
+            pace,
+            hands,
+            cache,
+            stats,
+        }
     }
 
     pub fn stats(&self) -> Stats {
@@ -159,17 +195,25 @@ impl Scheduler {
         (!can_wait || self.pace.needs_all_workers()) && self.has_job()
     }
 
-    /// Adds a duty. Says whether the answer's transcript must be fetched, once for each answer.
+    /// Adds a duty. Says whether the answer's transcript must be fetched.
     pub fn add(&mut self, line: Line, duty: Duty) -> bool {
         let (answer, new) = (duty.answer, (line, duty));
         let entry = self.entries.entry(answer).or_default();
         if entry.transcript.is_none() {
-            entry.transcript = self.cache.transcript(answer).cloned();
+            entry
+                .set_transcript(self.cache.transcript(answer).cloned(), &mut self.transcript_bytes);
         }
         let must_fetch = entry.transcript.is_none() && entry.duties.is_empty();
         self.stats.backlog += usize::from(entry.insert(new));
         self.relist(answer);
         must_fetch
+    }
+
+    /// Takes in who owes an answer's moves, in a process with several keys.
+    pub fn handle_arrival(&mut self, Arrival { party, answer, sequence }: Arrival) {
+        self.unlist(answer);
+        self.turns.note(answer, party, sequence);
+        self.relist(answer);
     }
 
     /// Gives a duty an earlier sequence number, unless its move has been worked out already.
@@ -210,7 +254,7 @@ impl Scheduler {
     pub fn supply(&mut self, transcript: Arc<Transcript>) {
         let answer = transcript.answer;
         if let Some(entry) = self.entries.get_mut(&answer) {
-            entry.transcript = Some(transcript);
+            entry.set_transcript(Some(transcript), &mut self.transcript_bytes);
             self.relist(answer);
         }
     }
@@ -264,7 +308,9 @@ impl Scheduler {
     /// dropped when no lock is held.
     pub fn abandon(&mut self, answer: AnswerNo) -> Option<Box<dyn Trace>> {
         self.unlist(answer);
+        self.turns.forget(answer);
         if let Some(entry) = self.entries.remove(&answer) {
+            self.transcript_bytes -= entry.transcript_bytes();
             entry.in_hand.into_iter().for_each(InHand::abandon);
             if let Some(begun_at) = entry.begun_at {
                 self.pace.end(answer, begun_at);
@@ -285,6 +331,11 @@ impl Scheduler {
         let next @ (urgency, answer) = self.next()?;
         self.pace.handle_take();
         let is_out_of_order = Some(next) != self.most_urgent();
+        // A move that has its turn goes ahead of the other keys' earlier ones, and is not put off for them.
+        let place = self.first_counted().filter(|_| !is_out_of_order).map_or(urgency, |it| it.0);
+        let (keys, lengths) =
+            (self.turns.heads(), self.entries[&answer].transcript.as_ref()?.lengths());
+        self.turns.charge(next, self.pace.replay(lengths));
         self.unlist(answer);
         let entry = self.entries.get_mut(&answer)?;
         let (line, duty) = entry.duties.pop_front()?;
@@ -292,9 +343,8 @@ impl Scheduler {
         let is_abandoned = Arc::<AtomicBool>::default();
         let (trace, form) = self.cache.take(answer).unzip();
         self.stats.replays += u64::from(form != Some(Form::Whole));
-        let lengths = transcript.lengths();
         let is_short = form == Some(Form::Whole) && self.pace.is_short(lengths);
-        let hand = self.hands.take(Hand { urgency, lengths, is_out_of_order, is_short });
+        let hand = self.hands.take(Hand { urgency: place, lengths, is_out_of_order, is_short });
         entry.in_hand.push(InHand {
             hand,
             line,
@@ -304,7 +354,7 @@ impl Scheduler {
         entry.begun_at.get_or_insert_with(|| self.pace.begin(answer));
         let is_first = self.occupied.first().is_none_or(|first| next < *first);
         if self.pace.is_due() && urgency.is_owed() && is_first {
-            self.pace.count(lengths);
+            self.pace.count(lengths, keys);
         }
         self.relist(answer);
         Some(Job { line, duty, transcript, trace, is_short, hand, is_out_of_order, is_abandoned })
@@ -313,6 +363,11 @@ impl Scheduler {
     /// Whether the most urgent move waits, with no worker on anything that its deadline allows for.
     pub fn is_falling_behind(&self) -> bool {
         self.most_urgent().is_some_and(|(urgency, _)| !self.hands.excuse(urgency))
+    }
+
+    /// Whether several keys wait for different moves, and could each have a worker but have not.
+    pub fn is_short_of_hands(&self) -> bool {
+        (self.hands.taken() + 1..=self.hands.workers()).contains(&self.turns.heads())
     }
 
     /// Whether a worker should [put its job off](Self::put_off), since nobody needs the move or a
@@ -374,6 +429,10 @@ impl Scheduler {
     }
 
     fn most_urgent(&self) -> Option<Candidate> {
+        self.first_counted().map(|first| self.turns.next(first))
+    }
+
+    fn first_counted(&self) -> Option<Candidate> {
         let occupied = self.occupied.first().filter(|_| self.pace.needs_all_workers());
         [self.fresh.first(), self.begun.first(), occupied].into_iter().flatten().min().copied()
     }
@@ -397,11 +456,19 @@ impl Scheduler {
             let list = if entry.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
             list.remove(&(urgency, answer));
             self.occupied.remove(&(urgency, answer));
+            self.turns.unlist((urgency, answer));
         }
     }
 
     fn relist(&mut self, answer: AnswerNo) {
         self.unlist(answer);
+        if self.transcript_bytes > TRANSCRIPT_BYTES
+            && let Some(entry) = self.entries.get_mut(&answer)
+            && entry.duties.is_empty()
+            && entry.in_hand.is_empty()
+        {
+            entry.set_transcript(None, &mut self.transcript_bytes);
+        }
         if let Some(entry) = self.entries.get_mut(&answer)
             && let Some((urgency, ..)) = entry.duties.front().map(rank)
             && entry.transcript.is_some()
@@ -409,6 +476,9 @@ impl Scheduler {
             && (entry.in_hand.is_empty() || self.pace.is_above_floor())
         {
             entry.listed_at = Some(urgency);
+            if entry.in_hand.is_empty() {
+                self.turns.list((urgency, answer));
+            }
             let list = match entry.begun_at {
                 None => &mut self.fresh,
                 Some(_) if entry.in_hand.is_empty() => &mut self.begun,

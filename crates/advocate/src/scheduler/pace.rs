@@ -80,11 +80,17 @@ impl Pace {
     }
 
     /// The most urgent move has been taken because it was due. It counts for no more than the judge
-    /// allows for any move on its answer, and for little enough that a new one never waits long.
-    pub fn count(&mut self, lengths: Lengths) {
+    /// allows for any move on its answer, and for little enough that a new one never waits long. Each of
+    /// so many `keys` that owe different moves is to have that pace.
+    pub fn count(&mut self, lengths: Lengths, keys: usize) {
         let work = self.floor.work(Side::Server, lengths, 0);
         let most = Work(self.window_ms.saturating_mul(1000) / 20);
-        self.due_at_us += self.speed.time_for(work.min(most)).0;
+        self.due_at_us += self.speed.time_for(work.min(most)).0 / keys.max(1) as u64;
+    }
+
+    /// What the judge allows a challenger for a replay.
+    pub fn replay(&self, lengths: Lengths) -> Work {
+        self.floor.work(Side::Challenger, lengths, 0)
     }
 
     /// Whether the response window can spare a run of such moves, even at floor speed from nothing.

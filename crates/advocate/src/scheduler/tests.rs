@@ -441,3 +441,91 @@ fn no_move_waits_for_a_worker_that_has_no_trace_or_a_long_run() {
         assert!(scheduler.needs_worker());
     }
 }
+
+/// `party` comes to owe the pick on each of `answers`, under the answer's number.
+fn owe_picks(scheduler: &mut Scheduler, party: u32, answers: std::ops::Range<u64>) {
+    for answer in answers {
+        let (party, sequence) = (tollgate_player::PartyNo(party), SequenceNo(answer));
+        scheduler.handle_arrival(Arrival { party, answer: AnswerNo(answer), sequence });
+        expect_pick(scheduler, answer, Some(answer));
+    }
+}
+
+#[test]
+fn a_key_that_owes_little_does_not_wait_behind_the_backlog_of_another() {
+    let mut scheduler = scheduler(1, 0);
+    owe_picks(&mut scheduler, 0, 1..10);
+    owe_picks(&mut scheduler, 1, 8..10);
+    assert_eq!(work_while_allowed(&mut scheduler), [1, 8, 2, 9, 3, 4, 5, 6, 7]);
+}
+
+#[test]
+fn keys_that_owe_the_same_moves_keep_to_the_judges_order() {
+    let mut scheduler = scheduler(1, 0);
+    [0, 1].into_iter().for_each(|party| owe_picks(&mut scheduler, party, 1..5));
+    assert_eq!(scheduler.turns.heads(), 1);
+    assert_eq!(work_while_allowed(&mut scheduler), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_key_saves_up_no_turns_while_it_owes_nothing() {
+    let mut scheduler = scheduler(1, 0);
+    owe_picks(&mut scheduler, 0, 1..10);
+    assert_eq!([(); 6].map(|()| work(&mut scheduler)), [1, 2, 3, 4, 5, 6]);
+    owe_picks(&mut scheduler, 1, 10..14);
+    assert_eq!(work_while_allowed(&mut scheduler), [10, 7, 11, 8, 12, 9, 13]);
+}
+
+#[test]
+fn a_move_that_has_its_turn_is_not_put_off_for_another_keys_earlier_one() {
+    let mut scheduler = scheduler(1, 0);
+    owe_picks(&mut scheduler, 0, 1..4);
+    owe_picks(&mut scheduler, 1, 4..5);
+    work(&mut scheduler);
+    let job = scheduler.take().unwrap();
+    assert_eq!((job.duty.answer.0, scheduler.must_yield(&job)), (4, false));
+}
+
+#[test]
+fn checks_give_up_their_worker_while_two_keys_wait_for_different_moves() {
+    let mut scheduler = scheduler(2, 0);
+    owe_picks(&mut scheduler, 0, 1..4);
+    let _job = scheduler.take().unwrap();
+    assert!(!scheduler.is_short_of_hands());
+    owe_picks(&mut scheduler, 1, 4..5);
+    assert!(scheduler.is_short_of_hands());
+}
+
+/// One position, and 64 KiB of steering.
+fn steered(answer: u64) -> Arc<Transcript> {
+    Arc::new(Transcript { prompt: vec![0; 1 << 14], ..Arc::unwrap_or_clone(transcript(answer)) })
+}
+
+/// Has `give` hand over 125 MiB of transcripts, and says how many bytes of them are kept.
+fn kept_bytes(mut give: impl FnMut(Arc<Transcript>)) -> usize {
+    let given = Vec::from_iter((0..2000).map(steered));
+    given.iter().cloned().for_each(&mut give);
+    given.iter().filter(|it| Arc::strong_count(it) > 1).count() << 16
+}
+
+#[test]
+fn transcripts_of_lies_that_wait_keep_to_a_budget_and_are_fetched_when_a_move_is_owed() {
+    let mut scheduler = scheduler(1, 0);
+    assert!(kept_bytes(|transcript| scheduler.open(transcript)) <= TRANSCRIPT_BYTES);
+    expect_pick(&mut scheduler, 1999, Some(1));
+    assert_eq!(work(&mut scheduler), 1999);
+    scheduler.abandon_all();
+    assert_eq!(scheduler.transcript_bytes, 0);
+}
+
+/// Known issue C6.
+#[test]
+#[should_panic(expected = "every owed move has its transcript at once")]
+fn transcripts_of_moves_that_are_owed_keep_to_the_budget_too() {
+    let mut scheduler = scheduler(1, 0);
+    let kept = kept_bytes(|transcript| {
+        expect_pick(&mut scheduler, transcript.answer.0, Some(transcript.answer.0));
+        scheduler.supply(transcript);
+    });
+    assert!(kept <= TRANSCRIPT_BYTES, "every owed move has its transcript at once");
+}

@@ -18,6 +18,10 @@ impl Urgency {
         duty.sequence.map_or(Self::NOT_OWED, |sequence| Self { deadline: duty.deadline, sequence })
     }
 
+    pub fn sequence(self) -> SequenceNo {
+        self.sequence
+    }
+
     pub fn is_owed(self) -> bool {
         self != Self::NOT_OWED
     }

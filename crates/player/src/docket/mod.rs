@@ -51,6 +51,17 @@ pub enum Request {
     Report(PartyNo, AnswerNo, Refusal),
 }
 
+/// A party's clock runs for the moves on an answer, where it may be only following for others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    /// The party.
+    pub party: PartyNo,
+    /// The answer.
+    pub answer: AnswerNo,
+    /// Its next move there is counted no sooner than this.
+    pub sequence: SequenceNo,
+}
+
 /// The open games of a set of parties on one side.
 pub trait Docket: Send {
     /// The part of the feed that it needs.
@@ -80,6 +91,11 @@ pub trait Docket: Send {
 
     /// The next thing to have done.
     fn poll_request(&mut self) -> Option<Request>;
+
+    /// The next news of who owes the moves that are asked for.
+    fn poll_arrival(&mut self) -> Option<Arrival> {
+        None
+    }
 
     /// The next acts for a party to send, in order.
     fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)>;

@@ -46,6 +46,8 @@ enum Rule {
     NewestFirst,
     /// What an answer has spent of its allowance is taken at once from the deadlines of its schedule.
     NoLag,
+    /// The party crashes once more than its deadlines allow for.
+    TwoCrashes,
 }
 
 struct Scope {
@@ -65,7 +67,7 @@ struct World {
     owed: Vec<Move>,
     moves_left: u8,
     cutoff_steps_left: u64,
-    can_crash: bool,
+    crashes_left: u8,
     /// Threads that other work keeps for the coming step.
     distracted: u64,
 }
@@ -172,7 +174,7 @@ impl Model for Scope {
             owed: vec![],
             moves_left: self.siege.moves,
             cutoff_steps_left: ALLOWANCE_STEPS,
-            can_crash: true,
+            crashes_left: 1 + u8::from(self.rule == Rule::TwoCrashes),
             distracted: 0,
         }]
     }
@@ -188,7 +190,7 @@ impl Model for Scope {
             actions.extend((busy + world.distracted < self.threads).then_some(Action::Distract));
         }
         if !world.owed.is_empty() {
-            actions.extend(world.can_crash.then_some(Action::Crash));
+            actions.extend((world.crashes_left > 0).then_some(Action::Crash));
             actions.extend((world.cutoff_steps_left > 0).then_some(Action::CutOff));
         }
         let is_on_time = world.owed.iter().all(|it| world.now <= it.debt.deadline);
@@ -202,7 +204,7 @@ impl Model for Scope {
             Action::Demand { answer, steps } => self.demand(&mut world, answer, steps),
             Action::Distract => world.distracted += 1,
             Action::Crash => {
-                world.can_crash = false;
+                world.crashes_left -= 1;
                 world.distracted = 0;
                 // A move that waits for the wire is lost as well.
                 world.owed.iter_mut().for_each(|it| it.steps_done = 0);
@@ -268,4 +270,12 @@ fn every_term_of_the_rule_is_needed_and_so_are_all_threads_and_the_order() {
 #[test]
 fn a_schedule_that_forgets_how_far_a_cut_off_has_left_its_server_behind_makes_it_late() {
     assert!(forfeit(LONG, Side::Server, Rule::NoLag, 1, 1).is_some());
+}
+
+/// Known issue W13. The judge cannot count crashes, and a cheater could claim any number.
+#[test]
+#[should_panic(expected = "the work that a second crash loses is not allowed for")]
+fn a_party_that_crashes_twice_within_its_allowance_is_never_late() {
+    let path = forfeit(UNEVEN, Side::Challenger, Rule::TwoCrashes, 1, 0);
+    assert!(path.is_none(), "the work that a second crash loses is not allowed for");
 }

@@ -11,6 +11,7 @@ mod seats;
 mod server;
 mod standby;
 
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -141,10 +142,17 @@ impl Actor {
 
     /// What an honest party with these means declares.
     fn speed(&self, setup: &Setup, side: Side) -> Speed {
-        self.world
-            .scenario
-            .party_machine
-            .map_or(Speed::FLOOR, |it| it.speed(setup.sure_workers(side)))
+        let workers = (setup.sure_workers(side) / self.machines().get()).max(1);
+        self.world.scenario.party_machine.map_or(Speed::FLOOR, |it| it.speed(workers))
+    }
+
+    /// How many of the scenario's machines this node has the cores of.
+    fn machines(&self) -> NonZeroUsize {
+        let scenario = &self.world.scenario;
+        let has_more = Node::WATCHERS.contains(&self.node)
+            && scenario.party_machine.is_some_and(|it| it.has_cores_for_each_key);
+        let keys = NonZeroUsize::new(scenario.identities(self.node).len());
+        keys.filter(|_| has_more).unwrap_or(NonZeroUsize::MIN)
     }
 
     /// An honest advocate's means, once the judge has named the model. Some have no cache at all.
@@ -157,7 +165,7 @@ impl Actor {
             let side =
                 if Node::WATCHERS.contains(&self.node) { Side::Challenger } else { Side::Server };
             let strategy = Arc::new(Paced { floor: manifest.floor, side, percent });
-            let workers = Arc::new(Cores::new(cores));
+            let workers = Arc::new(Cores::new(cores.saturating_mul(self.machines())));
             // Not the host's memory, on which no run may depend.
             return Setup {
                 workers,

@@ -60,6 +60,8 @@ pub struct PartyMachine {
     pub cache_bytes: usize,
     /// Whether it declares all the speed that it has, and is besieged.
     pub declares: bool,
+    /// Whether a watcher with two keys has twice the cores. In a siege it has not, though it needs them.
+    pub has_cores_for_each_key: bool,
 }
 
 impl PartyMachine {
@@ -109,6 +111,7 @@ impl Scenario {
             percent: luck.choose(&[100, 100, 100, 90, 50]),
             cache_bytes: luck.choose(&[0, 0, 0, 1 << 30]),
             declares: false,
+            has_cores_for_each_key: false,
         });
         let settings = &mut self.genesis.settings;
         // With nothing to be cut off by, a party needs no allowance, and has none to hide a mistake.
@@ -138,13 +141,11 @@ impl Scenario {
             self.declare_speeds(&luck);
         }
 
-        // A deadline counts one key's work, so two keys stay only on a machine with the speed for each.
-        let has_speed_for_two =
-            |it: PartyMachine| !it.declares && it.cores.get() as u64 * 100 >= 2 * it.percent;
-        if !self.party_machine.is_some_and(has_speed_for_two) {
-            let second = self.identities.iter().rposition(|(host, _)| *host == Node::WATCHERS[1]);
-            self.identities.remove(second.expect("that watcher has two keys"));
-        }
+        // A deadline counts one key's work, so a process with two keys needs the speed for each.
+        self.party_machine = self.party_machine.map(|it| PartyMachine {
+            has_cores_for_each_key: it.declares || (it.cores.get() as u64) * 100 < 2 * it.percent,
+            ..it
+        });
     }
 
     pub(super) fn lay_siege(&mut self, luck: &Luck) {
@@ -190,6 +191,7 @@ impl Scenario {
             percent: luck.choose(&[100, 100, 100, 50]),
             cache_bytes: 0,
             declares: true,
+            has_cores_for_each_key: false,
         });
         self.genesis.settings.horizon_ms = luck.choose(&[2000, 10_000]);
         let server = self.identities(Node::SERVER)[0].key();

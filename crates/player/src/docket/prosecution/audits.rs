@@ -10,6 +10,7 @@ use tollgate_protocol::{
 };
 
 use super::Prosecution;
+use super::dispute::{Dispute, GameState};
 use super::shuffle::Waiting;
 use crate::docket::outbox::Outbox;
 use crate::trace::ANY_RUN;
@@ -42,6 +43,13 @@ impl Audits {
 
     pub fn is_empty(&self) -> bool {
         self.owed.is_empty()
+    }
+
+    /// The place of the party's challenge of `answer`, if that is its audit's.
+    pub fn place_of_challenge(&self, party: PartyNo, answer: AnswerNo) -> Option<Waiting> {
+        let audit = self.owed.get(&answer).filter(|audit| audit.party == party)?;
+        let is_challenging = matches!(audit.stage, Stage::Challenging(_));
+        is_challenging.then(|| Waiting::of_audit(answer, audit.sequence))
     }
 
     pub fn handle_gap(&mut self) {
@@ -96,10 +104,11 @@ impl Prosecution {
         }
         let audit = Audit { party, sequence, stage: Stage::Replaying, is_in_doubt: false };
         self.audits.owed.insert(answer, audit);
-        self.ask_for_audit(answer, sequence);
+        self.ask_for_audit(party, answer, sequence);
     }
 
-    fn ask_for_audit(&mut self, answer: AnswerNo, sequence: SequenceNo) {
+    fn ask_for_audit(&mut self, party: PartyNo, answer: AnswerNo, sequence: SequenceNo) {
+        self.planner.note_arrival(party, answer, sequence);
         // Like a challenger's other moves, it goes by its number and not by its deadline.
         let duty = Duty {
             answer,
@@ -124,7 +133,15 @@ impl Prosecution {
             self.audits.passes.push(party, self.planner.now, (audit.sequence, answer));
         } else {
             audit.stage = Stage::Challenging(whole);
-            self.enter(Waiting::urgent(answer), whole, &[party]);
+            let waiting = Waiting::of_audit(answer, audit.sequence);
+            // A check may have found the lie first. That challenge needed stake, and may be far back.
+            let is_challenging = |it: &Dispute| {
+                it.game_of(party).is_ok_and(|index| it.games[index].state == GameState::Challenging)
+            };
+            if self.disputes.get(&answer).is_some_and(is_challenging) {
+                self.challenges.push(party, self.planner.now, waiting);
+            }
+            self.enter(waiting, whole, &[party]);
         }
     }
 
@@ -147,9 +164,9 @@ impl Prosecution {
     /// been refused as late, where the auditor's would not be. So it tries once more.
     pub(super) fn audit_outlives_game(&mut self, party: PartyNo, answer: AnswerNo) {
         let audit = self.audits.owed.get(&answer).filter(|audit| audit.party == party);
-        if let Some(&Audit { stage: Stage::Challenging(whole), .. }) = audit {
+        if let Some(&Audit { stage: Stage::Challenging(whole), sequence, .. }) = audit {
             self.audits.owed.remove(&answer);
-            self.enter(Waiting::urgent(answer), whole, &[party]);
+            self.enter(Waiting::of_audit(answer, sequence), whole, &[party]);
         }
     }
 
@@ -157,8 +174,8 @@ impl Prosecution {
     pub(super) fn audit_outlives_dispute(&mut self, answer: AnswerNo, is_settled: bool) {
         match self.audits.owed.get(&answer) {
             Some(_) if is_settled => _ = self.audits.owed.remove(&answer),
-            Some(&Audit { sequence, stage: Stage::Replaying, .. }) => {
-                self.ask_for_audit(answer, sequence);
+            Some(&Audit { party, sequence, stage: Stage::Replaying, .. }) => {
+                self.ask_for_audit(party, answer, sequence);
             }
             Some(_) | None => {}
         }

@@ -11,14 +11,15 @@ mod dispute;
 mod followers;
 mod outcomes;
 mod overheard;
+mod parked;
 mod planner;
 mod review;
 mod shuffle;
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
-use std::iter;
 use std::sync::Arc;
+use std::{iter, mem};
 
 use rustc_hash::FxHashMap;
 use tollgate_protocol::{
@@ -30,11 +31,12 @@ use tollgate_vm::Graph;
 use self::audits::Audits;
 use self::dispute::{Dispute, GameState};
 use self::overheard::Dissection;
+use self::parked::Parked;
 use self::planner::{MOST_NAMED_CHALLENGERS, Planner};
 use self::shuffle::{Shuffle, Waiting};
 use super::outbox::Outbox;
 use super::settled::Settled;
-use crate::{Docket, Line, PartyNo, Request, Strategy};
+use crate::{Arrival, Docket, Line, PartyNo, Request, Strategy};
 
 /// The games and the audits of a set of challengers on one model.
 pub struct Prosecution {
@@ -44,6 +46,9 @@ pub struct Prosecution {
     /// Challenges have an outbox of their own, so that neither they nor moves can crowd the other out.
     challenges: Outbox<Waiting>,
     shuffle: Shuffle,
+    /// For each party.
+    parked: Vec<Parked>,
+    parked_seen_at: LogTime,
     audits: Audits,
     planner: Planner,
     settled: Settled,
@@ -66,12 +71,20 @@ impl Prosecution {
             disputes: FxHashMap::default(),
             challenges: Outbox::new(challengers.len()),
             shuffle: Shuffle::new(challengers.first(), &settings),
+            parked: challengers.iter().map(|_| Parked::default()).collect(),
+            parked_seen_at: LogTime(0),
             audits: Audits::new(challengers.len()),
             planner: Planner::new(challengers.len(), graph, settings, strategy),
             settled: Settled::default(),
             reviewed_at: LogTime(0),
             second_look_at: None,
         }
+    }
+
+    /// The same docket, which tells of its parties' [arrivals](Docket::poll_arrival).
+    pub fn with_arrivals(mut self) -> Self {
+        self.planner.arrivals = Some(Default::default());
+        self
     }
 
     /// Has each of `parties` challenge an answer, and keep trying while its window is open. Each
@@ -94,6 +107,19 @@ impl Prosecution {
             if self.planner.admit(dispute, challenger, whole, 0, GameState::Challenging) {
                 dispute.unanswered_challenges += 1;
                 self.challenges.push(party, now, waiting);
+            }
+        }
+    }
+
+    fn unpark(&mut self, now: LogTime) {
+        // A crowd has thousands of parties, and is told the same time with every bulletin.
+        if mem::replace(&mut self.parked_seen_at, now) == now {
+            return;
+        }
+        let next_look = now.after(self.planner.retry_ms());
+        for (parked, party) in iter::zip(&mut self.parked, (0..).map(PartyNo)) {
+            for answer in parked.take_due(now, next_look) {
+                self.challenges.push(party, now, Waiting::unparked(answer));
             }
         }
     }
@@ -147,6 +173,7 @@ impl Docket for Prosecution {
         self.planner.now = now;
         self.planner.moves.handle_time(now);
         self.challenges.handle_time(now);
+        self.unpark(now);
         self.audits.handle_time(now);
         while let Some(answer) = self.planner.followers.poll(now) {
             if let Some(dispute) = self.disputes.get_mut(&answer) {
@@ -226,6 +253,10 @@ impl Docket for Prosecution {
 
     fn poll_request(&mut self) -> Option<Request> {
         self.planner.requests.pop_front()
+    }
+
+    fn poll_arrival(&mut self) -> Option<Arrival> {
+        self.planner.arrivals.as_mut()?.pop_front()
     }
 
     fn poll_acts(&mut self) -> Option<(PartyNo, Vec<Act>)> {

@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use tollgate_protocol::{Act, AnswerNo, Answers, Done, Outcome, Refusal};
+use tollgate_protocol::{Act, AnswerNo, Answers, Credits, Done, Outcome, Refusal};
 
 use super::Prosecution;
 use super::dispute::{Game, GameState};
@@ -37,10 +37,17 @@ impl Prosecution {
         let Some(index) = dispute.game_of(party).ok().filter(is_challenging) else {
             return planner.challenge_answered(dispute);
         };
-        let (place, again) = (dispute.games[index].place, Waiting::urgent(answer));
+        let place = dispute.games[index].place;
+        let of_audit = self.audits.place_of_challenge(party, answer);
+        let parked = &mut self.parked[party.index()];
+        if outcome.is_ok() {
+            for answer in iter::from_fn(|| parked.take_cheapest()).take(2) {
+                self.challenges.push(party, planner.now, Waiting::unparked(answer));
+            }
+        }
         match outcome {
             Ok(Done::Arrived { ahead, sequence }) => {
-                planner.counted(dispute, place, sequence);
+                planner.counted(dispute, party, place, sequence);
                 planner.arrived(dispute, index, place, ahead);
             }
             Ok(Done::Following { ahead }) => planner.enrolled(dispute, index, place, ahead),
@@ -51,12 +58,19 @@ impl Prosecution {
                 return self.challenges.push(
                     party,
                     planner.now.after(retry_after_ms.into()),
-                    again,
+                    of_audit.unwrap_or(Waiting::urgent(answer)),
                 );
             }
             // Stake comes back as other games end.
             Err(refusal @ (Refusal::Unfunded { .. } | Refusal::NotBonded { .. })) => {
-                self.challenges.push(party, planner.now.after(planner.patience_ms() / 4), again);
+                let again_at = planner.now.after(planner.retry_ms());
+                match (of_audit, &refusal) {
+                    (Some(waiting), _) => self.challenges.push(party, again_at, waiting),
+                    (_, &Refusal::Unfunded { needed, .. }) => {
+                        parked.insert(answer, needed, again_at)
+                    }
+                    _ => parked.insert(answer, Credits::ZERO, again_at),
+                }
                 return planner.report(party, answer, refusal);
             }
             Err(refusal) => {
@@ -93,7 +107,7 @@ impl Prosecution {
                 match done {
                     _ if place != goal => {}
                     Ok(Done::Arrived { ahead, sequence }) => {
-                        planner.counted(dispute, place, sequence);
+                        planner.counted(dispute, party, place, sequence);
                         planner.arrived(dispute, index, place, ahead);
                     }
                     _ if dispute[place].next_move.is_decided() => {

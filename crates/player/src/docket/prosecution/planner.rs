@@ -19,7 +19,7 @@ use super::dispute::{Dispute, Game, GameState, NextMove, Place, PlaceNo};
 use super::followers::{Advice, Followers};
 use super::overheard::{Dissection, Overheard};
 use crate::docket::outbox::Outbox;
-use crate::{Line, PartyNo, Request, Strategy};
+use crate::{Arrival, Line, PartyNo, Request, Strategy};
 
 /// A larger crowd is likely to be among the first on any answer, and its keys make a long request.
 pub(super) const MOST_NAMED_CHALLENGERS: usize = 64;
@@ -45,6 +45,8 @@ pub(super) struct Planner {
     pub followers: Followers,
     pub moves: Outbox<Queued>,
     pub requests: VecDeque<Request>,
+    /// Kept only if somebody asks for them.
+    pub arrivals: Option<VecDeque<Arrival>>,
     pub now: LogTime,
 }
 
@@ -65,6 +67,7 @@ impl Planner {
             overheard: Overheard::default(),
             moves: Outbox::new(parties),
             requests: VecDeque::new(),
+            arrivals: None,
             now: LogTime(0),
         }
     }
@@ -77,6 +80,17 @@ impl Planner {
     /// window for the move, should that turn out to have been owed all along.
     pub fn patience_ms(&self) -> u64 {
         self.settings.response_window_ms / 4
+    }
+
+    /// How soon a challenge that could not be afforded may be tried again.
+    pub fn retry_ms(&self) -> u64 {
+        self.patience_ms() / 4
+    }
+
+    pub fn note_arrival(&mut self, party: PartyNo, answer: AnswerNo, sequence: SequenceNo) {
+        if let Some(arrivals) = &mut self.arrivals {
+            arrivals.push_back(Arrival { party, answer, sequence });
+        }
     }
 
     /// A dispute in which we have no game yet.
@@ -125,7 +139,14 @@ impl Planner {
 
     /// The judge has said that a game is at `place`, and owes the move there under `sequence`. With
     /// none, the game came before the dissection.
-    pub fn counted(&mut self, dispute: &mut Dispute, place: PlaceNo, sequence: Option<SequenceNo>) {
+    pub fn counted(
+        &mut self,
+        dispute: &mut Dispute,
+        party: PartyNo,
+        place: PlaceNo,
+        sequence: Option<SequenceNo>,
+    ) {
+        self.note_arrival(party, dispute.answer, sequence.unwrap_or_default());
         let (at, came) = (&mut dispute[place], sequence.unwrap_or(SequenceNo(0)));
         let reached = Some(at.reached.map_or(came, |first| first.min(came)));
         // No move is owed before its dissection.
@@ -221,7 +242,7 @@ impl Planner {
     /// The judge has said that a challenger is a follower at `top`. The call may have overtaken that.
     pub fn enrolled(&mut self, dispute: &mut Dispute, index: usize, top: PlaceNo, ahead: u32) {
         if dispute.called.is_some() {
-            self.counted(dispute, top, dispute.called);
+            self.counted(dispute, dispute.games[index].party, top, dispute.called);
         } else {
             dispute.has_begun = true;
             if self.is_told_late {
@@ -239,14 +260,14 @@ impl Planner {
         dispute.called = Some(sequence);
         for index in 0..dispute.games.len() {
             let game = &mut dispute.games[index];
-            let Game { place, state, .. } = *game;
+            let Game { party, place, state, .. } = *game;
             let was_follower = mem::take(&mut game.is_follower);
             if was_follower && matches!(state, GameState::Holding(_) | GameState::Queued) {
                 game.state = GameState::Holding(self.followers.heard_at);
             }
             // One that has acted as if called since a gap in the feed has had no number either.
             if was_follower || (state == GameState::Waiting && dispute[place].round == 0) {
-                self.counted(dispute, place, Some(sequence));
+                self.counted(dispute, party, place, Some(sequence));
                 self.consider(dispute, index);
             }
         }

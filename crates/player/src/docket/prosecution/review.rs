@@ -94,7 +94,7 @@ impl Prosecution {
                 planner.called(dispute, sequence);
             }
             if let Some(place) = dispute.find_place(line, interval) {
-                planner.counted(dispute, place, sequence);
+                planner.counted(dispute, party, place, sequence);
             }
         }
         if let Turn::Pick(roots) = turn {

@@ -4,7 +4,7 @@
 //! first would lead every game of a storm with its own few cores, and the last answer's refund would
 //! wait for nearly all the challenges. So each shuffles the answers that have time to spare.
 
-use tollgate_protocol::{AnswerNo, Batch, LogTime, PartyKey, Settings, Transcript};
+use tollgate_protocol::{AnswerNo, Batch, LogTime, PartyKey, SequenceNo, Settings, Transcript};
 
 /// Neighbours stay together in runs of this many, so that an act can name them briefly.
 const RUN: u64 = 1 << 7;
@@ -14,14 +14,32 @@ const SPAN: u64 = 1 << 15;
 /// A challenge's place in the outbox. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Waiting {
-    shuffled: Option<u64>,
+    rank: Rank,
     pub answer: AnswerNo,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Audit(SequenceNo),
+    Urgent,
+    Shuffled(u64),
+    Unparked,
+}
+
 impl Waiting {
+    /// An auditor's challenge is a move that it owes, and goes ahead of all that it does not.
+    pub fn of_audit(answer: AnswerNo, sequence: SequenceNo) -> Self {
+        Self { rank: Rank::Audit(sequence), answer }
+    }
+
+    /// One that has been refused for want of stake goes after all others.
+    pub fn unparked(answer: AnswerNo) -> Self {
+        Self { rank: Rank::Unparked, answer }
+    }
+
     /// Ahead of all that are shuffled.
     pub fn urgent(answer: AnswerNo) -> Self {
-        Self { shuffled: None, answer }
+        Self { rank: Rank::Urgent, answer }
     }
 }
 
@@ -41,6 +59,7 @@ impl Shuffle {
     pub fn place(&self, transcript: &Transcript, now: LogTime) -> Waiting {
         let Transcript { answer, window_closes_at, .. } = *transcript;
         let has_time = window_closes_at.since(now) > self.spare_ms;
-        Waiting { shuffled: has_time.then_some(answer.0 ^ self.mask), answer }
+        let rank = if has_time { Rank::Shuffled(answer.0 ^ self.mask) } else { Rank::Urgent };
+        Waiting { rank, answer }
     }
 }

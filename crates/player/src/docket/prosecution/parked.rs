@@ -1,0 +1,53 @@
+//! Challenges that were refused for want of stake.
+//!
+//! A cheater can make any number of lies that a watcher cannot afford. So they are tried again only a few
+//! at a time, in turn, which also finds those whose windows have closed. The cheapest is tried every time,
+//! and each one that is accepted lets more out. So free stake does not wait for a whole turn.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use tollgate_protocol::{AnswerNo, Credits, LogTime};
+
+/// How many are tried again at each look, besides the cheapest.
+const TRIED_AT_ONCE: usize = 256;
+
+/// One challenger's.
+#[derive(Default)]
+pub(super) struct Parked {
+    /// Each with the stake that it needs.
+    answers: BTreeSet<(Credits, AnswerNo)>,
+    /// Where the turn has got to.
+    last_tried: (Credits, AnswerNo),
+    look_at: Option<LogTime>,
+}
+
+impl Parked {
+    /// Parks a challenge. The next look is no later than `look_at`.
+    pub fn insert(&mut self, answer: AnswerNo, needed: Credits, look_at: LogTime) {
+        self.answers.insert((needed, answer));
+        self.look_at.get_or_insert(look_at);
+    }
+
+    pub fn take_cheapest(&mut self) -> Option<AnswerNo> {
+        self.answers.pop_first().map(|(_, answer)| answer)
+    }
+
+    /// Those to try again, if it is time for a look. The one after is at `next_look`.
+    pub fn take_due(&mut self, now: LogTime, next_look: LogTime) -> Vec<AnswerNo> {
+        if self.look_at.take_if(|at| *at <= now).is_none() {
+            return Vec::new();
+        }
+        let mut due = Vec::from_iter(self.take_cheapest());
+        while due.len() <= TRIED_AT_ONCE
+            && let next = self.answers.range((Excluded(self.last_tried), Unbounded)).next()
+            && let Some(&next) = next.or(self.answers.first())
+        {
+            self.answers.remove(&next);
+            self.last_tried = next;
+            due.push(next.1);
+        }
+        self.look_at = (!self.answers.is_empty()).then_some(next_look);
+        due
+    }
+}

@@ -1,0 +1,19 @@
+# W13: one key's backlog made another key of the same process late
+
+**How it showed.** In `tollgate sim --seed 910012251`, a watcher with two keys and a core for each lost a game by timeout, and was never cut off.
+In `--kind siege --seed 710003680` it lost after three crashes, with 5,743 ms away of an allowance of 6,000.
+
+**Cause.** A key's deadlines count only its own moves. The scheduler took all keys' moves in the judge's one order, and left half of the workers to checks.
+
+**Fix.** With 2 to 16 keys, each has a line of its own, and the one that has had the least work done goes next. A move that several owe is still worked out once.
+Checks give up their workers while that lets each waiting key have one. `deadlines` has the watcher's second key in every run again. Where the machine lacked the speed for two, that watcher has twice the cores:
+two keys can be given two separate backlogs, so no order of work is in time with the speed for one. Sieges are as they were.
+
+**Tests.** advocate `a_key_that_owes_little_does_not_wait_behind_the_backlog_of_another` and `checks_give_up_their_worker_while_two_keys_wait_for_different_moves`.
+Both seeds pass, and so do 910001283 and 760001285.
+
+**Cost.** A little more work under the scheduler's lock with several keys, which was not measured. Nothing changes for one key.
+
+**What is left.** A deadline allows for the work that one crash loses, and later crashes spend the allowance. The model of the deadline rule shows that with two:
+`a_party_that_crashes_twice_within_its_allowance_is_never_late` is expected to fail. No rule can allow for any number, since a party that is killed just before it ends each move looks like a silent cheater.
+`sim` could count that work as time cut off. It does not, because that would excuse every siege with two crashes.

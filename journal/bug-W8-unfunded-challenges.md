@@ -1,0 +1,14 @@
+# W8: challenges that a watcher could not afford crowded out its auditor's
+
+**How it showed.** With 10,000 lies that it could not afford and a round trip of 80 ms, a watcher never sent the challenge of a failed audit, and so lost its seat.
+It also sent the judge refused challenges as fast as it could.
+
+**Cause.** Each refused challenge went again after 625 ms, oldest first, in the one queue of challenges. Once they could not all go in that time, nothing newer left.
+
+**Fix.** An auditor's challenge goes first, in the judge's order, even if a check had found the same lie and been refused. Refused challenges are parked. Every 625 ms the
+cheapest and 256 others, in turn, go again behind all new challenges. Each challenge that is accepted lets out the two cheapest.
+
+**Tests.** adversary `an_auditors_challenge_is_sent_though_older_lies_cannot_be_afforded`, `lies_that_cannot_be_afforded_are_tried_again_in_turn_and_keep_no_new_one_waiting` and
+`stake_that_comes_free_is_used_within_a_moment_on_all_that_it_covers`, on the docket in simulated time. The flood of 250,000 lies on real processes was not run again.
+
+**Cost.** With over 256 lies parked, stake that comes free goes to the cheapest first, and not the oldest. A parked lie whose window has closed is dropped only when its turn comes.
