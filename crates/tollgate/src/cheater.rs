@@ -37,12 +37,12 @@ struct Cheater(Plot);
 
 impl Hooks for Cheater {
     fn adapt_server(&self, _: &Client, engine: &Engine, honest: Conduct) -> Conduct {
-        let Conduct { runner, setup, speeds } = honest;
+        let Conduct { runner, setup, speeds, .. } = honest;
         let plot = self.0;
         // Each answer's id is random already, and a fixed seed keeps its lie the same after a restart.
         let cheat = Cheat::new(engine.clone(), 0, move |_, _| Some(plot));
         let runner = Arc::new(Forger::new(cheat.clone(), runner, setup.workers.clone()));
-        Conduct { runner, setup: cheat.setup(setup), speeds }
+        Conduct { runner, setup: cheat.setup(setup), speeds, cheats: true }
     }
 }
 

@@ -15,6 +15,8 @@ pub struct Conduct {
     pub setup: Setup,
     /// What it declares, if that is not what it measures.
     pub speeds: Option<Speeds>,
+    /// Whether it tells lies on purpose, and so learns nothing from losing.
+    pub cheats: bool,
 }
 
 /// By default each of these changes nothing.

@@ -89,7 +89,7 @@ impl Hooks for Solo {
     fn adapt_server(&self, client: &Client, engine: &Engine, honest: Conduct) -> Conduct {
         let Conduct { mut runner, mut setup, .. } = honest;
         let speeds = self.adapt_server(client, engine, &mut setup, &mut runner);
-        Conduct { runner, setup, speeds }
+        Conduct { runner, setup, speeds, cheats: speeds.is_some() }
     }
 
     fn handle_filing(&self, filing: Filing<'_>) {

@@ -28,6 +28,7 @@ mod run;
 mod server;
 mod settings;
 mod sim;
+mod soundness;
 mod standby;
 mod steering;
 mod up;

@@ -10,17 +10,18 @@ use std::sync::Arc;
 use anyhow::Context;
 use futures::FutureExt;
 use futures::future::try_join;
+use tokio::sync::mpsc;
 use tollgate_advocate::{Advocate, Notice, Setup};
 use tollgate_catalog::ModelName;
 use tollgate_client::Party;
 use tollgate_model::Engine;
 use tollgate_node::Probes;
 use tollgate_player::Docket;
-use tollgate_protocol::{Credits, PartyKey, Side, Status};
+use tollgate_protocol::{AnswerNo, AnswerRef, By, Credits, LogTime, PartyKey, Side, Status};
 use tollgate_server::{Batcher, Provider};
 use tollgate_wire::read_key;
 
-use self::sales::{Meters, Sales};
+use self::sales::{Meters, Sales, withdraw_offer};
 use crate::account::{self, Account};
 use crate::device::Hardware;
 use crate::hooks::{Conduct, Hooks};
@@ -28,6 +29,7 @@ use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{RETRY, load};
 use crate::quote::Prices;
+use crate::soundness::Soundness;
 
 #[derive(clap::Args)]
 #[group(id = "server")]
@@ -88,15 +90,22 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         obligations.check(&manifest, args.retire).await?;
 
         let has_duties = async || obligations.open().await.is_some();
-        let (engine, setup) = args.hardware.open(model, &manifest, has_duties, probes).await?;
+        let (engine, setup) =
+            args.hardware.open(model.clone(), &manifest, has_duties, probes).await?;
 
         // Deadlines on earlier answers are running, so defence starts before anything can fail.
-        let Conduct { runner, setup, speeds } =
+        let Conduct { runner, mut setup, speeds, cheats } =
             hooks.adapt_server(&client, &engine, honest(&engine, setup));
+        let (soundness, (fallen, falls)) = (Arc::<Soundness>::default(), mpsc::unbounded_channel());
+        if !cheats {
+            setup.notify = Arc::new(listener(soundness.clone(), fallen));
+        }
         let advocate = Advocate::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &advocate);
         party.name_standby(args.standby).await.context("cannot name the standby")?;
-        let tariff = args.prices.tariff(client.overview().await.terms, &manifest);
+        let overview = client.overview().await;
+        tokio::spawn(blame(party.clone(), overview.now, falls, soundness.clone()));
+        let tariff = args.prices.tariff(overview.terms, &manifest);
         let provider =
             Provider { identity, name: args.name.clone(), tariff, stake: Credits(args.stake) };
         let sales = (!args.retire).then(|| Sales {
@@ -112,6 +121,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             account,
             endpoint,
             speeds,
+            soundness: soundness.clone(),
             hooks,
         });
         let probes = probes.clone();
@@ -126,16 +136,17 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
                     },
                 }
             };
-            try_join(work, obligations.warn_at(stop.clone()).map(Ok)).await.map(drop)
+            tokio::select! {
+                result = try_join(work, obligations.warn_at(stop.clone()).map(Ok)) => result.map(drop),
+                error = soundness.guard(model) => Err(error),
+            }
         })
     })
 }
 
 /// Withdraws the offer, and says when the server may be stopped for good. It never returns.
 async fn retire(party: &Party, obligations: &Obligations, probes: &Probes) {
-    if let Err(refusal) = party.offer(None).await {
-        tracing::warn!("cannot withdraw the offer: {refusal}");
-    }
+    withdraw_offer(party).await;
     tracing::info!(key = %party.key(), "retired: defending, and not selling");
     let client = party.client().clone();
     probes.ready_when(move || account::readiness(&client));
@@ -156,7 +167,41 @@ impl Args {
 
 fn honest(engine: &Engine, setup: Setup) -> Conduct {
     let runner = Arc::new(Batcher::new(engine, setup.manifest.floor, setup.workers.count()));
-    Conduct { runner, setup: Setup { notify: Arc::new(log), ..setup }, speeds: None }
+    Conduct { runner, setup: Setup { notify: Arc::new(log), ..setup }, speeds: None, cheats: false }
+}
+
+/// Logs, has the weights hashed after any loss, and passes on the answers that have `fallen` on a step.
+fn listener(soundness: Arc<Soundness>, fallen: mpsc::UnboundedSender<AnswerNo>) -> impl Fn(Notice) {
+    move |notice| {
+        if let Notice::Settled(answer, Status::Overturned(by)) = notice {
+            soundness.doubt();
+            if by == By::Step {
+                _ = fallen.send(answer);
+            }
+        }
+        log(notice);
+    }
+}
+
+/// Condemns this machine for an answer that `falls` on a step, unless that was claimed before it
+/// `started`, or a lying standby can have taken it over.
+async fn blame(
+    party: Party,
+    started: LogTime,
+    mut falls: mpsc::UnboundedReceiver<AnswerNo>,
+    soundness: Arc<Soundness>,
+) {
+    let client = party.client();
+    let half_ms = client.genesis().settings.allowance_ms / 2;
+    while let Some(answer) = falls.recv().await {
+        let (view, account) =
+            tokio::join!(client.answer(AnswerRef::No(answer)), client.account(party.key()));
+        let was_covered =
+            account.is_some_and(|it| it.standby.is_some() && it.allowance_ms <= half_ms);
+        if view.is_some_and(|view| view.receipt.claimed_at >= started) && !was_covered {
+            return soundness.condemn(&format!("answer {answer} was overturned on a step"));
+        }
+    }
 }
 
 pub fn log(notice: Notice) {

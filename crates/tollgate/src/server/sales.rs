@@ -25,6 +25,7 @@ use crate::device;
 use crate::hooks::Hooks;
 use crate::obligations::Obligations;
 use crate::party::RETRY;
+use crate::soundness::Soundness;
 
 /// Taking orders may keep one core in so many busy, and no more.
 const CORES_A_THREAD: usize = 4;
@@ -44,6 +45,7 @@ pub struct Sales {
     pub meters: Meters,
     /// What it declares, if that is not what it measures.
     pub speeds: Option<Speeds>,
+    pub soundness: Arc<Soundness>,
     pub hooks: Arc<dyn Hooks>,
 }
 
@@ -71,7 +73,13 @@ impl Sales {
             let speeds = tokio::task::spawn_blocking(move || measurer.measure()).await?;
             while sales.engine.device_failure().is_none() {
                 let selling = sales.clone().sell(speeds, stop.clone());
-                let Err(error) = in_bulkhead("sales", threads, selling).await else {
+                let sold = in_bulkhead("sales", threads, selling).await;
+                if let Some(why) = sales.soundness.fault() {
+                    sales.stand_by(why);
+                    withdraw_offer(party).await;
+                    break;
+                }
+                let Err(error) = sold else {
                     return Ok(());
                 };
                 sales.stand_by(format!("{error:#}"));
@@ -89,9 +97,7 @@ impl Sales {
         // The runner takes no more orders by then, and those that it has are finished on the processor.
         let device_lost = async {
             device::failure(&sales.engine).await;
-            if let Err(refusal) = party.offer(None).await {
-                tracing::warn!("cannot withdraw the offer: {refusal}");
-            }
+            withdraw_offer(party).await;
             pending().await
         };
         tokio::select! {
@@ -146,12 +152,25 @@ impl Sales {
         self.meters.server.send_modify(|selling| *selling = Ok(server.clone()));
         let key = self.provider.identity.key();
         tracing::info!(%key, model = self.manifest.name, address = %self.listen, "selling");
+        let soundness = self.soundness.clone();
+        let stop = async move {
+            tokio::select! {
+                () = stop => {}
+                () = soundness.condemned() => {}
+            }
+        };
         tokio::select! {
             _ = tollgate_wire::market::serve(orders, Arc::new(server.clone()), stop) => {}
             () = server.clone().remeasure_when_full(move || self.measure()) => {}
         }
         server.drained().await;
         Ok(())
+    }
+}
+
+pub async fn withdraw_offer(party: &Party) {
+    if let Err(refusal) = party.offer(None).await {
+        tracing::warn!("cannot withdraw the offer: {refusal}");
     }
 }
 

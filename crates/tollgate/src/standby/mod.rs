@@ -2,18 +2,17 @@
 
 mod coverage;
 
-use std::future::pending;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::ensure;
 use tokio::task::block_in_place;
-use tollgate_advocate::{Advocate, Speeds};
+use tollgate_advocate::{Advocate, Notice, Speeds};
 use tollgate_catalog::ModelName;
 use tollgate_node::{Probes, Stop};
 use tollgate_player::{Honest, Vouching};
-use tollgate_protocol::{Credits, PartyKey, Side};
+use tollgate_protocol::{Credits, PartyKey, Side, Status};
 use tollgate_wire::read_key;
 
 use self::coverage::Coverage;
@@ -24,6 +23,7 @@ use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{fitness, load, stake};
 use crate::server::{log, publish_defence};
+use crate::soundness::Soundness;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,7 +62,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         Ok(async move {
             tokio::select! {
                 () = stop => Ok(()),
-                () = standing_by => Ok(()),
+                error = standing_by => Err(error),
             }
         })
     })
@@ -73,7 +73,7 @@ async fn start(
     probes: &Probes,
     hooks: &dyn Hooks,
     stop: Stop,
-) -> anyhow::Result<impl Future<Output = ()> + use<>> {
+) -> anyhow::Result<impl Future<Output = anyhow::Error> + use<>> {
     let directory = link::directory(&args.cluster, None)?;
     let identity = read_key(&args.key)?;
     let client = hooks.connect(&directory.as_party(&identity));
@@ -91,7 +91,15 @@ async fn start(
 
     // Deadlines may be running, so defence starts before anything can fail or wait.
     setup.strategy = Arc::new(Vouching(Honest(engine.clone())));
-    setup.notify = Arc::new(log);
+    // With bad weights it would take every answer for wrong, and leave it to time out.
+    let soundness = Arc::<Soundness>::default();
+    let doubter = soundness.clone();
+    setup.notify = Arc::new(move |notice| {
+        if matches!(notice, Notice::Settled(_, Status::Overturned(_))) {
+            doubter.doubt();
+        }
+        log(notice);
+    });
     let advocate = Advocate::stand_by(&client, vec![(server, party.clone())], setup);
     publish_defence(probes, &advocate);
     let coverage = Coverage::publish(probes, &party, vec![server], manifest.root());
@@ -110,6 +118,6 @@ async fn start(
     probes.ready_when(move || account.readiness().and_then(|()| coverage.readiness()));
     Ok(async move {
         let _defending = advocate;
-        pending().await
+        soundness.guard(model).await
     })
 }

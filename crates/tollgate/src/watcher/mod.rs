@@ -26,6 +26,7 @@ use crate::hooks::Hooks;
 use crate::link;
 use crate::obligations::Obligations;
 use crate::party::{RETRY, fitness, load, stake};
+use crate::soundness::Soundness;
 
 /// What is kept out of the stake. At the default tariff a challenge locks about ten prices or more,
 /// so this has a refund for each.
@@ -130,7 +131,8 @@ async fn start(
 
     // Games left over from before a restart must be played, whatever else is wrong.
     let seat = Arc::new(Seat::new(party.clone(), manifest.root(), !args.no_seat));
-    setup.notify = Arc::new(listener(bookmark.clone(), seat.clone(), probes));
+    let soundness = Arc::<Soundness>::default();
+    setup.notify = Arc::new(listener(bookmark.clone(), seat.clone(), soundness.clone(), probes));
     let setup = hooks.adapt_games(&client, &engine, setup);
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
 
@@ -141,9 +143,19 @@ async fn start(
     account.refresh();
 
     let (accuser, accused) = (advocate.clone(), bookmark.clone());
+    let (judged, unchallenged) = (soundness.clone(), Arc::new(AtomicU64::new(0)));
+    let count = unchallenged.clone();
+    let help =
+        "Answers found wrong, and not challenged since this machine has been shown to be wrong";
+    probes.counter("watcher_unchallenged", help, move || count.load(Ordering::Relaxed));
     let accuse = move |transcript: Arc<Transcript>| {
-        tracing::info!(id = %transcript.id, answer = %transcript.answer, "wrong; challenging");
+        // The next start checks it again.
         accused.hold(transcript.answer);
+        if judged.fault().is_some() {
+            unchallenged.fetch_add(1, Ordering::Relaxed);
+            return;
+        }
+        tracing::info!(id = %transcript.id, answer = %transcript.answer, "wrong; challenging");
         accuser.challenge(transcript, vec![PartyNo(0)]);
     };
     let is_in_share = secret_share(party.identity(), args.share);
@@ -155,7 +167,7 @@ async fn start(
     let identity = party.identity().clone();
     let config = Config { identity, from, mirror, select, accuse: Arc::new(accuse) };
     let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
-    publish(probes, account, &watcher, &advocate);
+    publish(probes, account, &watcher, &advocate, soundness.clone());
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
     let held = seat.clone();
     tokio::spawn(async move {
@@ -166,7 +178,17 @@ async fn start(
             adjust(&party, &advocate, &held, speeds).await;
         }
     });
-    Ok((obligations, seat, async move { bookmark.follow(watcher.progress()).await }))
+    let held = seat.clone();
+    let watching = async move {
+        tokio::select! {
+            result = bookmark.follow(watcher.progress()) => result,
+            error = soundness.guard(model) => {
+                held.leave().await;
+                Err(error)
+            }
+        }
+    };
+    Ok((obligations, seat, watching))
 }
 
 /// Declares what its games and audits call for, and sees to its seat. It challenges whatever its speed: a lie must not go free.
@@ -187,7 +209,12 @@ async fn adjust(party: &Party, advocate: &Advocate<Prosecution>, seat: &Seat, sp
     seat.review(&AccountView { speed, ..account }, speeds.measured).await;
 }
 
-fn listener(bookmark: Arc<Bookmark>, seat: Arc<Seat>, probes: &Probes) -> impl Fn(Notice) + use<> {
+fn listener(
+    bookmark: Arc<Bookmark>,
+    seat: Arc<Seat>,
+    soundness: Arc<Soundness>,
+    probes: &Probes,
+) -> impl Fn(Notice) + use<> {
     let [won, refused, passed, failed] = [(); 4].map(|()| Arc::new(AtomicU64::new(0)));
     let reader = |count: &Arc<AtomicU64>| {
         let count = count.clone();
@@ -217,12 +244,18 @@ fn listener(bookmark: Arc<Bookmark>, seat: Arc<Seat>, probes: &Probes) -> impl F
             bookmark.release(answer);
             if by == By::Step {
                 seat.handle_lost_step();
+                soundness.condemn("it has lost a game on a step");
             }
+            soundness.doubt();
             tracing::error!(%answer, "lost a game by {by}; check this machine and its model file");
         }
         Notice::Refused(answer, _, refusal) => {
             if refusal == Refusal::Late {
                 bookmark.release(answer);
+            }
+            if refusal == Refusal::BadProof {
+                seat.handle_lost_step();
+                soundness.condemn("the judge has refused its proof of a step");
             }
             // A watcher that is short of stake is refused again and again.
             if (refused.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two() {
@@ -232,7 +265,13 @@ fn listener(bookmark: Arc<Bookmark>, seat: Arc<Seat>, probes: &Probes) -> impl F
     }
 }
 
-fn publish(probes: &Probes, account: Account, watcher: &Watcher, advocate: &Advocate<Prosecution>) {
+fn publish(
+    probes: &Probes,
+    account: Account,
+    watcher: &Watcher,
+    advocate: &Advocate<Prosecution>,
+    soundness: Arc<Soundness>,
+) {
     let read = |field: fn(&Progress) -> u64| {
         let progress = watcher.progress();
         move || field(&progress.borrow())
@@ -254,6 +293,9 @@ fn publish(probes: &Probes, account: Account, watcher: &Watcher, advocate: &Advo
 
     let progress = watcher.progress();
     probes.ready_when(move || {
+        if let Some(why) = soundness.fault() {
+            return Err(format!("playing its games, but not challenging: {why}"));
+        }
         account.readiness()?;
         progress
             .borrow()

@@ -23,6 +23,7 @@ mod refunds;
 mod restores;
 mod sdks;
 mod seats;
+mod soundness;
 mod standbys;
 mod up;
 

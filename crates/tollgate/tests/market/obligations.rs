@@ -155,3 +155,21 @@ fn a_server_that_cannot_sell_defends_its_answers_until_it_can() {
     server.wait_until("ready");
     buy(dir);
 }
+
+/// Known issue W19. The claim stands for one that the key's last process had sent.
+#[test]
+#[should_panic(expected = "it has an answer that nobody defends")]
+fn a_claim_from_before_a_change_of_model_does_not_land_after_the_check() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    join(dir, "rival.key");
+    let settings = seller(ports.take().unwrap());
+    let mut server = Service::start(dir, &mut ports, "server", &settings);
+    server.wait_until("ready");
+    let Hand { party, runtime, .. } = Hand::join(&local);
+    runtime.block_on(dispute_on_another_model(dir));
+    let key = read_key(&dir.join("me.key")).unwrap().key();
+    let account = runtime.block_on(party.client().account(key)).unwrap();
+    assert!(account.obligations.is_empty(), "it has an answer that nobody defends");
+}

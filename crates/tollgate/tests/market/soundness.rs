@@ -1,0 +1,61 @@
+//! A party that the judge shows to be wrong stakes nothing more, and says so. Its key does the wrong
+//! thing from outside, which to the process looks just like a fault of its own.
+
+use tollgate_cluster::Layout;
+use tollgate_protocol::{Act, AnswerRef};
+use tollgate_wire::read_key;
+
+use crate::by_hand::Hand;
+use crate::games::verdict;
+use crate::local::{Local, eventually, get};
+
+fn hand_of(local: &Local, node: &str) -> Hand {
+    let hand = Hand::join(local);
+    let identity = read_key(&Layout::key_path(local.dir, node)).unwrap();
+    let party = hand.runtime.block_on(async { hand.party.client().party(identity) });
+    Hand { party, ..hand }
+}
+
+fn wait_until_it_says(local: &Local, node: &str, words: &str) {
+    let url = format!("{}/readyz", local.node(node).http);
+    eventually(words, || get(&url).filter(|(status, why)| *status == 503 && why.contains(words)));
+}
+
+#[test]
+fn a_server_whose_answer_falls_on_a_step_stops_selling_and_goes_on_defending() {
+    let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--challenge-window 1h");
+    let (challenger, right) = (Hand::join(&local), local.buy("server-0"));
+    hand_of(&local, "server-0").cheat(&local);
+    wait_until_it_says(&local, "server-0", "overturned on a step");
+
+    let Hand { party, runtime, .. } = hand_of(&local, "server-0");
+    let offer = || runtime.block_on(party.client().account(party.key())).unwrap().offer;
+    eventually("its offer is withdrawn", || offer().is_none().then_some(()));
+    challenger.challenge(&right).play_out();
+    assert_eq!(verdict(&local.json(&format!("answer {right}"))), ["pending", "server", "step"]);
+}
+
+#[test]
+fn a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--challenge-window 1h");
+    let (Hand { party, runtime, .. }, right) =
+        (hand_of(&local, "watcher-0"), local.buy("server-0"));
+    let view = |id| runtime.block_on(party.client().answer(AnswerRef::Id(id))).unwrap();
+    local.kill("watcher-0");
+    local.kill("server-0");
+    runtime
+        .block_on(party.act(Act::challenge(view(right.parse().unwrap()).receipt.answer)))
+        .unwrap();
+    local.restart("watcher-0", &[]);
+    local.restart("server-0", &[]);
+    wait_until_it_says(&local, "watcher-0", "lost a game on a step");
+
+    let lie = Hand::join(&local).cheat(&local).id;
+    let url = format!("{}/metrics", local.node("watcher-0").http);
+    eventually("it has found the lie", || {
+        get(&url).filter(|(_, metrics)| metrics.contains("tollgate_watcher_unchallenged_total 1"))
+    });
+    assert!(view(lie).games.items.is_empty());
+}

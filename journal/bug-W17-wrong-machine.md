@@ -1,0 +1,18 @@
+# W17: a party whose weights had gone bad went on staking
+
+**How it showed.** 64 bytes of the cached smollm2 were changed under a running process. A server sold three wrong answers in a row, and a watcher challenged every right one. Both said `ready`.
+
+**Cause.** The weights are a map of a file that was hashed only at the start, and a loss was only logged.
+
+**Fix.** A server, standby or watcher hashes its weights again after any loss. If they have changed it exits with an error, and the next start imports them anew and takes up its games.
+If the loss can only be its own doing, it also stakes nothing more, plays out what is open, and says so in `/readyz`:
+- a watcher, after a game lost on a step or a refused proof;
+- a server, after an answer that this process claimed falls on a step, unless a standby can have taken it over.
+
+**Tests.** tollgate `a_server_whose_answer_falls_on_a_step_stops_selling_and_goes_on_defending`, `a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more` and
+`each_doubt_has_the_weights_hashed_until_they_are_found_to_have_changed`. No test in CI changes a real file of weights.
+
+**Cost.** After losses, hashing takes up to a twentieth of the time. A role whose weights have changed stays down unless a supervisor starts it.
+
+**What is left.** A party learns of bad weights only by losing once. One that has become too slow is not found out: `a_watcher_that_has_become_too_slow_starts_no_new_game` is expected to fail.
+A timeout alone does not show slowness, since an absence ends the same way, and a watcher that stopped for it could be disarmed.
