@@ -414,17 +414,17 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
     };
     let everywhere = |party| (0..REPLICAS as ReplicaId).map(move |replica| (party, replica));
     let crowd = parties.iter().flat_map(everywhere).map(|(party, id)| stay_connected(party, id));
+    // On a starved machine a handshake may not begin in time, and a client then dials again.
+    let get_in = async |(party, replica)| loop {
+        match bench.cluster.as_party(party).dial(replica).await {
+            Ok(line) => break line.pulses(Pace::Quick),
+            Err(why) => assert!(!why.0.contains("told to wait"), "{why:?}"),
+        }
+    };
     let disputants = async {
         let waits = |door: &Arc<Door>| door.replica.machine.meters.parties_told_to_wait.get();
         until(|| is_told_to_wait.load(Relaxed) && bench.doors.iter().all(|it| waits(it) > 0)).await;
         let both = [&server, &watcher].into_iter().flat_map(|party| everywhere(party.identity()));
-        // On a starved machine a handshake may not begin in time, and a client then dials again.
-        let get_in = async |(party, replica)| loop {
-            match bench.cluster.as_party(party).dial(replica).await {
-                Ok(line) => break line.pulses(Pace::Quick),
-                Err(why) => assert!(!why.0.contains("told to wait"), "{why:?}"),
-            }
-        };
         let mut lines = join_all(both.map(get_in)).await;
         join_all(lines.iter_mut().map(assert_beating)).await;
         // By then every seat has come up for changing hands.
@@ -441,7 +441,7 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
     }
     assert!(bench.doors.iter().all(|door| door.room.parties_crowded_out() == 0));
     until(|| bench.doors[0].seats.taken() == 0).await;
-    bench.listen(&parties[0], 0).await.next().await.unwrap();
+    get_in((&parties[0], 0)).await.next().await.unwrap();
     bench.wait_for_clock().await;
 }
 
