@@ -25,6 +25,8 @@ A hand-over would not have done: the heir must hold the leader's whole log, and 
 
 `paused/links.rs` has each fault, and shows that the leader stays when every disk is slow or every link is narrow. The first two faults were run again on real processes in network namespaces, and every promise held.
 
+`tollgate sim --kind links` has a deaf replica and both narrow links. With giving way taken out, its first run fails. With only the ticker's limit taken out, 32 runs pass, since the leader is gone before an allowance is spent.
+
 ## What it costs
 
 The judge is out for about 5 s, with log time held, before another replica leads. A link that needs over 2 s for 64 KiB counts as broken.

@@ -94,6 +94,12 @@ fn audits_are_made_or_drawn_again_whatever_faults_and_dishonest_auditors_do() {
 }
 
 #[test]
+fn a_replica_that_is_deaf_or_loses_large_messages_harms_nobody_and_stops_nothing() {
+    let events = ["changes of leader", "deaf replicas", "narrow links", "overturned by a step"];
+    assert_holds_through(&conduct(Kind::Links, 32, cores()), &events);
+}
+
+#[test]
 fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
     for (kind, runs) in [
         (Kind::Faults, 10),
@@ -117,6 +123,7 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Standby, 2000),
         (Kind::Siege, 2000),
         (Kind::Audits, 2000),
+        (Kind::Links, 2000),
     ] {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);
     }

@@ -10,6 +10,8 @@ use crate::world::{Node, Outage};
 
 /// The most that a fault lasts: longer than a response window and an allowance together.
 const LONGEST_MS: u64 = 12_000;
+/// How long a leader whose links are half broken may take to give way.
+const NOTICING_MS: u64 = 5000;
 /// Its parties are honest.
 const HONEST: [Node; 4] = [Node::SERVER, Node::WATCHERS[0], Node::WATCHERS[1], Node::GATEWAY];
 
@@ -31,6 +33,8 @@ const EPISODES: [Episode; 12] = [
 ];
 
 const HAND_OVER: Episode = |script| script.add(0, 0, Fault::HandOver(script.replicas[1]));
+
+const HALF_BREAK: Episode = |script| script.half_break();
 
 /// Those that leave a party at floor speed as fast as that, by the judge's clock.
 const OUTAGES: [Episode; 7] = [
@@ -60,6 +64,7 @@ impl Nemesis {
         let luck = Luck::new(scenario.seed, "faults");
         let (episodes, gaps_ms) = match scenario.kind {
             Kind::Siege => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
+            Kind::Links => (&[HALF_BREAK][..], [1500, 3000, 6000]),
             Kind::Faults | Kind::Audits => (&EPISODES[..], [1500, 3000, 6000]),
             Kind::Standby if scenario.party_machine.is_none() => {
                 (&EPISODES[..], [3000, 6000, 12_000])
@@ -99,6 +104,9 @@ impl Nemesis {
         let mut script =
             Script { luck, replicas, now_ms, spells: std::mem::take(&mut self.planned) };
         luck.choose(&self.episodes)(&mut script);
+        if script.spells.iter().any(|spell| matches!(spell.fault, Fault::Unnoticed)) {
+            self.next_ms += LONGEST_MS + NOTICING_MS;
+        }
         script.spells
     }
 }
@@ -124,6 +132,13 @@ impl Script<'_> {
 
     fn first(&self, most: u64) -> Vec<Node> {
         self.replicas[..self.luck.within(1..=most) as usize].to_vec()
+    }
+
+    fn half_break(&mut self) {
+        let node = self.replicas[0];
+        let faults = [Fault::Deaf(node), Fault::NarrowIn(node), Fault::NarrowOut(node)];
+        self.add(0, LONGEST_MS, faults[self.luck.within(0..=2) as usize].clone());
+        self.add(0, NOTICING_MS, Fault::Unnoticed);
     }
 
     fn crash(&self, node: Node, loss: Loss) -> Fault {

@@ -22,6 +22,14 @@ pub enum Fault {
     /// Nothing that the first nodes send reaches the second.
     OneWayCut(Vec<Node>, Vec<Node>),
     Cut(Vec<Node>, Vec<Node>),
+    /// Nobody can call this replica. Neither this nor the next two excuse a freeze.
+    Deaf(Node),
+    /// Large messages to it are lost.
+    NarrowIn(Node),
+    /// Large messages from it to its peers are lost.
+    NarrowOut(Node),
+    /// The time that the judge has to notice one of those.
+    Unnoticed,
     ClockJump(Node, u64),
     ClockDrift(Node, i64),
     SlowCpu(Node, u64),
@@ -68,9 +76,13 @@ impl Spell {
             Fault::SlowCpu(node, ms) => conditions[node].cpu_delay_ms = ms,
             Fault::SlowDisk(node, ms) => conditions[node].disk_delay_ms = ms,
             Fault::FullDisk(node) => conditions[node].is_disk_full = true,
+            Fault::Deaf(node) => conditions[node].is_deaf = true,
+            Fault::NarrowIn(node) => conditions[node].is_narrow_in = true,
+            Fault::NarrowOut(node) => conditions[node].is_narrow_out = true,
             Fault::Noise => conditions.is_noisy = true,
             Fault::Flood => conditions.is_flooded = true,
             Fault::ClockJump(..)
+            | Fault::Unnoticed
             | Fault::CorruptBlocks(_)
             | Fault::HandOver(_)
             | Fault::Lose(_) => {}
@@ -93,7 +105,8 @@ impl Fault {
             Self::OneWayCut(ref some, ref others) | Self::Cut(ref some, ref others) => {
                 has_replica(some) && has_replica(others)
             }
-            Self::Noise => true,
+            Self::Noise | Self::Unnoticed => true,
+            Self::Deaf(_) | Self::NarrowIn(_) | Self::NarrowOut(_) => false,
             Self::Flood | Self::HandOver(_) | Self::Lose(_) => false,
         }
     }
@@ -107,6 +120,9 @@ impl Fault {
             Self::Crash(_, _, Loss::Everything) => "disks wiped",
             Self::OneWayCut(..) => "one-way partitions",
             Self::Cut(..) => "partitions",
+            Self::Deaf(_) => "deaf replicas",
+            Self::NarrowIn(_) | Self::NarrowOut(_) => "narrow links",
+            Self::Unnoticed => "half-broken replicas",
             Self::ClockJump(..) | Self::ClockDrift(..) => "clock faults",
             Self::SlowCpu(..) | Self::SlowDisk(..) => "slowdowns",
             Self::FullDisk(_) => "full disks",
@@ -137,6 +153,10 @@ impl fmt::Display for Fault {
                 write!(f, "[{}] cannot send to [{}]", list(from), list(to))
             }
             Self::Cut(some, others) => write!(f, "[{}] is cut from [{}]", list(some), list(others)),
+            Self::Deaf(node) => write!(f, "nobody can call {node}"),
+            Self::NarrowIn(node) => write!(f, "large messages to {node} are lost"),
+            Self::NarrowOut(node) => write!(f, "large messages from {node} are lost"),
+            Self::Unnoticed => f.write_str("the judge may have yet to notice"),
             Self::ClockJump(node, ms) => write!(f, "{node}'s clock jumps by {ms} ms"),
             Self::ClockDrift(node, percent) => write!(f, "{node}'s clock drifts by {percent}%"),
             Self::SlowCpu(node, ms) => write!(f, "{node}'s jobs wait up to {ms} ms"),

@@ -40,6 +40,9 @@ pub enum Kind {
     Siege,
     /// Answers are audited in a run of another kind. Some auditors are absent, lazy or accomplices.
     Audits,
+    /// One replica at a time is half alive, for longer than a window and an allowance. No party is cut
+    /// off. No seed is of this kind unless that is asked for.
+    Links,
 }
 
 /// What the servers' standby is like.
@@ -72,8 +75,15 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 6] =
-        [Self::Faults, Self::Deadlines, Self::Overload, Self::Standby, Self::Siege, Self::Audits];
+    const ALL: [Self; 7] = [
+        Self::Faults,
+        Self::Deadlines,
+        Self::Overload,
+        Self::Standby,
+        Self::Siege,
+        Self::Audits,
+        Self::Links,
+    ];
 
     /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
     pub fn of(seed: u64) -> Self {
@@ -99,7 +109,7 @@ impl FromStr for Kind {
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
-        kind.ok_or("the kinds are faults, deadlines, overload, standby, siege and audits")
+        kind.ok_or("the kinds are faults, deadlines, overload, standby, siege, audits and links")
     }
 }
 

@@ -142,7 +142,7 @@ impl Scenario {
         };
         scenario.errands = (0..luck.within(6..=20)).map(|_| scenario.errand(&luck)).collect();
         match kind {
-            Kind::Faults | Kind::Audits => {}
+            Kind::Faults | Kind::Audits | Kind::Links => {}
             Kind::Deadlines => scenario.tighten_deadlines(&luck),
             Kind::Overload => scenario.overload_the_judge(&luck),
             Kind::Siege => scenario.lay_siege(&luck),

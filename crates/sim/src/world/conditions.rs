@@ -37,6 +37,11 @@ pub struct Health {
     /// The same for a flush.
     pub disk_delay_ms: u64,
     pub is_disk_full: bool,
+    /// Whether nobody can call it. Its own calls work.
+    pub is_deaf: bool,
+    /// Whether large messages to it, and from it, are lost.
+    pub is_narrow_in: bool,
+    pub is_narrow_out: bool,
 }
 
 impl Conditions {

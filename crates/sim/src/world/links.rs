@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
+use prost::Message;
 use tollgate_judge::host::{Caller, Link, Network};
 use tollgate_judge::{Replica, Request, Response};
 use tollgate_protocol::{Delivery, Identity, PartyKey, PlacedOrder, Query, Reply, Token, Topics};
@@ -20,6 +21,11 @@ use tollgate_wire::{
 use super::network::Broken;
 use super::{Node, World};
 use crate::checks::Tap;
+use crate::scenario::Kind;
+
+/// The largest message that passes a narrow link.
+const MTU: usize = 1280;
+const RETRANSMISSION: Duration = Duration::from_millis(200);
 
 /// One node's way to all the others.
 #[derive(Clone)]
@@ -60,6 +66,33 @@ impl Interface {
 }
 
 impl Line {
+    /// A large message waits until neither end is narrow, and those behind it wait too.
+    fn narrowed<T: Send + 'static>(
+        &self,
+        [from, to]: [Node; 2],
+        messages: BoxStream<'static, T>,
+        bytes: fn(&T) -> usize,
+    ) -> BoxStream<'static, T> {
+        if self.world.scenario.kind != Kind::Links {
+            return messages;
+        }
+        let world = self.world.clone();
+        let is_narrow = move || {
+            let conditions = world.conditions.lock();
+            conditions[from].is_narrow_out || conditions[to].is_narrow_in
+        };
+        let carry = move |message| {
+            let is_narrow = is_narrow.clone();
+            async move {
+                while bytes(&message) > MTU && is_narrow() {
+                    tokio::time::sleep(RETRANSMISSION).await;
+                }
+                message
+            }
+        };
+        messages.then(carry).boxed()
+    }
+
     /// A call whose one request is in `serve`.
     fn ask<S: 'static, A: Send + 'static>(
         &self,
@@ -109,12 +142,16 @@ impl Network for Interface {
         let line = self.line(Node::REPLICAS[peer as usize]);
         let caller = self.node.replica().map_or(Caller::Operator, Caller::Replica);
         let serve = move |replica: &Replica, requests| replica.exchange(caller, requests);
+        let requests = line.narrowed(line.ends, requests, Request::encoded_len);
         let responses = match link {
             // A part of a snapshot means nothing without those before it.
             Link::Bulk => self.world.call(line.ends, requests, serve),
             _ => line.converse(requests, serve),
         };
-        responses.map(|it| it.unwrap_or(Err(io::ErrorKind::ConnectionReset.into()))).boxed()
+        let responses =
+            responses.map(|it| it.unwrap_or(Err(io::ErrorKind::ConnectionReset.into())));
+        let bytes = |it: &io::Result<Response>| it.as_ref().map_or(0, Response::encoded_len);
+        line.narrowed([line.ends[1], line.ends[0]], responses.boxed(), bytes)
     }
 }
 
@@ -138,6 +175,7 @@ impl Judge for Line {
 
     fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
         let owner = self.owner;
+        let submissions = self.narrowed(self.ends, submissions, |it| it.batch.len());
         until_broken(self.converse(submissions, move |replica, submissions| match owner {
             Some(owner) => replica.as_party(owner).submit(submissions),
             None => replica.submit(submissions),
