@@ -354,6 +354,15 @@ mod tests {
         assert_eq!(market.held_in(MINUTE).await, 59);
     }
 
+    /// A known issue. The judge sees just the same when the two who fall silent are the cheaters.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the clock ran")]
+    async fn the_clock_waits_for_honest_parties_that_are_cut_off_while_as_many_cheaters_get_in() {
+        let mut market = Market::of(1..=4).await;
+        market.cut(2);
+        assert!(market.held_in(MINUTE).await >= 59, "the clock ran");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn nothing_is_held_for_those_who_leave_or_move_or_for_strangers_or_a_minority() {
         let mut market = Market::of(1..=3).await;
