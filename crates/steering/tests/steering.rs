@@ -167,6 +167,14 @@ fn a_schema_that_would_be_misread_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "it has another last digit")]
+fn a_constant_of_sixteen_digits_is_kept_exactly() {
+    let schema = serde_json::from_str(r#"{"const": 0.9403315647482273}"#).unwrap();
+    let words = compile(Constraint::Schema(schema)).unwrap();
+    assert!(matches(&words, b"0.9403315647482273"), "it has another last digit");
+}
+
+#[test]
 fn what_is_not_supported_is_named_in_one_line() {
     let schema = Constraint::Schema;
     for (constraint, named) in [
