@@ -8,7 +8,8 @@ In another workload seven right answers of cheaters fell.
 **Fix.** Each server of a storm, and each standby, has its own client. A server's garbage goes through a client with no ticket. No check was changed.
 
 **Tests.** load `each_server_of_a_storm_and_each_standby_has_a_connection_of_its_own`; adversary `a_cheater_with_a_drain_sends_no_garbage_on_the_connection_of_its_defence`,
-which failed without the fix. The four servers then lost none, in one run with 30 connections and one with 10.
+which failed without the fix. The four servers then lost none, in one run with 30 connections and one with 10. The other workload kept every promise, in one run on 8 cores.
+With a planted fault, a defence that never sends its moves on every sixteenth answer, `load` failed the four servers' run for honest forfeits.
 
 **Cost.** More connections and guarantees, so an overloaded judge's clock runs slower in such workloads. A server's garbage waits as a stranger's does.
 

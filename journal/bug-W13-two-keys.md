@@ -10,7 +10,8 @@ Checks give up their workers while that lets each waiting key have one. `deadlin
 two keys can be given two separate backlogs, so no order of work is in time with the speed for one. Sieges are as they were.
 
 **Tests.** advocate `a_key_that_owes_little_does_not_wait_behind_the_backlog_of_another` and `checks_give_up_their_worker_while_two_keys_wait_for_different_moves`.
-Both seeds pass, and so do 910001283 and 760001285.
+Both failed with the turns taken out. So does seed 910012251, which passes with them. Seed 710003680 now passes either way, since other changes have altered its run, so it shows nothing.
+200 fresh runs of `deadlines` and 80 sieges broke no promise.
 
 **Cost.** A little more work under the scheduler's lock with several keys, which was not measured. Nothing changes for one key.
 

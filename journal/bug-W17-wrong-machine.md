@@ -10,7 +10,7 @@ If the loss can only be its own doing, it also stakes nothing more, plays out wh
 - a server, after an answer that this process claimed falls on a step, unless a standby can have taken it over.
 
 **Tests.** tollgate `a_server_whose_answer_falls_on_a_step_stops_selling_and_goes_on_defending`, `a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more` and
-`each_doubt_has_the_weights_hashed_until_they_are_found_to_have_changed`. No test in CI changes a real file of weights.
+`each_doubt_has_the_weights_hashed_until_they_are_found_to_have_changed`. The first two failed without the fix. No test in CI changes a real file of weights. By hand, with smollm2, the watcher and the server each lost once and then stopped.
 
 **Cost.** After losses, hashing takes up to a twentieth of the time. A role whose weights have changed stays down unless a supervisor starts it.
 
