@@ -23,7 +23,8 @@ A newcomer now also asks for a barrier when it reaches too few peers, if the lea
 ## Tests
 
 `paused::replacements` gives each process its own table of names. Six of its tests failed with the fence taken out. One failed with the roster kept in memory alone, one with every disk ranked alike, and one when any caller was heeded.
-`a_replacement_at_the_same_address_outranks` runs real processes, and failed without the fence. The script that showed the bug now reads 5,000 from all five.
+`a_replacement_at_the_same_address_outranks` runs real processes, and failed without the fence. The script that showed the bug no longer reads 100. In one run all five gave 5,000.
+In another, three did, and the two peers whose name still led to the old host gave no answer. Presumably the newcomer had become the leader, which those two cannot reach.
 
 The model of rejoining now has one replacement, whose predecessor lives on and may be reached by any call. These searches found no fault, and all run by default:
 

@@ -30,8 +30,9 @@ Of the two scripts that showed the bug, one now finds the judge waiting, and the
 
 ## What failed, and what is left
 
-- **Every `vouch` began a new epoch, at first.** A true one undoes nothing, but gateways restarted: 156 of 2,915 cases in a fault run broke the promise of a reply, and one purchase was paid twice.
+- **Every `vouch` began a new epoch, at first.** A true one undoes nothing, but gateways restarted: 156 of 2,915 cases in a fault run broke the promise of a reply.
   So only `--accept-loss` begins one. An operator who vouches with certainty for an old copy still undoes entries in the same epoch. The replicas that held them [stop](bug-L6-undone-entries.md) when they return.
+- **A vouched replica first took its floor from blank disks too.** One of the model's long searches then found a judge that could not recover: only a blank disk held that entry, and it could no longer be vouched for. Only whole disks count now.
 - **An old copy of a disk looks whole.** If the three that held an entry come back on old copies, or on a mix of old and empty disks that leaves three looking whole, the judge goes on without it. To the five that is a power cut at the time of the copies.
 - Five empty disks found a new judge.
 - A source that is down from the moment that the others catch up keeps its mark until it is back (reasoned).

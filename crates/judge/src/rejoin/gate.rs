@@ -85,8 +85,13 @@ impl Gate {
     }
 
     /// Takes the operator's word that the silent peers hold nothing that the rest of us lack.
+    ///
+    /// Only whole disks' logs count. Another's may end in entries of a leader that is gone, and it
+    /// can neither campaign with those nor be vouched for.
     pub fn handle_vouch(&mut self, own: &Report, peers: &[Option<Report>]) {
-        self.handle_floor(Floor::over(own, peers));
+        let whole = peers.iter().flatten().filter(|report| report.disk >= Disk::Whole);
+        let last = whole.map(|report| report.last).fold(own.last, Position::max);
+        self.handle_floor(Floor { last, ..Floor::over(own, peers) });
     }
 
     /// Takes the end of this replica's own log.
@@ -248,4 +253,16 @@ impl Floor {
             last: floor.last.max(report.last),
         })
     }
+}
+
+#[test]
+fn a_vouched_replica_does_not_wait_for_entries_that_only_a_blank_disk_holds() {
+    let last = Position { term: 1, index: 1 };
+    let standing = Standing::Closed;
+    let own = Report { boot: Boot(0), term: 1, last, standing, disk: Disk::Whole, restored: 0 };
+    let blank = Report { last: Position { index: 2, ..last }, disk: Disk::Blank, ..own };
+    let mut gate = Gate::default();
+    gate.handle_vouch(&own, &[Some(own), Some(own), Some(blank), None]);
+    gate.handle_log(last);
+    assert!(gate.is_open());
 }
