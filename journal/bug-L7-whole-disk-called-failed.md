@@ -14,3 +14,9 @@ The message for a failed disk now says to move the directory aside and keep it. 
 The full disks were not run again on a real file system.
 
 **Cost.** Each journal is read once more at a start.
+
+## An independent review
+
+Cutting the zeros held, by reading, at the turn of a file too: an empty successor is dropped before the last file is chosen. The converse did not hold: a flipped bit could pass for a tear. That is [L10](bug-L10-log-length-taken-for-a-tear.md), and is fixed.
+A hole in the last flush, with whole records after it, stays open. `a_log_whose_last_flush_has_a_hole` is its expected failure. To tell it from rot, the log would have to record how far it had been flushed. That has not been tried.
+`a_damaged_log_keeps_its_replica_from_starting` and `a_corrupt_log_stops_its_replica` changed only in the advice that they expect, and are as strict as before.

@@ -217,19 +217,22 @@ impl Payload {
     const MAX_BYTES: u32 = 4 << 20;
 }
 
+/// The length is followed by its complement. The record's checksum comes too late to guard it: one
+/// that reached past the end of the file would pass for a tear, and every later record would be cut.
 impl codeq::Encode for Payload {
     fn encode<W: Write>(&self, mut writer: W) -> io::Result<usize> {
-        writer.write_all(&(self.0.len() as u32).to_le_bytes())?;
-        writer.write_all(&self.0).map(|()| size_of::<u32>() + self.0.len())
+        let length = self.0.len() as u32;
+        (length, !length).serialize(&mut writer)?;
+        writer.write_all(&self.0).map(|()| size_of::<(u32, u32)>() + self.0.len())
     }
 }
 
 impl codeq::Decode for Payload {
     fn decode<R: Read>(mut reader: R) -> io::Result<Self> {
-        let mut length = [0; size_of::<u32>()];
-        reader.read_exact(&mut length)?;
-        let length = u32::from_le_bytes(length);
-        if length > Self::MAX_BYTES {
+        let mut header = [0; size_of::<(u32, u32)>()];
+        reader.read_exact(&mut header)?;
+        let (length, complement): (u32, u32) = borsh::from_slice(&header)?;
+        if length != !complement || length > Self::MAX_BYTES {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "an entry's length is damaged"));
         }
         let mut commands = vec![0; length as usize];
