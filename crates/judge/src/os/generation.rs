@@ -366,18 +366,31 @@ mod tests {
         generation.choose().unwrap();
         let files = files_under(answers.path());
         drop(generation);
-        for file in files.iter().filter_map(|(path, _)| File::open(path).ok()) {
-            fadvise(file, 0, None, Advice::DontNeed).unwrap();
-        }
-
-        let state = FileState::open(directory.path()).unwrap();
+        let cut_power = || {
+            for file in files.iter().filter_map(|(path, _)| File::open(path).ok()) {
+                fadvise(file, 0, None, Advice::DontNeed).unwrap();
+            }
+        };
         let from_disk = || {
             let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
             counts.lines().find(|line| line.starts_with("read_bytes")).map(str::to_owned)
         };
+
+        cut_power();
+        let state = FileState::open(directory.path()).unwrap();
         let read = |no: u64| state.get(Table::Answers as TableNo, &no.to_be_bytes()).unwrap();
         let before = from_disk();
         assert!(read(500).is_some());
+        assert_eq!(from_disk(), before);
+        drop(state);
+
+        // Proving the rows reads them too, but a large state's later ones push the earlier out.
+        let generation = Generation::open(directory.path().join("0"), true).unwrap();
+        cut_power();
+        generation.warm();
+        let before = from_disk();
+        let answers = &generation.tables[Table::Answers as usize];
+        assert!(answers.get(500_u64.to_be_bytes()).unwrap().is_some());
         assert_eq!(from_disk(), before);
     }
 
