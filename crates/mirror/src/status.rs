@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::io;
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tollgate_protocol::RowHasher;
 
+use crate::base::damaged;
 use crate::evidence::Finding;
 use crate::folder::Folder;
 
@@ -57,11 +60,29 @@ impl Status {
 
     /// As it was at the last deviation, which a restart must not forget.
     pub(crate) fn read(folder: &dyn Folder) -> io::Result<Self> {
-        let saved = folder.read(FILE)?.map(|bytes| serde_json::from_slice(&bytes)).transpose()?;
-        Ok(Self { signed: 0, signed_log_time_ms: 0, ..saved.unwrap_or_default() })
+        let Some(bytes) = folder.read(FILE)? else { return Ok(Self::default()) };
+        let saved = serde_json::from_slice::<Saved>(&bytes).ok();
+        let whole = saved.filter(|it| it.checksum == checksum(&it.status));
+        let status = serde_json::from_value(whole.ok_or_else(|| damaged(FILE))?.status)?;
+        Ok(Self { signed: 0, signed_log_time_ms: 0, ..status })
     }
 
     pub(crate) fn save(&self, folder: &dyn Folder) -> io::Result<()> {
-        folder.write(FILE, &serde_json::to_vec_pretty(self)?)
+        let status = serde_json::to_value(self)?;
+        let saved = Saved { checksum: checksum(&status), status };
+        folder.write(FILE, &serde_json::to_vec_pretty(&saved)?)
     }
+}
+
+/// One flipped bit would otherwise name an honest replica in place of a deviant.
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    status: Value,
+    checksum: String,
+}
+
+fn checksum(status: &Value) -> String {
+    let mut hasher = RowHasher::default();
+    hasher.add(0, FILE.as_bytes(), status.to_string().as_bytes());
+    hasher.finish().to_string()
 }

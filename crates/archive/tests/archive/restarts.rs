@@ -1,6 +1,7 @@
 //! Kills and snapshots, at every point of the log.
 
-use tollgate_protocol::{AnswerRef, LogTime, Status};
+use tollgate_archive::Archive;
+use tollgate_protocol::{AnswerRef, LogTime, Status, encode};
 
 use crate::courtroom::WATCHER;
 use crate::script::{CAUGHT, Mirror, OPEN, QUIET, Script, contents};
@@ -71,5 +72,30 @@ fn a_writer_that_stops_leaves_the_files_that_a_reader_could_not_make() {
     drop(tollgate_archive::Recorder::open(directory.path(), &script.genesis).unwrap());
     for file in ["archive.sqlite-wal", "archive.sqlite-shm"] {
         assert!(directory.path().join(file).exists(), "{file}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a damaged row is shown")]
+fn a_flipped_bit_in_a_row_is_refused_or_does_no_harm() {
+    let script = Script::new();
+    let mut mirror = Mirror::new(&script);
+    let read = |archive: Archive| archive.answer(AnswerRef::No(CAUGHT)).map(Option::unwrap);
+    let whole = read(mirror.finish()).unwrap();
+    let Mirror { recorder, directory, .. } = mirror;
+    drop(recorder);
+    let file = directory.path().join("archive.sqlite");
+    let connection = rusqlite::Connection::open(&file).unwrap();
+    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    drop(connection);
+    let (mut bytes, id) = (std::fs::read(&file).unwrap(), encode(&whole.receipt.id));
+    for at in 0..bytes.len() {
+        if bytes[at..].starts_with(&id) {
+            bytes[at + id.len() - 1] ^= 1;
+        }
+    }
+    std::fs::write(file, bytes).unwrap();
+    if let Ok(shown) = Archive::open(directory.path()).and_then(read) {
+        assert_eq!(shown.receipt.id, whole.receipt.id, "a damaged row is shown");
     }
 }

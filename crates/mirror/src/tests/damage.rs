@@ -53,6 +53,21 @@ async fn a_mirror_whose_disk_is_damaged_while_it_runs_accuses_nobody() {
     assert_eq!(mirror.mirror.status().borrow().deviation, None);
 }
 
+#[tokio::test]
+async fn a_mirror_does_not_start_on_a_finding_that_names_another_replica() {
+    let (mut judge, mirror) = based().await;
+    judge.deviants = 0..1;
+    judge.second_as(issue(200), [issue(200), issue(201)]).await;
+    mirror.evidence().await;
+    let data = mirror.kill().await;
+    let file = data.path().join("deviation.json");
+    let text = fs::read_to_string(&file).unwrap();
+    let (before, deviants) = text.split_once("deviants").unwrap();
+    fs::write(file, format!("{before}deviants{}", deviants.replacen('0', "1", 1))).unwrap();
+    let refusal = Running::try_in(data, &judge, None).await.err().expect("it starts").to_string();
+    assert!(refusal.contains("the disk has failed") && refusal.contains("deviation"), "{refusal}");
+}
+
 /// A judge that went back to its first second, in a new epoch, and has since outrun the old one.
 /// Its heads from those seconds are forgotten.
 async fn restored() -> Scripted {
