@@ -7,3 +7,7 @@
 **Fix.** `Shelf::open` passes over the disputes once the store has failed. Its caller then stops with the disk's error.
 
 **Test.** `a_failed_disk_causes_no_panic_on_opening_while_a_crowds_clocks_are_being_started`. There is no cost.
+
+## An independent review
+
+The change was read, and not attacked further.

@@ -11,3 +11,7 @@
 **Cost.** Up to eighteen files are written at such a checkpoint.
 
 **What failed.** At first only those tables were flushed. The later journals then waited for the others until the next one was sealed, and the test failed 3 runs of 42 on one core. It now passed 109 of 109 there.
+
+## An independent review
+
+[The store's 446 kills](bug-L4-journal-rot.md#an-independent-review) had disputes that came, were all deleted and stayed away while journals turned. No digest was upset. The journals were not counted there.

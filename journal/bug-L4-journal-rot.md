@@ -47,3 +47,18 @@ Real processes had 75 more damages, to the log as well, after 160,000 claims: 67
 - The data directory's format is 3. An older one is refused.
 - A backup needs three replicas to finish hashing, where it needed one.
 - Damage to a row that nobody would have read now stops the replica at its start.
+
+## An independent review
+
+It looked for false alarms, and found none.
+
+- **Five real replicas had 43 faults in 110 s:** kills of the leader, of followers and of all five, and two wipes. There were 62,198 claims and 500 disputed answers, with 1 MiB of log and tokens kept for 1 s.
+  Meanwhile 67 prunings, 34 hashes of all five and 36 backups succeeded. In 95 starts and 20 installed snapshots no replica refused its state or stopped, and the mirror accused nobody.
+  `load` itself failed that run: its checks were slow on four shared cores, and its checker takes pruned games for lost ones.
+- **The store alone was killed 446 times** over 1,217 checkpoints of about 4 MB, with prunings, deletions, exports and turns of the journal. It always opened, and never behind a checkpoint that had returned.
+- After a `vouch`, a `salvage`, a restore and a lost `log/`, the hashes agreed and no replica called itself deviant.
+- A replica whose state was gone under a purged log stopped while starting Raft, so it answers no roll call and never counts as a whole disk. One given an earlier state that its log still reached rejoined.
+
+`an_answer_is_not_read_from_the_disk` had come to pass without any warming, since opening reads every row. It now also tests the warming alone, and was seen to fail without it.
+
+Not tried: a real power cut, and the time that a checkpoint takes to read a very large pruning. Three replicas with the same wrong state do stop the two right ones, whose disks are kept.

@@ -12,3 +12,8 @@ A state with generations of which none is `chosen` used to be deleted, and is no
 **Tests.** `a_state_with_a_wrong_list_or_a_missing_part_is_refused_and_loses_no_more_files`, `a_kill_while_the_first_generation_is_made_is_not_damage`, and those of L4.
 
 **Cost.** As L4. `os::inspection` knows the layout of `fjall` 3; if that changes, no state opens in any test.
+
+## An independent review
+
+The look at the lists raised no false alarm in [the kills of L4's review](bug-L4-journal-rot.md#an-independent-review), ten in each series of which fell in the first 80 ms of a start.
+By reading, `lsm-tree` flushes a list before the pointer to it, and replaces the pointer in one step.

@@ -9,3 +9,8 @@ No test in CI can see a flush of a directory, so this has none.
 Now one call commits the entry and exports the rows at it, and [three replicas must have their hash](bug-L4-journal-rot.md). The test is `a_backup_is_made_only_of_rows_whose_hash_three_replicas_have`.
 
 **Cost.** A few more flushes at a start.
+
+## An independent review
+
+Under `strace`, a first start in a path with two missing folders flushed the parent of each, of `state/`, of `log/` and of the tables' folders. There is still no test of that in CI.
+Of 47 backups among [kills](bug-L4-journal-rot.md#an-independent-review), 36 were made. The others ended in an error, two of them for want of three hashes.
