@@ -1,0 +1,651 @@
+"""Holds a record against the promises of promises.md. It reads nothing but the record.
+
+A check yields, for each of its cases, None if the promise held, and otherwise a sentence. "Later" always means sent after
+the earlier reply had come back. An answer is right if its root is that of `tollgate run` on the same request and seed."""
+import bisect
+import itertools
+import json
+import re
+from collections import Counter, defaultdict
+from functools import cached_property
+
+CHECKS, PROMISES = {}, {}
+CLAIM = "no", "root", "price", "server", "user", "claimed_at", "closes"
+OPEN_AUDITS = "undrawn", "waiting", "owed", "challenged"
+RESTART_S = 1  # What a party may need to be back at work, beyond the response window.
+CLOCK_SLACK_MS = 500  # Ticks that were under way as a stall began or ended.
+
+
+def check(promises):
+    def register(function):
+        name = function.__name__.replace("_", "-")
+        CHECKS[name], PROMISES[name] = function, promises
+    return register
+
+
+def load(path):
+    with open(path) as lines:
+        return [json.loads(line) for line in lines]
+
+
+def run(events, names=None):
+    record, results = Record(events), {}
+    for name in names or (CHECKS if record.of["setup"] else ["recovers"]):
+        cases = list(CHECKS[name](record))
+        results[name] = len(cases), [case for case in cases if case]
+    return results
+
+
+def unless(holds, sentence):
+    return None if holds else sentence()
+
+
+def grouped(items, key):
+    groups = defaultdict(list)
+    for item in items:
+        groups[item[key] if isinstance(key, str) else key(item)].append(item)
+    return groups
+
+
+class Best:
+    """The greatest of some facts among those that had come back by a given time."""
+
+    def __init__(self, facts, value):
+        facts = sorted(facts, key=lambda fact: fact["back"])
+        self.times, self.best = [fact["back"] for fact in facts], list(itertools.accumulate(facts, lambda a, b: b if value(b) >= value(a) else a))
+
+    def before(self, time):
+        return self.best[at - 1] if (at := bisect.bisect_left(self.times, time)) else None
+
+
+class Record:
+    def __init__(self, events):
+        self.of = of = grouped(events, "kind")
+        self.setup = of["setup"][0] if of["setup"] else {"parties": {}}
+        self.parties, self.settings = self.setup["parties"], self.setup.get("settings")
+        for later in of["parties"]:
+            self.parties = later["parties"]
+        self.named = {party["key"]: name for name, party in self.parties.items()}
+        self.purchases = {p["n"]: p for p in of["purchase"]}
+        self.attempts = grouped(of["attempt"], "n")
+        self.claims = {c["id"]: c for c in of["claim"]}
+        self.references = {(r["n"], r["seed"]): r for r in of["reference"]}
+        self.reads = grouped(of["read"] + of["census"], "id")
+        self.receipts = [{**a["receipt"], "id": a["ids"][-1], "back": a["back"], "attempt": a} for a in of["attempt"] if a["receipt"]]
+        self.timed = [e for e in of["read"] + of["census"] + of["clock"] if "now" in e]
+        self.zero = min((e["at"] for e in of["start"]), default=0)
+        self.ledger = of["ledger"][0] if of["ledger"] else None
+
+    @cached_property
+    def ends(self):
+        """Each answer as it was at the end, with the games that it had before any pruning."""
+        ends = {}
+        for end in self.of["census"]:
+            whole = [r for r in self.reads[end["id"]] if "collateral" in r and not r["pruned"] and r["status"] != "pending"]
+            ends[end["id"]] = {**end, "games": whole[-1]["games"], "pruned": False} if end["pruned"] and whole else end
+        return ends
+
+    @cached_property
+    def by_number(self):
+        return {end["no"]: end for end in self.ends.values()}
+
+    @cached_property
+    def acts(self):
+        """Each act of our own challengers that got an outcome."""
+        return [{"act": act, "outcome": outcome, "key": self.parties[b["by"]]["key"], "sent": b["sent"], "back": b["back"]}
+                for b in self.of["batch"] if b["outcomes"] for act, outcome in zip(b["acts"], b["outcomes"]) if act[0] not in ("stake", "seat")]
+
+    def role(self, key):
+        return self.parties[self.named[key]]["role"]
+
+    def reference(self, id):
+        claim = self.claims.get(id)
+        return claim and self.references.get((claim["n"], claim["seed"]))
+
+    def is_right(self, answer):
+        """None if the claim's order is not known."""
+        return (reference := self.reference(answer["id"])) and reference["root"] == answer["root"]
+
+    def faults(self, start, end, on=None):
+        return [f for f in self.of["fault"] if f["begun"] <= end and start <= f["lifted"] and (not on or on in f["on"] + f.get("others", []))]
+
+    def when(self, event):
+        return f"{event.get('at', 'a client')} at {event['back'] - self.zero:.2f} s"
+
+    def tell(self, answer):
+        games = [f"{self.named[g['challenger']]}: {g['winner']} by {g['by']} after {g['rounds']}" for g in answer["games"]]
+        return (f"answer {answer['no']} ({answer['id'][:8]}) of {self.named[answer['server']]}, claimed at log time {answer['claimed_at']},"
+                f" {answer['status']}, games {games}, audit {answer['audit'] and answer['audit']['status']}")
+
+    def span(self, fault):
+        return f"{fault['what']} on {', '.join(fault['on'])} from {fault['start'] - self.zero:.1f} to {fault['end'] - self.zero:.1f} s"
+
+    def standing(self):
+        """The answers of each purchase that its user has paid for and kept paying for."""
+        return grouped((end for id, end in self.ends.items() if id in self.claims and not end["refunded"]), lambda end: self.claims[end["id"]]["n"])
+
+    def totals(self):
+        faults = Counter(f["what"] for f in self.of["fault"] if f["what"] != "copy")
+        twice = sum(len(answers) > 1 for n, answers in self.standing().items() if n and not self.purchases[n]["key"])
+        return (f"{len(self.purchases)} purchases in {len(self.of['attempt'])} requests, {len(self.ends)} answers"
+                f" ({sum(self.is_right(end) is False for end in self.ends.values())} wrong), {self.ledger['counts']['games'] if self.ledger else '?'} games,"
+                f" {len(self.of['read'])} reads, {sum(faults.values())} faults {dict(faults)}; {twice} purchases with no key were paid twice;"
+                f" load {(self.of['faults-over'] or [{'load': 0}])[0]['load']:.0f}")
+
+
+@check("1, 7")
+def claims_survive(r):
+    """A claim that anyone has seen is in every later read and in the census, and never differs."""
+    receipts = grouped(r.receipts, "id")
+    for id in {*r.reads, *receipts, *r.claims}:
+        facts = [f for f in r.reads.get(id, []) if f["status"] != "missing"] + ([r.claims[id]] if id in r.claims else [])
+        facts += [{**f, "claimed_at": f["claimed_at_ms"], "closes": f["window_closes_at_ms"]} for f in receipts.get(id, [])]
+        known = min((f["back"] for f in facts), default=float("inf"))
+        for read in r.reads.get(id, []):
+            if read["sent"] > known:
+                yield unless(read["status"] != "missing", lambda: f"{r.when(read)} denied claim {id[:8]}, known since {known - r.zero:.2f} s")
+        differing = [key for key in CLAIM if len({f[key] for f in facts if key in f}) > 1]
+        yield unless(not differing, lambda: f"claim {id[:8]} was shown with different {differing}")
+        if r.ledger and facts:
+            yield unless(id in r.ends, lambda: f"claim {id[:8]} was acknowledged, and is not among the answers at the end")
+    for hole in r.of["hole"]:
+        yield f"{r.when(hole)} had no answer number {hole['no']}"
+
+
+@check("1, 2")
+def moves_survive(r):
+    """An acknowledged challenge or pick, and a game, round or verdict that a read has shown, is in every later read."""
+    acknowledged = grouped((a for a in r.acts if a["outcome"] in ("done", "repeated") and a["act"][0] != "prove"), lambda a: a["act"][1])
+    for id, reads in r.reads.items():
+        reads = [read for read in reads if "games" in read]
+        facts = [{**game, "back": read["back"]} for read in reads for game in read["games"]]
+        facts += [{"challenger": a["key"], "rounds": a["act"][2] + 1 if a["act"][0] == "pick" else 0, "winner": None, "by": None, "back": a["back"]}
+                  for a in (acknowledged.get(reads[0]["no"], []) if reads else [])]
+        for challenger, facts in grouped(facts, "challenger").items():
+            furthest, decided = Best(facts, lambda f: f["rounds"]), Best(facts, lambda f: bool(f["winner"]))
+            for read in reads:
+                if (earlier := furthest.before(read["sent"])) and not read["pruned"]:
+                    game, verdict = next((g for g in read["games"] if g["challenger"] == challenger), None), decided.before(read["sent"])
+                    yield unless(game and game["rounds"] >= earlier["rounds"] and (not verdict["winner"] or (game["winner"], game["by"]) == (verdict["winner"], verdict["by"])),
+                                 lambda: f"{r.when(read)} showed {r.named[challenger]}'s game on answer {read['no']} as {game}, after {earlier['rounds']} rounds and the verdict {verdict['winner']}")
+
+
+@check("3")
+def status_forward(r):
+    """At replicas, at gateways and in the feed: pending, then one of final and overturned. A refund is never taken back."""
+    settled = grouped(({**s, "back": b["back"]} for b in r.of["bulletin"] for s in b["settled"]), "id")
+    for id, reads in r.reads.items():
+        reads = [read for read in reads if read["status"] != "missing"]
+        facts = reads + settled.get(id, [])
+        decided, refunded = Best(facts, lambda f: f["status"] != "pending"), Best(reads, lambda f: f["refunded"])
+        yield unless(len({f["status"] for f in facts} - {"pending"}) < 2, lambda: f"answer {id[:8]} was both final and overturned")
+        for read in reads:
+            if (earlier := decided.before(read["sent"])) and earlier["status"] != "pending":
+                yield unless(read["status"] != "pending", lambda: f"{r.when(read)} showed {id[:8]} pending, after it was {earlier['status']}")
+            if (earlier := refunded.before(read["sent"])) and earlier["refunded"]:
+                yield unless(read["refunded"], lambda: f"{r.when(read)} showed {id[:8]} as not refunded, after {r.when(earlier)} showed it refunded")
+
+
+@check("4, 5")
+def finality(r):
+    """Final only once the whole window has passed with nothing open, and soon after that. Overturned only by a lost game, a contradiction, or a step that anyone has proved."""
+    for read in r.of["read"] + r.of["census"]:
+        if "games" not in read:
+            continue
+        is_open = any(not g["winner"] for g in read["games"]) or bool(read["audit"]) and read["audit"]["status"] in OPEN_AUDITS
+        won = any(g["winner"] == "challenger" for g in read["games"])
+        if read["status"] == "final":
+            yield unless(read["now"] >= read["closes"] >= read["claimed_at"] + r.settings["window"] and not is_open and not won,
+                         lambda: f"{r.when(read)}, log time {read['now']}: final too early, or wrongly: {r.tell(read)}")
+        elif read["status"] == "overturned":
+            yield unless(not is_open and (won or read["pruned"] or read.get("by") in (None, "contradiction") or read["by"] == "step" and read["games"]),
+                         lambda: f"{r.when(read)}: overturned with something open, or with no game won: {r.tell(read)}")
+        elif read["now"] >= read["closes"]:
+            yield unless(is_open or read["now"] < read["closes"] + 1000 or read["games"] or read["audit"],
+                         lambda: f"{r.when(read)}, log time {read['now']}: still pending with nothing open: {r.tell(read)}")
+
+
+@check("7, 8")
+def fresh_reads(r):
+    """No read shows an earlier log time than a reply that came back before it was sent."""
+    latest = Best(r.timed + r.of["bulletin"] + [{**f, "now": f["claimed_at_ms"]} for f in r.receipts], lambda f: f["now"])
+    for read in r.timed:
+        if earlier := latest.before(read["sent"]):
+            yield unless(read["now"] >= earlier["now"], lambda: f"{r.when(read)} showed log time {read['now']}, after {r.when(earlier)} showed {earlier['now']}")
+
+
+@check("8")
+def catches_up_first(r):
+    """For 10 s after it starts on an old or empty disk, a replica refuses each read, or knows the claim and the latest log time."""
+    latest = Best(r.timed, lambda f: f["now"])
+    reads = grouped(r.of["read"] + r.of["no-read"], "at")
+    for fault in r.of["fault"]:
+        for name in fault["on"] if fault["what"] in ("wipe", "old", "replace") else []:
+            for read in reads[name] if name.startswith("judge") else []:
+                if fault["end"] < read["sent"] < fault["lifted"] + 10:
+                    yield unless(read["kind"] == "no-read" or read["status"] != "missing" and read["now"] >= latest.before(read["sent"])["now"],
+                                 lambda: f"{r.when(read)} answered from its past, after {r.span(fault)}")
+
+
+@check("1, 7, 8")
+def quorum_needed(r):
+    """A replica with no way to a quorum answers no read. With no quorum, no new purchase gets a receipt and no act is done."""
+    for fault in r.of["fault"]:
+        for read in r.of["read"] + r.of["no-read"] + r.of["clock"] if fault["minority"] else []:
+            if read["at"] in fault["minority"] and fault["start"] + 1 < read["sent"] and read["back"] < fault["end"]:
+                yield unless(read["kind"] == "no-read", lambda: f"{r.when(read)} answered a read during {r.span(fault)}")
+        for attempts in r.attempts.values() if fault.get("stall") else []:
+            if fault["start"] < min(a["sent"] for a in attempts) < fault["end"]:
+                yield unless(not any(a["receipt"] and a["back"] < fault["end"] for a in attempts),
+                             lambda: f"purchase {attempts[0]['n']} got a receipt during {r.span(fault)}")
+        for batch in r.of["batch"] if fault.get("stall") else []:
+            if fault["start"] < batch["sent"] and batch["back"] < fault["end"]:
+                yield unless("done" not in (batch["outcomes"] or []), lambda: f"{r.when(batch)} acknowledged an act during {r.span(fault)}")
+
+
+@check("8, 9")
+def one_judge(r):
+    """One leader in each term. Five equal states at the end. A replica that has been replaced is not ready."""
+    for term, states in grouped((s for s in r.of["status"] if s["role"] == "leader"), "term").items():
+        yield unless(len({s["at"] for s in states}) == 1, lambda: f"term {term} had the leaders {sorted({s['at'] for s in states})}")
+    for got in r.of["hashes"]:
+        yield unless(got["hashes"] and len(set(got["hashes"])) == 1, lambda: f"`operator hashes` gave {got['hashes']}")
+    for zombie in r.of["zombie"]:
+        yield unless(not zombie["ready"], lambda: "a replaced replica said that it was ready")
+
+
+@check("10, 11, 12, 13, 19")
+def right_stands(r):
+    """An honest server's claim is right, is never overturned and loses no game. No right claim falls to a step."""
+    for end in r.ends.values():
+        if r.role(end["server"]) == "server":
+            yield unless(r.is_right(end) is not False, lambda: f"an honest server's root is not that of `tollgate run`: purchase {r.claims[end['id']]['n']}, {r.tell(end)}")
+            yield unless(end["status"] != "overturned" and all(g["winner"] != "challenger" for g in end["games"]), lambda: f"a right answer fell: {r.tell(end)}")
+        elif r.is_right(end):
+            yield unless(end["by"] != "step", lambda: f"a right claim fell to a step: {r.tell(end)}")
+
+
+@check("10, 11, 12")
+def watchers_never_lose(r):
+    """An honest watcher challenges no right claim, loses no game and keeps its seat."""
+    for end in r.ends.values():
+        for game in end["games"]:
+            if r.role(game["challenger"]) == "watcher":
+                yield unless(game["winner"] != "server" and not r.is_right(end), lambda: f"a watcher lost, or challenged a right claim: {r.tell(end)}")
+    for name, account in r.ledger["accounts"].items() if r.ledger else []:
+        if r.parties[name]["role"] == "watcher":
+            yield unless(not any((account["record"] or {}).values()), lambda: f"{name} has the record {account['record']}")
+
+
+@check("11, 14, 35")
+def wrong_falls(r):
+    """No wrong claim becomes final, or passes an audit."""
+    for end in r.ends.values():
+        if r.is_right(end) is False:
+            yield unless(end["status"] != "final" and not (end["audit"] and end["audit"]["status"] == "passed"), lambda: f"a wrong answer stood: {r.tell(end)}")
+
+
+@check("11, 12, 15, 34")
+def allowance_kept(r):
+    """An honest party spends allowance only because of a fault of its own, and no more than that lasted. Faults of replicas cost it nothing."""
+    for name, reads in grouped(r.of["allowance"], "of").items():
+        own = [f for f in r.of["fault"] if not f.get("leaves_a_way") and name in f["on"]]
+        away = sum(float("inf") if f["what"] == "lose" else 1000 * (f["lifted"] - f["begun"] + RESTART_S) for f in own)
+        spent = sum(max(a["left"] - b["left"], 0) for a, b in zip(reads, reads[1:]))
+        yield unless(spent <= away, lambda: f"{name} spent {spent} ms of its allowance, and was away for at most {away:.0f} ms")
+        for a, b in zip(reads, reads[1:]):
+            if not any(f["begun"] <= b["back"] and (f["what"] == "lose" or a["sent"] <= f["lifted"] + r.settings["allowance"] / 1000 + 10) for f in own):
+                yield unless(b["left"] >= a["left"], lambda: f"{name} had no fault, and its allowance fell from {a['left']} to {b['left']} ms at {b['back'] - r.zero:.1f} s")
+
+
+@check("15")
+def stalls(r):
+    """Log time gains nothing while there is no quorum. The replicas' own figures bracket each stall."""
+    facts = r.timed + r.of["bulletin"] + [{**s, "now": s["log_time_ms"]} for s in r.of["status"]]
+    latest = Best(facts, lambda f: f["now"])
+    for fault in r.of["fault"]:
+        before = [f for f in r.timed if f["back"] <= fault["start"]]
+        after = [f for f in r.timed if f["sent"] >= fault["end"]]
+        if (fault.get("stall") or fault.get("serves_nobody")) and before and after:
+            a, b = max(before, key=lambda f: f["sent"]), min(after, key=lambda f: f["back"])
+            allowed = 1000 * (fault["start"] - a["sent"] + b["back"] - fault["end"]) + CLOCK_SLACK_MS
+            yield unless(b["now"] - a["now"] <= allowed, lambda: f"log time went from {a['now']} to {b['now']} across {r.span(fault)}")
+            gained = latest.before(fault["end"])["now"] - a["now"]
+            yield unless(gained <= 1000 * (fault["start"] - a["sent"]) + CLOCK_SLACK_MS, lambda: f"log time gained {gained} ms during {r.span(fault)}")
+
+
+@check("15")
+def clock_waits(r):
+    """While no replica answers a query at the parties' port, log time gains under 3 s, whatever the cause."""
+    figures = Best([{**s, "now": s["log_time_ms"]} for s in r.of["status"]] + r.timed, lambda f: f["now"])
+    for a, b in zip(r.of["clock"], r.of["clock"][1:]):
+        if b["back"] - a["back"] > 5:
+            # The recorder may need one try at each of the other replicas to find one that answers.
+            gained = figures.before(max(b["back"] - 7, a["back"] + 1e-6))["now"] - a["now"]
+            yield unless(gained < 3000, lambda: f"no replica answered from {a['back'] - r.zero:.1f} to {b['back'] - r.zero:.1f} s, and log time gained over {gained} ms")
+
+
+@check("15")
+def clock_pace(r):
+    """Between any two reads, log time gains no more than real time. So a stall is never made up for afterwards."""
+    behind = Best(r.timed, lambda f: 1000 * f["sent"] - f["now"])
+    for read in r.timed:
+        if earlier := behind.before(read["sent"]):
+            yield unless(read["now"] - earlier["now"] <= 1000 * (read["back"] - earlier["sent"]) + CLOCK_SLACK_MS,
+                         lambda: f"log time went from {earlier['now']} ({r.when(earlier)}) to {read['now']} ({r.when(read)})")
+
+
+@check("16")
+def deadlines(r):
+    """A demand gives at least the response window. A challenger's deadline never comes sooner, and it is not timed out before that."""
+    for bulletin in r.of["bulletin"]:
+        for deadline in bulletin["deadlines"]:
+            yield unless(deadline >= bulletin["since"] + r.settings["response"], lambda: f"a demand after log time {bulletin['since']} had the deadline {deadline}")
+    owed = grouped(({"key": r.parties[d["by"]]["key"], "no": no, "round": round, "deadline": deadline} for d in r.of["deadlines"] for no, round, deadline in d["owed"]),
+                   lambda o: (o["key"], o["no"]))
+    for seen in owed.values():
+        for a, b in zip(seen, seen[1:]):
+            if a["round"] == b["round"]:
+                yield unless(b["deadline"] >= a["deadline"], lambda: f"a deadline on answer {a['no']} went from {a['deadline']} to {b['deadline']}")
+    for bulletin in r.of["bulletin"]:
+        for loss in bulletin["dismissed"]:
+            game = next((g for g in r.by_number.get(loss["no"], {"games": []})["games"] if g["challenger"] == loss["challenger"]), None)
+            seen = owed.get((loss["challenger"], loss["no"]))
+            if game and seen and game["by"] == "timeout" and seen[-1]["round"] == game["rounds"]:
+                yield unless(bulletin["now"] >= seen[-1]["deadline"], lambda: f"a game on answer {loss['no']} timed out by {bulletin['now']}, before its deadline {seen[-1]['deadline']}")
+
+
+@check("17")
+def challenge_window(r):
+    """A challenge is taken for the whole window, and after it only from an auditor."""
+    latest = Best(r.timed, lambda f: f["now"])
+    later = sorted(r.timed, key=lambda f: f["sent"])
+    times = [f["sent"] for f in later]
+    for a in r.acts:
+        if a["act"][0] == "challenge" and r.role(a["key"]) != "auditor" and (end := r.by_number.get(a["act"][1])):
+            if a["outcome"] == "done":
+                yield unless(not (earlier := latest.before(a["sent"])) or earlier["now"] < end["closes"], lambda: f"a challenge was taken after the window: {r.tell(end)}")
+            elif a["outcome"] != "repeated" and a["outcome"] != "game_over" and end["status"] == "final":
+                following = later[bisect.bisect(times, a["back"]):][:1]
+                yield unless(all(f["now"] >= end["closes"] for f in following) or a["outcome"] == "busy", lambda: f"a challenge inside the window was refused as {a['outcome']}: {r.tell(end)}")
+
+
+def rounds_for(units, arity):
+    return next(rounds for rounds in itertools.count() if arity**rounds >= units)
+
+
+@check("18")
+def games_end(r):
+    """Every answer is settled at the end. No game has more rounds than its graph allows, and ours took the path that their picks name."""
+    nodes = [node for stage in r.setup["graph"]["stages"] for node in stage["nodes"] * stage["repeat"]]
+    n, arity = len(nodes), r.settings["arity"]
+    picks = {(a["key"], *a["act"][1:3]): a["act"][3] for a in r.acts if a["act"][0] == "pick" and a["outcome"] in ("done", "repeated")}
+    for end in r.ends.values():
+        yield unless(end["status"] != "pending", lambda: f"never settled: {r.tell(end)}")
+        positions = end["lengths"]["prompt"] + end["lengths"]["output"] - 1
+        bound = sum(rounds_for(units, arity) for units in (positions, n, max(node["base"] + node["per_position"] * positions for node in nodes)))
+        for game in end["games"]:
+            yield unless(game["rounds"] <= bound, lambda: f"more than {bound} rounds: {r.tell(end)}")
+            at = [None, 0, positions * n]
+            for round, interval in enumerate(game.get("path", [])):
+                yield unless(interval == at, lambda: f"round {round} is at {interval}, and the picks lead to {at}: {r.tell(end)}")
+                if (segment := picks.get((game["challenger"], end["no"], round))) is None:
+                    break
+                node, start, stop = at
+                unit = n if node is None and stop - start > n else 1
+                units = (stop - start) // unit
+                segments = next(k for k in itertools.count(1) if k**rounds_for(units, arity) >= units)
+                at = [node, *(start + unit * (units * i // segments) for i in (segment, segment + 1))]
+                if node is None and at[2] - at[1] == 1:
+                    at = [at[1], 0, nodes[at[1] % n]["base"] + nodes[at[1] % n]["per_position"] * (at[1] // n)]
+
+
+@check("20")
+def answered(r):
+    """Each request and batch gets a reply or a typed refusal, unless a fault cut it short. Retries get each purchase served."""
+    for a in r.of["attempt"]:
+        if a["outcome"] != "hung-up":
+            # A gateway that is asked to stop finishes what it has begun.
+            excused = a["outcome"] == "broken" and any(f["what"] != "term" or a["sent"] > f["begun"] - 0.5 or a["back"] > f["begun"] + 29
+                                                       for f in r.faults(a["sent"] - 3, a["back"], a["gateway"]))
+            yield unless(a["outcome"] == "ok" or a["outcome"] == "error" and a["code"] or excused,
+                         lambda: f"purchase {a['n']} at {a['gateway']}, {a['sent'] - r.zero:.1f} to {a['back'] - r.zero:.1f} s: {a['outcome']}, status {a['status']}")
+    for batch in r.of["batch"]:
+        yield unless(batch["reply"] not in ("silence", "broken") or r.faults(batch["sent"] - 10, batch["back"]) or batch["reply"] == "broken" and r.faults(0, batch["back"], batch["at"]),
+                     lambda: f"a batch got no reply from {r.when(batch)}: {batch['reply']}")
+    refunded = {r.claims[id]["n"] for id, end in r.ends.items() if end["refunded_by"] and id in r.claims}
+    for end in r.of["purchase-end"]:
+        purchase, last = r.purchases[end["n"]], ([a for a in r.attempts[end["n"]] if a["outcome"] != "ok"] or r.attempts[end["n"]])[-1]
+        only = purchase["body"].get("provider", {}).get("only")
+        roles = {r.parties[name]["role"] for name in only or r.parties}
+        is_cheated = "server" not in roles or "cheater" in roles and last["code"] in ("overturned", "audit_failed")
+        is_cheated |= last["code"] == "audit_failed" and end["n"] in refunded
+        yield unless(end["end"] not in ("gave-up", "refused") or is_cheated, lambda: f"purchase {end['n']} from {only} ended as {end['end']}: {last['status']} {last['code']} {last['message']}")
+
+
+@check("21")
+def once_only(r):
+    """An act is done once however often it is sent, a refused one leaves no trace, and a bad proof is refused."""
+    unknown = {(r.parties[b["by"]]["key"], *act) for b in r.of["batch"] if not b["outcomes"] for act in b["acts"]}
+    for (key, *act), sends in grouped(r.acts, lambda a: (a["key"], *a["act"])).items():
+        outcomes = [a["outcome"] for a in sends]
+        yield unless(outcomes.count("done") <= (act[0] != "prove"), lambda: f"{r.named[key]}'s {act} had the outcomes {outcomes}")
+        if not {"done", "repeated"} & {*outcomes} and (key, *act) not in unknown and act[0] != "prove" and act[1] in r.by_number:
+            game = next((g for g in r.by_number[act[1]]["games"] if g["challenger"] == key), None)
+            yield unless(not game or act[0] == "pick" and game["rounds"] <= act[2], lambda: f"{r.named[key]}'s {act} was refused as {outcomes}, and took effect")
+
+
+def fits(value, schema):
+    kind = schema.get("type")
+    if kind == "array":
+        return isinstance(value, list) and schema["minItems"] <= len(value) <= schema["maxItems"] and all(fits(v, schema["items"]) for v in value)
+    if kind == "object":
+        return isinstance(value, dict) and set(value) == set(schema["required"]) and all(fits(v, schema["properties"][k]) for k, v in value.items())
+    return value in schema["enum"] if "enum" in schema else isinstance(value, bool) if kind == "boolean" else isinstance(value, str) and len(value) <= schema["maxLength"]
+
+
+@check("19, 22, 23")
+def delivery(r):
+    """A response holds the tokens of a claim for that very request. If the claim is right, its text is that of `tollgate run`, and fits any constraint."""
+    for a in r.of["attempt"]:
+        if a["outcome"] != "ok":
+            continue
+        purchase, body = r.purchases[a["n"]], r.purchases[a["n"]]["body"]
+        claim = len(a["ids"]) == 1 and a["receipt"] and r.claims.get(a["ids"][0])
+        if not claim:
+            yield unless(not r.ledger and a["receipt"], lambda: f"purchase {a['n']} ended well with the ids {a['ids']}, and no receipt or no claim")
+            continue
+        only, end = body.get("provider", {}).get("only"), r.ends.get(claim["id"])
+        yield unless(claim["n"] == a["n"] and claim["output"] == a["receipt"]["tokens"] and claim["seed"] == body.get("seed", claim["seed"]) and a["finish"]
+                     and (not only or r.named[claim["server"]] in only) and (not end or r.named[end["user"]] == purchase["user"]),
+                     lambda: f"purchase {a['n']} was delivered {a['receipt']['tokens']}, and its claim is {claim}")
+        if r.is_right(claim):
+            reference = r.reference(claim["id"])
+            text = purchase["prompt"] * bool(body.get("echo")) + reference["text"]
+            usage = a["usage"] and (a["usage"]["prompt_tokens"], a["usage"]["completion_tokens"])
+            yield unless(a["text"] == text and claim["output"] == reference["tokens"] and usage in (None, (reference["prompt_tokens"], len(reference["tokens"]))),
+                         lambda: f"purchase {a['n']} ({purchase['steering']}, {purchase['habit']}) got {a['text'][-80:]!r} and {usage}, and `tollgate run` gives {text[-80:]!r}")
+            if a["logprobs"]:
+                count = len(reference["tokens"]) + reference["prompt_tokens"] * bool(body.get("echo"))
+                yield unless(a["logprobs"] == {"count": count, "unchecked": True}, lambda: f"purchase {a['n']} has {count} tokens, and the log-probabilities {a['logprobs']}")
+            if a["finish"] == "stop" and purchase["steering"] in ("schema", "regex"):
+                try:
+                    is_fit = re.fullmatch(body["structured_outputs"]["regex"], reference["text"]) if purchase["steering"] == "regex" else fits(
+                        json.loads(reference["text"]), body["response_format"]["json_schema"]["schema"])
+                except ValueError:
+                    is_fit = False
+                yield unless(is_fit, lambda: f"purchase {a['n']} got {reference['text']!r}, which does not fit its {purchase['steering']}")
+
+
+@check("24")
+def audits(r):
+    """An audited purchase ends well only with a right answer that has passed. No audit is given up while there is a seat."""
+    for receipt in r.receipts:
+        a = receipt["attempt"]
+        if a["outcome"] == "ok" and r.purchases[a["n"]]["body"].get("audit") and (end := r.ends.get(receipt["id"])):
+            yield unless((a["audit"] or {}).get("status") == "passed" == (end["audit"] or {}).get("status") and r.is_right(end),
+                         lambda: f"audited purchase {a['n']} was delivered with {a['audit']}: {r.tell(end)}")
+    for end in r.ends.values():
+        if end["audit"] and end["status"] == "final":
+            yield unless(end["audit"]["status"] == "passed", lambda: f"final without its audit: {r.tell(end)}")
+
+
+@check("25, 26")
+def pays_once(r):
+    """A purchase pays for one answer, which is the one that it gets. Without a key, that is promised only at a gateway that stays up and has sent no response."""
+    latest, standing = Best(r.timed, lambda f: f["now"]), r.standing()
+    for n, attempts in r.attempts.items():
+        purchase, answers = r.purchases[n], sorted(standing.get(n, []), key=lambda end: end["no"])
+        if not purchase["key"] and len(attempts) > 1:
+            if any(f["what"] != "copy" for f in r.faults(attempts[0]["sent"], attempts[-1]["back"], attempts[0]["gateway"])):
+                continue
+            # The gateway may have responded as its client hung up, unless the claim came well after that.
+            moments = [(latest.before(a["back"] + 0.5) or {"now": 0})["now"] + 100 for a in attempts[:-1] if a["outcome"] == "hung-up"]
+            if answers and any(answers[0]["claimed_at"] <= moment for moment in moments):
+                continue
+        story = lambda: f"purchase {n} (key {purchase['key']}, {purchase['habit']}), {[(a['gateway'], a['outcome'], a['code'], [i[:8] for i in a['ids']]) for a in attempts][-4:]}"
+        yield unless(len(answers) <= 1, lambda: f"paid for answers {[end['no'] for end in answers]}: {story()}")
+        delivered = {a["ids"][-1] for a in attempts if a["outcome"] == "ok" and a["ids"]}
+        refused = attempts[-1]["outcome"] == "error" and attempts[-1]["status"] not in (429, 503, 504) and attempts[-1]["code"] in ("overturned", "audit_failed", "unaudited", "idempotency_key_reused")
+        if len(answers) == 1 and (delivered or refused):
+            yield unless(answers[0]["id"] in delivered, lambda: f"paid for {r.tell(answers[0])}, and did not get it: {story()}")
+    for id, claim in r.claims.items():
+        yield unless(claim["n"] in r.purchases, lambda: f"claim {id[:8]} is of no purchase")
+
+
+@check("27, 28")
+def money(r):
+    """At the end, each account holds what the answers and their verdicts come to, to the credit, and nothing stays locked."""
+    if not r.ledger or any(end["status"] == "pending" for end in r.ends.values()):
+        return
+    funds = {name: account["funds"] for name, account in r.ledger["accounts"].items()}
+    gain = {name: f["balance"] + f["escrowed"] + f["stake"] + f["locked"] - r.setup["credits"] for name, f in funds.items()}
+    yield unless(sum(gain.values()) + r.ledger["burned"] == 0 and r.ledger["issued"] == len(funds) * r.setup["credits"],
+                 lambda: f"the accounts have gained {sum(gain.values())} in all, and {r.ledger['burned']} are burned")
+    due, fees, lost_games, burned = Counter(), Counter(), Counter(), 0
+    for end in r.ends.values():
+        user, server, audit = r.named[end["user"]], r.named[end["server"]], end["audit"]
+        if end["status"] == "final":
+            due[server] += end["price"]
+            due[r.named[end["refunded_by"]] if end["refunded_by"] else user] -= end["price"]
+        else:
+            due[server] -= end["collateral"]
+            burned += (burn := end["collateral"] * r.ledger["terms"]["burn_percent"] // 100)
+            # With no other finder, the user who shows a contradiction has the reward.
+            if not (audit and audit["auditor"] and audit["status"] == "failed") and not any(game["winner"] == "challenger" for game in end["games"]) and end["by"] == "contradiction":
+                due[user] += end["collateral"] - burn
+        if audit and audit["status"] == "passed":
+            due[r.named[audit["auditor"]]] += audit["price"]
+            due[user if audit["ordered"] else server] -= audit["price"]
+        for game in end["games"]:
+            burned += game["fees"]
+            if game["winner"] == "server":
+                fees[r.named[game["challenger"]]] += game["fees"]
+                lost_games[server] += 1
+    is_whole = not any(end["pruned"] for end in r.ends.values())
+    for name, party in r.parties.items():
+        held = funds[name]["escrowed"] + funds[name]["locked"] * (party["role"] != "watcher")
+        yield unless(not held, lambda: f"{name} still has {funds[name]}")
+        if party["role"] in ("user", "standby") or party["role"] in ("server", "cheater") and is_whole and not lost_games[name]:
+            yield unless(gain[name] == due[name], lambda: f"{name} has gained {gain[name]}, and its answers come to {due[name]}")
+        elif party["role"] in ("server", "cheater", "watcher"):
+            yield unless(gain[name] >= due[name], lambda: f"{name} has gained {gain[name]}, less than the {due[name]} that its answers come to")
+    # The pest plays only honest servers, and loses every game. What it has lost beyond its fees and refunds is bonds, whose unburned part is theirs.
+    honest = [name for name, party in r.parties.items() if party["role"] == "server"]
+    # A false auditor's seat bonds are theirs too, and the record cannot tell the two apart.
+    has_auditor = any(party["role"] == "auditor" for party in r.parties.values())
+    if is_whole and not has_auditor and not any(end["status"] == "overturned" and r.role(end["server"]) == "server" for end in r.ends.values()):
+        bonds, games = due["pest"] - gain["pest"] - fees["pest"], sum(lost_games[name] for name in honest)
+        damages, kept = sum(gain[name] - due[name] for name in honest), 100 - r.ledger["terms"]["burn_percent"]
+        yield unless(bonds >= games * r.ledger["terms"]["bond"] and abs(damages - bonds * kept / 100) <= games / 2,
+                     lambda: f"the pest lost {bonds} in bonds over {games} games, and its opponents got {damages}")
+        damages = sum(gain[name] - due[name] for name, party in r.parties.items() if party["role"] in ("server", "cheater"))
+        burned += damages * (100 - kept) // kept
+        yield unless(abs(r.ledger["burned"] - burned) <= sum(lost_games.values()), lambda: f"{r.ledger['burned']} are burned, and the losses and fees come to {burned}")
+
+
+@check("29")
+def feed(r):
+    """Followed from replica to replica, the feed tells each claim and settlement once and in order, unless it reports a gap."""
+    expected, cursor, time, settled, first = None, 0, 0, Counter(), 0
+    for b in r.of["bulletin"]:
+        expected = None if b["gap"] else expected
+        yield unless(b["cursor"] >= cursor and b["now"] >= time, lambda: f"{r.when(b)}: the feed went back from {cursor} and {time} to {b['cursor']} and {b['now']}")
+        cursor, time, first = b["cursor"], b["now"], b["now"] if b["gap"] else first
+        for no in b["claimed"]:
+            yield unless(expected in (None, no), lambda: f"{r.when(b)}: claim {no} came in place of {expected}")
+            expected = no + 1
+        settled.update(s["no"] for s in b["settled"])
+    for end in r.ends.values():
+        if end["status"] != "pending" and end["claimed_at"] > first or settled[end["no"]]:
+            yield unless(settled[end["no"]] == 1, lambda: f"the feed settled it {settled[end['no']]} times: {r.tell(end)}")
+
+
+@check("30")
+def mirrors(r):
+    """No fault of an honest judge raises an alarm, and a mirror catches up after it."""
+    for mirror in r.of["mirror"]:
+        state = mirror["state"]
+        yield unless(state and not state["deviation"] and not state["deviants"] and state["verified"] >= mirror["needed"],
+                     lambda: f"the judge is at entry {mirror['needed']}, and the mirror says {state}")
+
+
+@check("31")
+def no_crash(r):
+    """No process panics or ends unasked, and SIGTERM ends each cleanly within 35 s."""
+    for log in r.of["log"]:
+        yield unless(not log["panics"], lambda: f"{log['node']}: {log['panics'][0]}")
+    for end in r.of["exit"]:
+        yield unless(end["asked"] and end["code"] == 0 and end["took"] < 35,
+                     lambda: f"{end['node']} ended with {end['code']} at {end['at'] - r.zero:.1f} s, " + (f"{end['took']:.1f} s after SIGTERM" if end["asked"] else "unasked"))
+
+
+@check("6, 32")
+def recovers(r):
+    """Log time goes on while a whole quorum is left, and purchases go on within 30 s of the end of every fault."""
+    latest = Best(r.timed, lambda f: f["now"])
+    for stuck in r.of["stuck"]:
+        yield f"at {stuck['at'] - r.zero:.1f} s: {stuck['what']}"
+    for recovery in r.of["recovery"]:
+        yield unless(recovery["end"] - recovery["start"] < 30, lambda: f"it took {recovery['end'] - recovery['start']:.0f} s to serve again, from {recovery['start'] - r.zero:.1f} s")
+    for fault in r.of["fault"]:
+        if fault.get("serves") and latest.before(fault["start"]):
+            gained = latest.before(fault["end"])["now"] - latest.before(fault["start"])["now"]
+            yield unless(gained > 1000, lambda: f"log time gained only {gained} ms during {r.span(fault)}")
+
+
+@check("33")
+def check_cost(r):
+    """By each replica's own word, no check passes 4 KiB, or 1 ms by the work meter."""
+    for name, states in grouped(r.of["status"], "at").items():
+        size, cost = (max(s[key] or 0 for s in states) for key in ("largest_check_bytes", "metered_check_us"))
+        yield unless(size <= 4096 and cost <= 1000, lambda: f"{name} had a check of {size} bytes, and one of {cost} us")
+
+
+@check("37")
+def damage_stops(r):
+    """A replica that ends on a damaged disk does so with an error that says so, and not by a signal or a panic."""
+    for stop in r.of["stop"]:
+        yield unless(0 < stop["code"] != 101 and re.search("disk|director|state", stop["said"]), lambda: f"{stop['node']} ended with {stop['code']}: {stop['said']}")
+
+
+@check("38")
+def restore_shows(r):
+    """A mirror that had got past the backup stops when the judge is restored."""
+    for restore in r.of["restore"]:
+        yield unless(restore["mirror"] and restore["mirror"]["stopped"], lambda: f"after a restore, the mirror says {restore['mirror']}")
+
+
+@check("41, 42")
+def memory(r):
+    """In a flood, no node takes more memory than its guide gives it."""
+    for got in r.of["memory"]:
+        yield unless(got["peak_mib"] <= got["limit_mib"], lambda: f"{got['node']} took {got['peak_mib']} MiB, and has {got['limit_mib']}")
+
+
+@check("41, 50")
+def bystanders(r):
+    """While somebody else attacks a gateway, a purchase from an honest server is served at the first try, within 10 s."""
+    for got in r.of["bystander"]:
+        yield unless(got["outcome"] == "ok" and got["back"] - got["sent"] < 10,
+                     lambda: f"purchase {got['n']}, {got['sent'] - r.zero:.1f} to {got['back'] - r.zero:.1f} s: {got['status']} {got['message']}")

@@ -1,0 +1,164 @@
+"""Shows that each check can fail: a record that held is spoiled in one place, and the check must then find it."""
+import json
+
+import checks
+
+SPOILERS = []
+
+
+def spoils(name, what):
+    return lambda spoil: SPOILERS.append((name, what, spoil))
+
+
+def end_of(r, role, status, condition=lambda end: True):
+    return next(e for e in r.of["census"] if r.role(e["server"]) == role and e["status"] == status and not e["pruned"] and condition(e))
+
+
+def reread(r, condition=lambda end: True):
+    """The census's read of a settled answer that had been read as settled before."""
+    return next(e for e in r.of["census"] if not e["pruned"] and condition(e) and any(x["status"] == e["status"] and x["back"] < e["sent"] and "games" in x for x in r.reads[e["id"]]))
+
+
+def delivered(r, condition=lambda attempt, purchase: True):
+    return next(a for a in r.of["attempt"] if a["outcome"] == "ok" and r.is_right(r.claims[a["ids"][0]]) and condition(a, r.purchases[a["n"]]))
+
+
+def stall(r):
+    return next(f for f in r.of["fault"] if f.get("stall") and f["end"] - f["start"] > 4)
+
+
+def our_act(r, kind, outcome):
+    return next((b, i) for b in r.of["batch"] if b["outcomes"] for i, act in enumerate(b["acts"]) if act[0] == kind and b["outcomes"][i] == outcome)
+
+
+def edit(name, what, find, **changes):
+    spoils(name, what)(lambda r, events: find(r).update(changes))
+
+
+def funds(r, name):
+    return r.ledger["accounts"][name]["funds"]
+
+
+edit("claims-survive", "a read denies a claim", lambda r: r.of["read"][-1], status="missing")
+edit("claims-survive", "a claim's root changes", lambda r: r.of["census"][0], root="00")
+spoils("claims-survive", "a claim is gone at the end")(lambda r, events: events.remove(r.of["census"][0]))
+edit("moves-survive", "games vanish", lambda r: reread(r, lambda e: e["games"]), games=[])
+edit("moves-survive", "a pick is undone", lambda r: reread(r, lambda e: e["games"] and e["games"][0]["rounds"])["games"][0], rounds=0)
+edit("moves-survive", "a verdict changes", lambda r: reread(r, lambda e: e["games"] and e["status"] == "final")["games"][0], winner="challenger")
+edit("status-forward", "a status goes back", reread, status="pending")
+edit("status-forward", "final turns to overturned", lambda r: reread(r, lambda e: e["status"] == "final"), status="overturned")
+edit("status-forward", "a refund is taken back", lambda r: reread(r, lambda e: e["refunded"]), refunded=False)
+spoils("finality", "final 1 ms early")(lambda r, events: (e := end_of(r, "server", "final")).update(now=e["closes"] - 1))
+edit("finality", "final with a game open", lambda r: end_of(r, "server", "final", lambda e: e["games"])["games"][0], winner=None)
+edit("finality", "final with an audit open", lambda r: end_of(r, "server", "final"), audit={"status": "owed"})
+spoils("fresh-reads", "a read is stale")(lambda r, events: r.of["clock"][-1].update(now=r.of["clock"][-2]["now"] - 1))
+edit("one-judge", "two leaders in a term", lambda r: next(s for s in r.of["status"] if s["role"] == "leader"), at="judge-9")
+spoils("one-judge", "states differ")(lambda r, events: r.of["hashes"][0]["hashes"].append("00"))
+edit("right-stands", "a right answer falls", lambda r: end_of(r, "server", "final"), status="overturned")
+edit("right-stands", "an honest server's root is wrong", lambda r: r.reference(end_of(r, "server", "final")["id"]), root="00")
+edit("watchers-never-lose", "a watcher loses", lambda r: next(g for e in r.ends.values() for g in e["games"] if r.role(g["challenger"]) == "watcher"), winner="server")
+edit("watchers-never-lose", "a watcher loses its seat", lambda r: r.ledger["accounts"]["watcher-0"]["record"], seats_lost=1)
+edit("wrong-falls", "a lie becomes final", lambda r: end_of(r, "cheater", "overturned", lambda e: r.is_right(e) is False), status="final")
+edit("allowance-kept", "a party with no fault spends allowance", lambda r: r.of["allowance"][-1], left=0)
+spoils("clock-waits", "the clock runs while nobody is served")(lambda r, events: [e.update(kind="dropped") for e in r.of["clock"][-400:-1]])
+spoils("clock-pace", "the clock jumps a second")(lambda r, events: r.of["clock"][-1].update(now=r.of["clock"][-1]["now"] + 1000))
+spoils("deadlines", "a demand is short")(lambda r, events: (b := next(b for b in r.of["bulletin"] if b["deadlines"])).update(deadlines=[b["since"] + 1]))
+spoils("deadlines", "timeouts come early")(lambda r, events: [b.update(now=0) for b in r.of["bulletin"] if b["dismissed"]])
+spoils("challenge-window", "a late challenge is taken")(lambda r, events: our_act(r, "challenge", "done")[0].update(sent=r.of["census"][-1]["back"]))
+edit("games-end", "an answer is never settled", lambda r: r.of["census"][0], status="pending")
+edit("games-end", "too many rounds", lambda r: end_of(r, "cheater", "overturned", lambda e: e["games"])["games"][0], rounds=12)
+spoils("games-end", "a game strays from its picks")(lambda r, events: next(g for e in r.ends.values() for g in e["games"] if len(g.get("path", [])) > 1)["path"][1].reverse())
+edit("answered", "a request gets no reply", delivered, outcome="timeout")
+edit("answered", "a batch gets no reply", lambda r: r.of["batch"][0], reply="silence")
+spoils("once-only", "an act is done twice")(lambda r, events: events.append(dict(our_act(r, "pick", "done")[0])))
+spoils("once-only", "a bad proof is taken")(lambda r, events: (found := our_act(r, "prove", "bad_proof"))[0]["outcomes"].__setitem__(found[1], "done"))
+edit("delivery", "the text is wrong", delivered, text="Paris")
+edit("delivery", "the tokens are not the claim's", lambda r: delivered(r)["receipt"], tokens=[1])
+edit("audits", "an audited purchase has no pass", lambda r: delivered(r, lambda a, p: p["body"].get("audit")), audit=None)
+edit("feed", "a claim is skipped", lambda r: [b for a, b in zip(r.of["bulletin"], r.of["bulletin"][1:]) if a["claimed"] and b["claimed"] and not b["gap"]][0], claimed=[])
+edit("mirrors", "a false alarm", lambda r: r.of["mirror"][0]["state"], deviation={"kind": "fork"})
+edit("mirrors", "a mirror stays behind", lambda r: r.of["mirror"][0]["state"], verified=1)
+spoils("no-crash", "a process ends")(lambda r, events: events.append({"kind": "exit", "node": "judge-0", "at": 0, "code": -6, "asked": False}))
+edit("no-crash", "a thread panics", lambda r: r.of["log"][0], panics=["panicked"])
+spoils("recovers", "no service after a fault")(lambda r, events: (e := r.of["recovery"][0]).update(end=e["start"] + 31))
+spoils("recovers", "no service with a quorum")(lambda r, events: stall(r).update(serves=True))
+edit("check-cost", "a large check", lambda r: r.of["status"][0], largest_check_bytes=4097)
+spoils("damage-stops", "damage aborts a replica")(lambda r, events: events.append({"kind": "stop", "node": "judge-0", "code": -6, "said": "disk"}))
+spoils("restore-shows", "a mirror follows a restore")(lambda r, events: events.append({"kind": "restore", "mirror": r.of["mirror"][0]["state"]}))
+spoils("memory", "a replica takes too much")(lambda r, events: events.append({"kind": "memory", "node": "judge-0", "peak_mib": 1025, "limit_mib": 1024}))
+spoils("bystanders", "a bystander is refused")(lambda r, events: events.append({**delivered(r), "kind": "bystander", "outcome": "error"}))
+spoils("money", "a credit is created")(lambda r, events: funds(r, "watcher-0").update(balance=funds(r, "watcher-0")["balance"] + 1))
+
+
+@spoils("money", "a credit goes from a user to a watcher")
+def _(r, events):
+    funds(r, "user-0")["balance"] -= 1
+    funds(r, "watcher-0")["balance"] += 1
+
+
+@spoils("money", "a credit stays locked")
+def _(r, events):
+    funds(r, "server-0")["stake"] -= 1
+    funds(r, "server-0")["locked"] += 1
+
+
+@spoils("challenge-window", "a challenge in time is refused")
+def _(r, events):
+    batch, i = next((b, i) for b in r.of["batch"] if b["outcomes"] and b["by"] == "pest" for i, act in enumerate(b["acts"]) if act[0] == "challenge")
+    batch["outcomes"][i] = "late"
+
+
+@spoils("pays-once", "a key pays twice")
+def _(r, events):
+    attempt = delivered(r, lambda a, p: p["key"] and not r.ends[a["ids"][0]]["refunded"])
+    other = end_of(r, "server", "final", lambda e: not e["refunded"] and e["id"] != attempt["ids"][0])
+    r.claims[other["id"]]["n"] = attempt["n"]
+
+
+@spoils("stalls", "log time runs through a stall")
+def _(r, events):
+    fault = stall(r)
+    for read in r.timed:
+        read["now"] += round(1000 * (fault["end"] - fault["start"])) * (read["back"] > fault["end"])
+
+
+@spoils("quorum-needed", "a minority answers a read")
+def _(r, events):
+    fault = next(f for f in r.of["fault"] if f["minority"] and f["end"] - f["start"] > 3)
+    events.append({**r.of["read"][0], "at": fault["minority"][0], "sent": fault["start"] + 2, "back": fault["start"] + 2.1})
+
+
+@spoils("quorum-needed", "a receipt comes with no quorum")
+def _(r, events):
+    start = stall(r)["start"]
+    delivered(r, lambda a, p: len(r.attempts[a["n"]]) == 1).update(sent=start + 1, back=start + 2)
+
+
+@spoils("catches-up-first", "an old disk answers")
+def _(r, events):
+    fault = next(f for f in r.of["fault"] if f["what"] in ("wipe", "old") and f["on"][0].startswith("judge"))
+    events.append({**r.of["read"][0], "now": 1, "at": fault["on"][0], "sent": fault["lifted"], "back": fault["lifted"] + 0.1})
+
+
+def run(paths):
+    """Each spoiler uses the first record that has a place for it, and whose check holds unspoiled."""
+    texts = [json.dumps(checks.load(path)) for path in paths]
+    results, missed = [checks.run(json.loads(text)) for text in texts], 0
+    for name, what, spoil in SPOILERS:
+        verdict = "NO PLACE FOR IT in these records"
+        for text, before in zip(texts, results):
+            if before[name][1]:
+                continue
+            events = json.loads(text)
+            try:
+                spoil(checks.Record(events), events)
+            except (StopIteration, IndexError):
+                continue
+            failures = checks.run(events, [name])[name][1]
+            verdict = "caught: " + failures[0][:90] if failures else "MISSED"
+            break
+        missed += not verdict.startswith("caught")
+        print(f"{name}: {what}: {verdict}", flush=True)
+    unspoiled = set(checks.CHECKS) - {name for name, _, _ in SPOILERS}
+    print(f"{len(SPOILERS) - missed} of {len(SPOILERS)} were caught." + (f" Nothing spoils {unspoiled}." if unspoiled else ""))
+    return int(bool(missed or unspoiled))
