@@ -23,3 +23,14 @@ answer's time, up to eight times the least, so the first stuck move after a slow
 window, two, four and so on, and then one a minute. No format or protocol changed.
 
 **What failed.** At first each lane was timed alone. Challenges that only waited behind their own party's moves then counted as late, and an existing test saw them sent twice.
+
+## An independent review
+
+- **Held.** The one way that worked was moved at random before each of 400 moves and backlogs. None took over 1.3 s, with a window of 2 s.
+- **Broke: patience had no end.** After one answer that took three quarters of a window, a stuck move waited a whole window at each replica, 12.8 s in all, and a quiet minute did not help.
+  A slow answer is now forgotten after six windows, and work that has waited twice as long as it did tries the other ways at the least patience. The same case takes 3.4 s, or under a window after the minute.
+  An overloaded judge gets up to four more copies from a client whose last answer is that old, or whose answers have just become twice as slow.
+  Tests: `one_slow_answer_long_ago`, `one_just_before_holds_it_up_only`.
+- **Broke: only a plain `Repeated` gave way to the real outcome.** A spare that found the game over, or whose parts were repeated, won the race. Those now wait the same moment.
+  Test: `so_does_one_that_finds_the_game_over`. If the real outcome is later still, the caller hears the refusal, as it always could after a batch was sent again.
+- The changes to the client's `Stage` only add faults, which are off unless a test asks for them.

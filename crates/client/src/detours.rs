@@ -10,7 +10,8 @@
 //! the replicas that it outran are **shunned**, which moves the rest of their work too.
 //!
 //! A judge that is only overloaded gets few copies. One piece of each kind has spares at a time,
-//! they keep to their lines' credit, and the patience grows to twice what the last answer took.
+//! they keep to their lines' credit, and the patience grows to twice what the last answer took, for
+//! a while. Work that has waited longer than that is stuck, and tries the other ways briskly.
 
 use std::pin::pin;
 use std::sync::Mutex;
@@ -27,6 +28,8 @@ use crate::routes::{Route, Router};
 
 /// Spares then reach all four other replicas in half a response window.
 const PATIENCES_PER_WINDOW: u64 = 8;
+/// For so many windows a slow answer is taken as a sign of how slow the next will be.
+const REMEMBERED_WINDOWS: u32 = 6;
 const LOOKS_PER_PATIENCE: u32 = 4;
 const KINDS: usize = Lane::ALL.len() + 1;
 
@@ -70,8 +73,8 @@ pub(crate) struct Detours {
 struct Kind {
     /// By replica.
     waits: Mutex<Vec<Wait>>,
-    /// The log time that the last answer took.
-    usual_ms: Mutex<u64>,
+    /// The log time that the last answer took, and when it came.
+    last_answer: Mutex<(u64, Instant)>,
     /// When the next spare may go. Whoever has spares under way holds the lock.
     spare_at: tokio::sync::Mutex<Instant>,
 }
@@ -95,17 +98,26 @@ impl Detours {
     pub(crate) fn new(replicas: u64, settings: &Settings) -> Self {
         let kind = |_| Kind {
             waits: vec![Wait::default(); replicas as usize].into(),
-            usual_ms: 0.into(),
+            last_answer: (0, Instant::now()).into(),
             spare_at: Instant::now().into(),
         };
         Self { window_ms: settings.response_window_ms, kinds: std::array::from_fn(kind) }
     }
 
+    fn least_patience(&self, work: Work) -> Duration {
+        Duration::from_millis(work.least_patience_ms(self.window_ms).max(1))
+    }
+
+    /// The longest wait that a slow judge would explain.
+    fn slowness(&self, work: Work) -> Duration {
+        let (took_ms, at) = *lock(&self.kinds[work.index()].last_answer);
+        let is_recent = at.elapsed() < Duration::from_millis(self.window_ms) * REMEMBERED_WINDOWS;
+        if is_recent { 2 * Duration::from_millis(took_ms) } else { Duration::ZERO }
+    }
+
     fn patience(&self, work: Work) -> Duration {
-        let least_ms = work.least_patience_ms(self.window_ms);
-        let usual_ms = *lock(&self.kinds[work.index()].usual_ms);
-        let most_ms = least_ms.saturating_mul(PATIENCES_PER_WINDOW);
-        Duration::from_millis(usual_ms.saturating_mul(2).clamp(least_ms, most_ms).max(1))
+        let least = self.least_patience(work);
+        self.slowness(work).clamp(least, least * PATIENCES_PER_WINDOW as u32)
     }
 
     fn edit<T>(&self, work: Work, replica: ReplicaId, change: impl FnOnce(&mut Wait) -> T) -> T {
@@ -140,7 +152,7 @@ impl Router {
         let mut first = pin!(self.timed(work, replica, first).fuse());
         let turn = async {
             loop {
-                self.until(work, || self.is_late(work, replica, began)).await;
+                until(self.detours.patience(work), || self.is_late(work, replica, began)).await;
                 let spare_at = self.detours.kinds[work.index()].spare_at.lock().await;
                 if *spare_at > Instant::now() {
                     sleep_until(*spare_at).await;
@@ -166,7 +178,7 @@ impl Router {
         // The replicas that have it, in the order in which they got it.
         let mut ways = vec![replica];
         let mut spares = FuturesUnordered::new();
-        let mut is_first_open = true;
+        let (mut is_first_open, least) = (true, self.detours.least_patience(work));
         loop {
             if let Some(way) = self.next_way(work, &ways) {
                 tracing::debug!(late = replica, way, "sending late work another way too");
@@ -177,7 +189,9 @@ impl Router {
             let sent = self.moment();
             loop {
                 let is_due = move || {
-                    self.has_passed(self.detours.patience(work), sent)
+                    let is_stuck = self.has_passed(self.detours.slowness(work), began);
+                    let pause = if is_stuck { least } else { self.detours.patience(work) };
+                    self.has_passed(pause, sent)
                         && (!is_first_open || self.is_late(work, replica, began))
                 };
                 let (way, answer) = tokio::select! {
@@ -188,7 +202,7 @@ impl Router {
                     }
                     Some(ended) = spares.next() => ended,
                     () = &mut election => return None,
-                    () = self.until(work, is_due) => break,
+                    () = until(least, is_due) => break,
                 };
                 if answer.is_none() {
                     ways.retain(|&it| it != way);
@@ -231,7 +245,7 @@ impl Router {
         {
             detours.edit(Work::Batch(lane), replica, |wait| wait.since = wait.since.and(Some(now)));
         }
-        *lock(&detours.kinds[work.index()].usual_ms) = now.0.since(began.0);
+        *lock(&detours.kinds[work.index()].last_answer) = (now.0.since(began.0), now.1);
         Some(answer)
     }
 
@@ -264,11 +278,11 @@ impl Router {
     fn has_passed(&self, span: Duration, since: Moment) -> bool {
         since.1.elapsed() >= span && Duration::from_millis(self.now().since(since.0)) >= span
     }
+}
 
-    /// It looks now and then, since following the clock would make every pulse quick.
-    async fn until(&self, work: Work, holds: impl Fn() -> bool) {
-        while !holds() {
-            sleep(self.detours.patience(work) / LOOKS_PER_PATIENCE).await;
-        }
+/// It looks now and then, since following the clock would make every pulse quick.
+async fn until(patience: Duration, holds: impl Fn() -> bool) {
+    while !holds() {
+        sleep(patience / LOOKS_PER_PATIENCE).await;
     }
 }

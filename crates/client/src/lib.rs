@@ -32,7 +32,9 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinSet;
-use tollgate_protocol::{Batch, ClusterId, Genesis, Identity, Lane, LogTime, Outcome, Refusal};
+use tollgate_protocol::{
+    Batch, ClusterId, Done, Genesis, Identity, Lane, LogTime, Outcome, Refusal,
+};
 use tollgate_wire::{
     Cluster, Dial, Directory, MAX_QUERIES, MAX_REQUEST_BYTES, ReplicaId, Response,
 };
@@ -232,9 +234,9 @@ impl Client {
         let (batch, has_spares) = (&batch, &has_spares);
         let send = move |route: Route, slot| async move {
             let response = self.send(&route, slot, batch.clone(), cost).await;
-            // Another copy has got there first, and its outcomes say more.
+            // If another copy has got there first, its outcomes say more.
             if has_spares.load(Ordering::Relaxed)
-                && matches!(&response, Some(Ok(it)) if it.contains(&Err(Refusal::Repeated)))
+                && matches!(&response, Some(Ok(it)) if may_be_outrun(it))
             {
                 tokio::time::sleep(grace).await;
             }
@@ -269,6 +271,16 @@ impl Client {
         self.0.counters.count_unanswered();
         None
     }
+}
+
+/// Whether a batch's `outcomes` may be those of a copy that came second. An act that ends a game or an
+/// answer is refused for that reason the next time, and not as repeated.
+fn may_be_outrun(outcomes: &[Outcome]) -> bool {
+    let mut parts = outcomes.iter().flat_map(|outcome| match outcome {
+        Ok(Done::Each(parts)) => parts,
+        whole => std::slice::from_ref(whole),
+    });
+    parts.clone().all(Result::is_err) || parts.any(|part| *part == Err(Refusal::Repeated))
 }
 
 /// A lock is poisoned only by a panic, which has broken an invariant already.

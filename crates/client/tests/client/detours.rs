@@ -76,6 +76,42 @@ async fn a_spare_that_is_refused_as_repeated_gives_way_to_the_outcome_of_the_fir
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_does_one_that_finds_the_game_over_or_whose_parts_are_repeated() {
+    for repeat in [Err(Refusal::GameOver), Ok(Done::Each(vec![Err(Refusal::Repeated)]))] {
+        let (stage, party) = Stage::open().await;
+        stage.edit(|script| (script.delay, script.repeating) = (WINDOW * 3 / 10, vec![1, 2, 3, 4]));
+        stage.edit(|script| script.repeat = Some(repeat));
+        assert_eq!(party.act(pick(0)).await, Ok(Done::Accepted));
+        assert!(stage.replicas_sent_to().len() > 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_slow_answer_long_ago_does_not_keep_a_move_from_the_one_way_that_works() {
+    for sound in 0..5 {
+        let (stage, party) = Stage::open().await;
+        stage.edit(|script| script.delay = 3 * WINDOW / 4);
+        party.act(pick(0)).await.unwrap();
+        stage.edit(|script| script.delay = Duration::ZERO);
+        sleep(MINUTE).await;
+        stage.edit(|script| script.stuck = (0..5).filter(|&it| it != sound).collect());
+        timeout(WINDOW, party.act(pick(1))).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_just_before_holds_it_up_only_by_twice_its_own_time() {
+    for sound in 0..5 {
+        let ((stage, party), slow) = (Stage::open().await, 3 * WINDOW / 4);
+        stage.edit(|script| script.delay = slow);
+        party.act(pick(0)).await.unwrap();
+        stage.edit(|script| script.delay = Duration::ZERO);
+        stage.edit(|script| script.stuck = (0..5).filter(|&it| it != sound).collect());
+        timeout(2 * slow + WINDOW, party.act(pick(1))).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_queries_are_never_given_up_and_few_are_asked_twice() {
     let (stage, party) = Stage::open().await;
     stage.edit(|script| script.query_delay = MINUTE);

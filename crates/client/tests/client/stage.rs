@@ -46,6 +46,8 @@ pub struct Script {
     pub in_next_epoch: Vec<ReplicaId>,
     /// They refuse every act as repeated, with no delay.
     pub repeating: Vec<ReplicaId>,
+    /// What they say in place of that.
+    pub repeat: Option<Outcome>,
     pub query_delay: Duration,
     /// A reply's bytes arrive all through its delay, and no pulse passes them.
     pub replies_block: bool,
@@ -167,8 +169,8 @@ impl Replica {
         let Script { credit, is_busy, .. } = *self.stage.script.borrow();
         let outcome =
             if is_busy { Err(Refusal::Busy { retry_after_ms: 100 }) } else { Ok(Done::Accepted) };
-        let outcome =
-            if self.is_among(|it| &it.repeating) { Err(Refusal::Repeated) } else { outcome };
+        let repeat = self.stage.script.borrow().repeat.clone().unwrap_or(Err(Refusal::Repeated));
+        let outcome = if self.is_among(|it| &it.repeating) { repeat } else { outcome };
         let response = Response::Outcomes(vec![outcome; batch.acts.len()]);
         {
             let mut seen = self.stage.seen.lock().unwrap();
