@@ -2,9 +2,13 @@
 //!
 //! A restore begins a new epoch of terms. Log time, the feed's cursors and answers' numbers then go
 //! back, so all that a client knew is void. A replica in another epoch is of no use to it until
-//! enough of them agree, so that no one replica can make it start again.
+//! enough of them agree, so that no one replica can make it start again. A client that hears of a
+//! leader from no other replica must take the word of one, as it would if it had just started.
 
-use tollgate_protocol::TERMS_PER_EPOCH;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use tollgate_protocol::{Settings, TERMS_PER_EPOCH};
 use tollgate_wire::{Pulse, ReplicaId};
 
 /// So many replicas must name a leader in a later epoch. An earlier one takes a majority, since
@@ -16,6 +20,10 @@ pub(crate) struct Epochs {
     current: Option<u64>,
     /// In which each replica names a leader now.
     named: Vec<Option<u64>>,
+    /// Since when a later epoch has been named, and the current one has not.
+    deserted_since: Option<Instant>,
+    /// After so long, one witness is enough.
+    patience: Duration,
 }
 
 /// What a pulse's epoch is to a client.
@@ -29,8 +37,9 @@ pub(crate) enum Age {
 }
 
 impl Epochs {
-    pub(crate) fn new(replicas: u64) -> Self {
-        Self { current: None, named: vec![None; replicas as usize] }
+    pub(crate) fn new(replicas: u64, settings: &Settings) -> Self {
+        let patience = Duration::from_millis(settings.response_window_ms);
+        Self { current: None, named: vec![None; replicas as usize], deserted_since: None, patience }
     }
 
     pub(crate) fn current(&self) -> Option<u64> {
@@ -42,14 +51,23 @@ impl Epochs {
         let named = pulse.leader.map(|_| epoch);
         self.named[replica as usize] = named;
         self.current = self.current.or(named);
+        if named > self.current && !self.named.contains(&self.current) {
+            self.deserted_since.get_or_insert_with(Instant::now);
+        } else if named == self.current {
+            self.deserted_since = None;
+        }
         if self.current == Some(epoch) {
             return Age::Current;
         }
-        let needed = if Some(epoch) > self.current { WITNESSES } else { self.named.len() / 2 + 1 };
+        let needed = match self.deserted_since {
+            _ if Some(epoch) < self.current => self.named.len() / 2 + 1,
+            Some(since) if since.elapsed() >= self.patience => 1,
+            _ => WITNESSES,
+        };
         if self.named.iter().filter(|&&it| it == Some(epoch)).count() < needed {
             return Age::Foreign;
         }
-        self.current = Some(epoch);
+        (self.current, self.deserted_since) = (Some(epoch), None);
         Age::New
     }
 

@@ -121,7 +121,7 @@ impl Router {
     pub(crate) fn new(replicas: u64, settings: Settings, seed: u64) -> Self {
         let known = Known {
             survey: Survey::new(replicas, settings),
-            epochs: Epochs::new(replicas),
+            epochs: Epochs::new(replicas, &settings),
             keeps_to_epoch: false,
             lines: vec![None; replicas as usize],
             shunned_until: vec![None; replicas as usize],

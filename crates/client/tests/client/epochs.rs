@@ -49,3 +49,15 @@ async fn one_replica_that_tells_of_a_new_epoch_is_only_left() {
     timeout(WINDOW, party.act(pick(0))).await.unwrap().unwrap();
     assert!(restored.now_or_never().is_none() && !stage.replicas_sent_to().contains(&1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_reaches_only_one_replica_learns_of_a_restore_too() {
+    for reached in 0..5 {
+        let (stage, party) = Stage::open().await;
+        let restored = party.client().keep_to_epoch();
+        stage.edit(|script| script.frozen = (0..5).filter(|&it| it != reached).collect());
+        sleep(MINUTE).await;
+        stage.restore();
+        timeout(2 * WINDOW, restored).await.unwrap();
+    }
+}
