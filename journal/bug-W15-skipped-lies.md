@@ -13,3 +13,8 @@ After the fix none of the ten lies stood, and a restart replayed 1 answer where 
 has been caught, and holds 16 MiB more for it.
 
 **Limits.** The lot makes no place safe, but a watcher that is slower than a flood still misses most of it. Only audits keep their share. Suspects are still forgotten at a restart.
+
+## An independent review
+
+The seal, the exceptions and the audits were read, and no way past them was found. No new attack was run, but for three restores under a running watcher. The worklist's tests only gained a watcher's
+key and one more assertion, and the bookmark's older test asserts what it did.

@@ -20,3 +20,8 @@ client `slow_queries_are_never_given_up` and `a_long_reply_that_holds_up_the_pul
 
 **Limits.** A flood still cuts a party that needs many pages to an equal share of each replica, and log time does not wait for reads. Flooders who start together delay a small query by
 one round of their pages. The slow link was only simulated, and the flood with real stakes was not repeated.
+
+## An independent review
+
+The flood with real stakes was repeated, over 100,000 answers. With 1,000 stakes asking each follower for pages, a small query never took 15 s, and a challenged server had moved at the first
+look, after 1 s. A server that needs many pages was not tried under that flood. The test in `reads.rs` only gained an argument.

@@ -14,5 +14,15 @@ its clock goes back, and its feeds tell of a gap. The bookmark is [sealed with i
 **Tests.** tollgate `parties_that_run_through_a_restore`, with a server, a watcher and a gateway; the client's `epochs.rs`. A standby makes the same call, and has no test of its own.
 Both scripts that showed the bug now pass.
 
-**Cost.** A restart of each role for each new epoch, in which a gateway drops its open requests. A party that reaches only one replica stays unready after a restore until it reaches two.
+**Cost.** A restart of each role for each new epoch, in which a gateway drops its open requests.
 A party whose very first replica lies about the epoch starts once more, when three others contradict it.
+
+## An independent review
+
+- **Held.** A standby, a server, a watcher and a gateway ran through three restores in a row, with the program's file replaced before the second. Each started again once for each restore, was ready within
+  4 s, and an answer was bought each time. Open files did not pile up. With its file replaced, a role logs an error, goes on as the old program, and is called `exe` in the list of processes.
+- **Broke: `verify --challenge` kept an answer's number through a restore.** It reported the status of another answer as that of its lie. It now keeps to its epoch, and looks the answer up again by its id, which also takes up
+  a game that the backup holds. Test: tollgate `a_challenger_does_not_take_the_answer`.
+- **Broke: a party that reached only one replica never learnt of the restore,** against promise 29. One replica's word is now enough once no other has named a leader in the old epoch for a response window.
+  So a lying replica can make a party that is cut off from all the others start again. Test: client `a_client_that_reaches_only_one_replica`.
+- The test's backup is tried again because the command gives up when there is no leader. That comes before the fault, and checks no less.

@@ -1,5 +1,6 @@
 //! `tollgate verify`: replay an answer on this machine, and challenge it if it is wrong.
 
+use std::cell::Cell;
 use std::fmt;
 use std::io::{IsTerminal, stdin};
 use std::path::PathBuf;
@@ -60,14 +61,28 @@ pub fn execute(args: Args, output: Output) -> anyhow::Result<()> {
     };
     // A key is needed only to challenge, and its absence is reported then.
     let challenger = args.place.identity(args.key.clone()).ok();
-    let command = async |client: &Client| verify(client, id, &args, output).await;
-    output.print(&args.place.visit_as(challenger, command)?)
+    let has_agreed = Cell::new(args.challenge);
+    // A restored judge may give this answer's number to another, or still have its game open.
+    let command = async |client: &Client| {
+        tokio::select! {
+            biased;
+            () = client.keep_to_epoch() => Ok(None),
+            report = verify(client, id, &args, &has_agreed, output) => report.map(Some),
+        }
+    };
+    loop {
+        match args.place.visit_as(challenger.clone(), command)? {
+            Some(report) => return output.print(&report),
+            None => eprintln!("The judge has begun a new epoch. Looking the answer up again."),
+        }
+    }
 }
 
 async fn verify(
     client: &Client,
     id: AnswerId,
     args: &Args,
+    has_agreed: &Cell<bool>,
     output: Output,
 ) -> anyhow::Result<Report> {
     let (view, manifest) = look_up(client, AnswerRef::Id(id)).await?;
@@ -100,8 +115,9 @@ async fn verify(
         status: view.status.to_string(),
     };
     // A game that was left in play may have outlasted the window.
-    let is_wanted = args.challenge && view.status == Status::Pending;
+    let is_wanted = has_agreed.get() && view.status == Status::Pending;
     if !right && (is_wanted || report.can_be_challenged && output == Output::Text && agrees()?) {
+        has_agreed.set(true);
         let challenger = client.party(args.place.identity(args.key.clone())?);
         let status = challenge(&challenger, engine, manifest, &transcript).await?;
         (report.challenged, report.can_be_challenged, report.status) =
