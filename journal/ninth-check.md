@@ -60,6 +60,8 @@ They were written from the documents and the reports of bugs. Each ran on 4 core
 | `query-flood` | 11 lies stood, and parties spent allowance. The cause was not traced | 247 | [Broke `allowance-kept`](#what-broke) | 6228 | 135 |
 | The same, alone | | | Broke `allowance-kept` and `answered` | 6228 | 99 |
 
+Two ran once more at `c328b09`, which has further fixes, each alone and with seed 6228. `query-flood` broke `allowance-kept` again, at a load of 138. `same-name` held, at 106, which does not undo its first result.
+
 A first draft of `move-back` also ran at `b373414`, with seed 1 and a load of 224. It gave the old process the new cluster file, which the guide does not, so that process ended and showed nothing.
 
 The older scenarios are as they were. On the 28 records above, the older checks have the same cases and results as before. Two parts of them pass over a false auditor, which only `false-auditor` has:
@@ -67,8 +69,9 @@ its challenges may come after the window, and its bonds cannot be told from the 
 
 ## What broke
 
-**A flood of queries delays a restart.** In `query-flood`, 100 bonded keys keep 500 large queries open at each follower, and a server and a watcher are killed and wiped.
+**A flood of queries delays a restart (X7).** In `query-flood`, 100 bonded keys keep 500 large queries open at each follower, and a server and a watcher are killed and wiped.
 In the first run the watcher logged its first audit some 5 s after its start, and spent 2,374 ms of its allowance. In the second, which ran alone to rule out its neighbour, the server took some 9 s to start, and spent 1,235 ms.
+In the third the watcher again took some 5 s, and spent 2,503 ms.
 Each starts within a second with no flood, and the check allows a restart 1 s beyond the response window. The server logged that it reached only three replicas, so connections or first reads are probably slow at a flooded follower.
 The flood shares the four cores, so a lack of processor time is not ruled out. No game was lost.
 
