@@ -2,6 +2,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
+| `0.9403315647482273` came back with another last digit | `serde_json` read it as the next float | Its feature `float_roundtrip` | steering `a_constant_of_sixteen_digits` |
 | A constant of 30 digits came back as a float | It is read as the nearest float | Refused | steering `a_schema_that_would_be_misread` |
 | A `$ref` under an inner `$id`, or with `%20`, gave another definition | Both were taken literally | Refused | The same |
 | `Hello\x04\|Bye` gave "Hello" and `stop` | A run stops where its model cannot spell on | The gateway runs the automaton, and says `length` | gateway `a_constrained_answer_that_stops_short` |

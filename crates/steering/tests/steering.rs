@@ -167,7 +167,6 @@ fn a_schema_that_would_be_misread_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "it has another last digit")]
 fn a_constant_of_sixteen_digits_is_kept_exactly() {
     let schema = serde_json::from_str(r#"{"const": 0.9403315647482273}"#).unwrap();
     let words = compile(Constraint::Schema(schema)).unwrap();
