@@ -34,8 +34,10 @@ pub fn read(folder: &Path) -> io::Result<Vec<Record>> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let Some(record) = record(entry.file_name().as_encoded_bytes()) else { continue };
-        if entry.metadata()?.modified()?.elapsed().is_ok_and(|age| age > STALE_AFTER) {
-            fs::remove_file(entry.path())?;
+        // One entry must not cost the rest. The last gateway may still be removing those that it finishes.
+        let Ok(tried_at) = entry.metadata().and_then(|it| it.modified()) else { continue };
+        if tried_at.elapsed().is_ok_and(|age| age > STALE_AFTER) {
+            _ = fs::remove_file(entry.path());
         } else {
             records.push(record);
         }
@@ -53,4 +55,22 @@ pub async fn write(path: PathBuf) {
 /// It goes ahead whether or not anyone waits for it.
 pub fn remove(path: PathBuf) -> impl Future {
     tokio::task::spawn_blocking(|| fs::remove_file(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn an_entry_that_cannot_be_dealt_with_loses_no_other_purchase() {
+        let folder = tempfile::tempdir().unwrap();
+        let [sound, stuck] = [1, 2].map(|byte| (PartyKey([0; 32]), [0; 32], [byte; 16]));
+        fs::write(path(folder.path(), &sound), []).unwrap();
+        let stuck = path(folder.path(), &stuck);
+        fs::create_dir(&stuck).unwrap();
+        fs::File::open(stuck).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        assert_eq!(read(folder.path()).unwrap(), [sound]);
+    }
 }
