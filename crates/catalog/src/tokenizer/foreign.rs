@@ -4,11 +4,12 @@
 //! any memory. So can compiling it. Only the kernel can stop all of those, and only by ending a process.
 
 use std::io::{self, Write};
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitCode, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 
 use super::chat::ChatTemplate;
@@ -52,31 +53,43 @@ impl ForeignTemplate {
         if !IS_ISOLATED.load(Ordering::Relaxed) {
             return self.render_here(chat);
         }
-        self.render_apart(chat).map_err(|error| TextError::TemplateFailed(error.to_string()))?
+        // On Linux that is this very program, even if an upgrade has replaced its file.
+        let program = match cfg!(target_os = "linux") {
+            true => PathBuf::from("/proc/self/exe"),
+            false => std::env::current_exe().map_err(not_run)?,
+        };
+        self.render_apart(Command::new(program).arg(RENDER), chat).map_err(not_run)?
     }
 
     fn render_here(&self, chat: &Conversation) -> Result<String, TextError> {
         self.compile().map_err(TextError::NoTemplate)?.render(chat)
     }
 
-    fn render_apart(&self, chat: &Conversation) -> io::Result<Result<String, TextError>> {
-        // On Linux that is this very program, even if an upgrade has replaced its file.
-        let program = match cfg!(target_os = "linux") {
-            true => PathBuf::from("/proc/self/exe"),
-            false => std::env::current_exe()?,
-        };
+    /// The outer error is this machine's, and says nothing about the template.
+    fn render_apart(
+        &self,
+        renderer: &mut Command,
+        chat: &Conversation,
+    ) -> io::Result<Result<String, TextError>> {
         let chat = serde_json::to_string(chat)?;
         let request = serde_json::to_vec(&(self, chat))?;
-        let mut child = (Command::new(program).arg(RENDER))
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::null())
-            .spawn()?;
+        let mut child =
+            renderer.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         // It reads all of this before it writes. If it dies first, its reply shows that.
         _ = child.stdin.take().map(|mut input| input.write_all(&request));
-        serde_json::from_slice(&child.wait_with_output()?.stdout)
-            .map_err(|_| io::Error::other("it took too much time, stack or memory"))
+        let output = child.wait_with_output()?;
+        // A terminal or a service manager that stops a role signals its children too.
+        let stops = [Signal::TERM, Signal::INT, Signal::HUP];
+        if stops.iter().any(|stop| output.status.signal() == Some(stop.as_raw())) {
+            return Err(io::Error::other("its process was stopped"));
+        }
+        let greedy = || TextError::TemplateFailed("it took too much time, stack or memory".into());
+        Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| Err(greedy())))
     }
+}
+
+fn not_run(error: io::Error) -> TextError {
+    TextError::TemplateNotRun(error.to_string())
 }
 
 fn serve() -> io::Result<()> {
@@ -97,4 +110,23 @@ fn serve() -> io::Result<()> {
 fn limit(resource: Resource, most: u64) -> io::Result<()> {
     let most = Some(most.min(getrlimit(resource).maximum.unwrap_or(u64::MAX)));
     Ok(setrlimit(resource, Rlimit { current: most, maximum: most })?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_template_is_not_blamed_for_a_process_that_does_not_start_or_is_stopped() {
+        let (source, start_text, end_text) = Default::default();
+        let template = ForeignTemplate { source, start_text, end_text };
+        let is_blamed = |renderer: &mut Command| {
+            let rendered = template.render_apart(renderer, &Conversation::new(vec![]));
+            rendered.map_err(not_run).flatten().unwrap_err().is_the_models_fault()
+        };
+        assert!(!is_blamed(&mut Command::new("/no/such/program")));
+        assert!(!is_blamed(Command::new("sh").args(["-c", "kill -TERM $$"])));
+        // That is how the limit on time ends it.
+        assert!(is_blamed(Command::new("sh").args(["-c", "kill -KILL $$"])));
+    }
 }

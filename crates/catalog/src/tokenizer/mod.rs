@@ -50,6 +50,9 @@ pub enum TextError {
     /// The chat template broke down on a conversation that it did not reject.
     #[error("the model's chat template failed ({0}); send raw text, or use another model")]
     TemplateFailed(String),
+    /// This machine could not run the chat template just now.
+    #[error("cannot run the model's chat template ({0}); try again")]
+    TemplateNotRun(String),
     /// The conversation has tools, and the model would never hear of them.
     #[error(
         "the model's chat template has no place for tools; leave them out, or use another model"

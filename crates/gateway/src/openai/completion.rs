@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tollgate_catalog::Decoder;
+use tollgate_catalog::{Decoder, TextError};
 use tollgate_protocol::{Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
@@ -267,6 +267,9 @@ pub fn prompt_tokens(gateway: &Gateway, prompt: &Prompt) -> Result<Vec<Token>, A
     match tokens {
         Ok(tokens) if tokens.is_empty() => {
             Err(ApiError::bad(param, "invalid_value", "the prompt is empty"))
+        }
+        Err(error @ TextError::TemplateNotRun(_)) => {
+            Err(ApiError::unavailable("overloaded", error))
         }
         // Not a 5xx, which the SDKs would retry in vain.
         Err(error) if error.is_the_models_fault() => {
