@@ -232,9 +232,12 @@ async fn route(
     {
         audit = tollgate_rules::audit_price(overview.terms, buyer.manifest(), lengths);
     }
-    let limit = budgets.limit(client, user, directory.highest_price(lengths) + audit).await;
-    let Some(available) = limit else { return Ok(servers) };
     let needed = servers.lowest_price().unwrap_or_default() + audit;
+    let balance = async { client.account(user).await.map_or(Credits::ZERO, |it| it.funds.balance) };
+    let most = directory.highest_price(lengths) + audit;
+    let Some(available) = budgets.limit(user, needed, most, balance).await else {
+        return Ok(servers);
+    };
     if available < needed {
         return Err(ApiError::unfunded(needed, available));
     }
