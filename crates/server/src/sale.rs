@@ -185,7 +185,9 @@ impl Sale {
         let task = &self.order.body.task;
         // It is held until the receipt, because traces pile up here while the judge is away.
         let mut room = self.room_for(task.prompt_len + task.max_tokens.min(ASSURED_TOKENS))?;
-        let _room_for_steering = self.room_for(steering_room(config, task.steering_len))?;
+        let steering = steering_room(config, task.steering_len);
+        let spare = self.shared.spare_room.try_acquire_many(steering);
+        let _room_for_steering = spare.or_else(|_| self.room_for(steering))?;
         let Finished { output, cache_root, trace } = self.run(&mut room, cost).await?;
         let claim = Claim::new(self.order.clone(), &config.manifest.image, &output, cache_root);
         let lengths = claim.lengths();

@@ -112,6 +112,8 @@ pub(crate) struct Shared {
     /// Memory for the runs on sale, in positions. It is as much again as the advocate has for its
     /// games, and never too little for one run alone.
     pub room: Semaphore,
+    /// The part of that memory which only steering takes, so that the longest run fits beside its own.
+    pub spare_room: Semaphore,
     /// The orders under way, so that a repeat can join in.
     sales: watch::Sender<BTreeMap<SaleKey, (AnswerId, Sent)>>,
 }
@@ -144,8 +146,9 @@ impl Server {
         };
         let providers =
             stream::iter(providers).map(open).buffered(PROVIDERS_OPENED_AT_ONCE).try_collect();
-        let largest_order = config.manifest.context + steering_room(&config, MAX_STEERING as u32);
-        let positions = config.advocate.hand_positions().max(largest_order.into());
+        let spare = steering_room(&config, MAX_STEERING as u32);
+        let positions = config.advocate.hand_positions().saturating_sub(spare.into());
+        let positions = positions.max(config.manifest.context.into());
         let shared = Arc::new(Shared {
             providers: providers.await?,
             terms: config.client.overview().await.terms.into(),
@@ -153,6 +156,7 @@ impl Server {
             stranger_queries: Semaphore::new(QUERIES_AT_ONCE),
             customer_queries: Semaphore::new(QUERIES_AT_ONCE),
             room: Semaphore::new(positions as usize),
+            spare_room: Semaphore::new(spare as usize),
             sales: watch::Sender::default(),
             config,
         });
