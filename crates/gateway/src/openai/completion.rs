@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use axum::Extension;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Response, Sse};
@@ -139,7 +140,9 @@ impl Completion {
             let text = self.text(&bought.output);
             let (rest, ending) = self.end(bought);
             let body = self.heading.whole(&(text + &rest), &ending);
-            return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
+            // The purchase stays on disk for as long as the response is only in memory.
+            let ticket = Extension(Arc::new(self.ticket));
+            return Ok((ticket, [(CONTENT_TYPE, "application/json")], body).into_response());
         }
         // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
         let (first, rest) = self.step().await?;
@@ -179,7 +182,7 @@ impl Completion {
                     | Failure::Challenged { .. }
                     | Failure::Unaudited { .. })
         ) {
-            self.ticket.finish().await;
+            self.ticket.finish();
         }
         // An answer that was bought in place of one that failed its audit has another id.
         self.heading.id = result.as_ref().map_or(self.heading.id, |bought| bought.receipt.id);

@@ -83,6 +83,8 @@ pub struct Ticket {
     /// Whether the purchase may have been claimed already.
     pub is_retry: bool,
     unfinished: Option<(PartyKey, Fingerprint, Arc<Mutex<State>>)>,
+    /// The file of a finished purchase, which stays until the ticket goes.
+    leftover: Option<PathBuf>,
 }
 
 impl Nonces {
@@ -107,7 +109,7 @@ impl Nonces {
     pub fn ticket(&self, user: &Identity, idempotency_key: Option<&[u8]>, body: &[u8]) -> Ticket {
         if let Some(key) = idempotency_key {
             let nonce = keyed_nonce(user, key);
-            return Ticket { nonce, is_retry: true, unfinished: None };
+            return Ticket { nonce, is_retry: true, unfinished: None, leftover: None };
         }
         let fingerprint = secret_hash(user, "request", body);
         let mut state = self.0.lock();
@@ -121,6 +123,7 @@ impl Nonces {
             nonce: earlier.unwrap_or(nonce),
             is_retry: earlier.is_some(),
             unfinished: Some((user.key(), fingerprint, self.0.clone())),
+            leftover: None,
         }
     }
 }
@@ -131,11 +134,9 @@ impl Ticket {
         u64::from_le_bytes(secret_hash(user, "seed", &self.nonce))
     }
 
-    /// The client has heard how the purchase ended, so the same request again means a new one.
-    pub async fn finish(&mut self) {
-        if let Some(path) = self.path() {
-            saved::remove(path).await;
-        }
+    /// The client is about to hear how the purchase ended, so the same request again means a new one.
+    pub fn finish(&mut self) {
+        self.leftover = self.path();
         self.unfinished = None;
     }
 
@@ -158,6 +159,10 @@ impl Drop for Ticket {
             let (nonce, left_at) = (self.nonce, Instant::now());
             state.lock().remember(Unfinished { user, fingerprint, nonce, left_at });
         }
+        // A task of its own starts once the present one has written the response out.
+        if let Some(path) = self.leftover.take() {
+            tokio::spawn(async { drop(saved::remove(path)) });
+        }
     }
 }
 
@@ -178,8 +183,8 @@ fn secret_hash<const N: usize>(user: &Identity, purpose: &str, bytes: &[u8]) -> 
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn only_the_same_users_same_request_takes_up_an_unfinished_purchase() {
+    #[test]
+    fn only_the_same_users_same_request_takes_up_an_unfinished_purchase() {
         let (ann, bob) = (Identity::from_secret([1; 32]), Identity::from_secret([2; 32]));
         let nonces = Nonces::new([0; 32]);
         let abandoned = nonces.ticket(&ann, None, b"hi").nonce;
@@ -188,7 +193,7 @@ mod tests {
 
         let mut retry = nonces.ticket(&ann, None, b"hi");
         assert_eq!((retry.nonce, retry.is_retry), (abandoned, true));
-        retry.finish().await;
+        retry.finish();
         drop(retry);
         assert_ne!(nonces.ticket(&ann, None, b"hi").nonce, abandoned);
     }

@@ -1,7 +1,7 @@
 //! Unfinished purchases on disk, so that a retry with no key is the same purchase after a restart.
 //!
-//! Each is an empty file, whose name says all. It is there before the first order goes out, and gone
-//! before the response does. Nothing is flushed: that would cost every request a wait for the disk, to
+//! Each is an empty file, whose name says all. It is there before the first order goes out, and until
+//! the response has. Nothing is flushed: that would cost every request a wait for the disk, to
 //! guard only against a machine that loses power and is back before its clients give up.
 
 use std::path::{Path, PathBuf};
