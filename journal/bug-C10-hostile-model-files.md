@@ -11,3 +11,11 @@ The built-in models are known by their hashes, and their templates still run in 
 **Tests.** tollgate `a_hostile_chat_template_gets_an_error_and_ends_no_process`, and catalog `control_tokens_of_megabytes_are_refused`.
 
 **Cost.** A chat with a model from a file starts a process. Only Linux enforces the limit on memory.
+
+## An independent review
+
+A gateway took 506 chats, 48 at a time, of which 106 overflowed the template's stack or memory. The rest were answered, and it was left with no child, no more descriptors and a peak of 54 MB.
+It still served chats after its binary had been replaced.
+
+With no descriptors left it answered 400 and blamed the model, so no client would have retried. A process that cannot be started, or is stopped along with its role, now gives 503.
+`a_template_is_not_blamed_for_a_process_that_does_not_start_or_is_stopped` failed without that.

@@ -10,3 +10,7 @@ The panic hook knows those threads by their names.
 **Test.** tollgate `a_panic_in_a_sales_run_ends_neither_the_process_nor_its_sales`. It does not make a helper panic.
 
 **Cost.** None in speed. The other runs of that lane are lost. The defence goes on with the store of prefixes and the device that it shares with the lane.
+
+## An independent review
+
+By reading only: a helper that panics releases the threads that wait for it, the store of prefixes takes over a poisoned lock, and a finished trace leaves its lane's threads before the defence has it.

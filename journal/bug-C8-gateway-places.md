@@ -14,3 +14,9 @@
 
 **What is left.** A server that keeps just to the pace cannot be told from an honest one that is crowded. Four staked keys that each sell once and then do so can fill the places of a user who keeps
 asking. `servers_that_keep_just_to_the_pace_leave_a_gateway_some_places` is marked as expected to fail.
+
+## An independent review
+
+It held. The first checks of one user's uploads, of a body's memory and of a slow expression passed on a real gateway, and so did `load --shipped` through a restart of the judge.
+The tests of pace and places passed six times out of six on two busy cores. No honest server was made to fall behind the pace.
+The first report's test of a dripping server is not in the suite. Three tests cover its parts: the pace, the crowd, and, as an expected failure, several keys.

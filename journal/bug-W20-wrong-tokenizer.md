@@ -18,3 +18,9 @@ and catalog `whatever_changes_a_prompt_or_an_answers_text_changes_the_digest`.
 
 **Cost.** The manifest has one more field, so the format of the judge's state changes, and so do the bytes of `Register`. A template cannot be mended once its
 model is registered. A built-in model under `--name` needs `--model` for `verify`, and `answer` does not show its text.
+
+## An independent review
+
+It held. The review looked for a setting that changes tokens and is outside the digest, and for another command that makes text, and found neither.
+With the chat template left out of the digest, both tests of the digest failed. With the check taken out of `answer`, its assertion failed.
+Six tests now give their second model a name of its own, and assert what they did before.

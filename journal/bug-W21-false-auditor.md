@@ -14,3 +14,8 @@ A retry also looks for the answer that replaced a refunded one when no other ser
 
 **Cost.** When an honest auditor cannot afford the refund, the buyer waits for the verdict, where it used to buy again at once. A false challenger who does refund
 the price still makes the buyer pay for a second audit, and pays for the first answer to do so.
+
+## An independent review
+
+It held. Its three tests passed six times out of six on two busy cores. By reading, each way to buy again follows a refund.
+One gap was found by reading alone, and left: a retry with no key that finds a refunded answer and no other server ends its purchase, though an earlier try's second order may still be claimed.

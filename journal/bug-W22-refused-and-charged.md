@@ -11,7 +11,7 @@ And it kept unfinished purchases only in memory.
 - The balance is read before anything is signed, unless a reading of the last five seconds covers the request. Only that check gives 402. If the balance goes after it,
   the reply is a 503. Every error that follows an order gives the answer's id and says how to pay once.
 - A retry with no server, or no credits, still asks the judge, and fails only if the judge has no such answer.
-- A purchase with no key is an empty file in the cache from before its first order until just before its response. A gateway that starts takes up the files of its address.
+- A purchase with no key is an empty file in the cache from before its first order until just after its response. A gateway that starts takes up the files of its address.
 
 **Tests.** gateway `a_request_that_is_refused_for_lack_of_credits_is_not_charged`, `a_request_whose_order_stands_is_told_to_retry`,
 `a_retry_gets_the_answer_that_was_paid_for_though_its_server_has_gone` and `a_retry_with_no_key_pays_once_though_its_gateway_has_restarted`.
@@ -23,3 +23,18 @@ to each. A request with no key makes and removes a file. None of this was timed.
 The gateway receives the same bytes at the same times from both, so it must treat them alike. Either the second pays twice, or the first never gets a new answer. A second gateway is
 in the same position. `a_retry_with_no_key_pays_once_though_the_response_was_lost_on_its_way` is marked as expected to fail.
 The files are not flushed, so a power cut can lose them. And an order cannot be withdrawn: one that ended in 429 or 503 may be claimed until it expires, and only a retry gets its text.
+
+## An independent review
+
+24 clients with no key retried while their gateway was restarted twelve times. With SIGTERM, 1,594 answers were delivered and paid for. With SIGKILL, 1,396 were delivered and **1,399 paid for**.
+A purchase's file was removed before its response was written. It now goes after, and 36 kills made nobody pay twice for any of 3,575 answers.
+That has a cost. Those kills left 11 files of delivered answers, and a request with the same body would have got such an answer again, for nothing.
+The order of the two is the scheduler's and not certain, and a response that is too long for the socket's buffer is still in memory when its file goes.
+
+Two more faults were found by reading:
+
+- One entry of the folder that could not be read or removed lost all the others, and the gateway then saved nothing.
+- A judge that took two seconds over a balance let out the order of a user who could not pay. Unless the last reading covers the request, the gateway now waits ten.
+
+The tests are `a_retry_with_no_key_pays_once_though_its_gateway_died_with_the_response_unsent`, `an_entry_that_cannot_be_dealt_with` and `a_slow_judge_is_waited_for`. Each failed without its fix.
+The test of a restart now waits for the file to go before it asks for a second answer. The test of nonces that had become async is as it was. Flushing the files has not been tried.

@@ -14,3 +14,8 @@
 
 **Cost.** A purchase that has a key, or that has turned to a second server, makes one more query. Opening `smollm2` or `gemma3` hashes its file. An unknown field that is `{}` or `[]`
 is now a 400.
+
+## An independent review
+
+It held. The first checks of `stop`, `guided_json` and `echo` passed on a real gateway, and the test of sixteen digits passes with the feature.
+By reading, a server cannot make the new offsets panic, since log-probabilities of other tokens than those wanted are dropped.

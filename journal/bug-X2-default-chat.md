@@ -7,3 +7,7 @@
 **Test.** tollgate `the_slowest_server_has_room_for_a_chat_with_no_length_limit`.
 
 **Cost.** A local market on a real model bounds a cheater's stalling less tightly. A cluster that was made before keeps its horizon, and `--horizon` still sets any other.
+
+## An independent review
+
+On two cores, `up --model gemma3` answered a chat with no `max_tokens`, and its server stayed ready.

@@ -10,3 +10,7 @@ That this is what happened in the failed run is inferred. The test shows the mec
 **Tests.** gateway `a_buyer_who_sends_paid_orders_again_is_not_shut_out`, and server `orders_that_are_sent_again_slow_their_user_down_for_a_moment`.
 
 **Cost.** A funded user can make a server ask the judge about as often in five seconds as it could in ten minutes.
+
+## An independent review
+
+The unit test failed with repeats held for ten minutes. The workload that first showed the bug needs twelve cores, and has not been run again.

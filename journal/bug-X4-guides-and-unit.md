@@ -8,3 +8,7 @@
 | Two guides named commands that their readers cannot run, and one had an old figure | | Corrected | None |
 
 **Cost.** The archive's `-wal` file stays after a stop, and may hold its last rows, so a copy of the archive needs it too.
+
+## An independent review
+
+The test of the variable passes. By reading, the unit forbids nothing that a chat template's process or the gateway's folder needs. It has still not been run under systemd.
