@@ -29,3 +29,9 @@ One of those failed on a starved machine before any of this, in 1 run of 6, when
 
 In a crowd, a party that is outside can lose up to half a response window at a time, where it lost none. The pace falls further with each waiting key, by 100 ms a round.
 Parties that are evicted from a full room have no turns: they have 12 s in each round to come back. An amendment looks at every account once.
+
+## An independent review
+
+Two logged failures of the door's crowded tests on a starved machine were traced, and in both the test had assumed more than the system promises.
+The door hangs up on a handshake that cannot begin within a second, and one thread runs those tests' five doors and 425 callers. Dialling again is right, and a refusal by `told to wait` still fails.
+And a challenge that is slow is sent twice, and may come back as `Repeated`. Both tests now take that for the open game that it is.

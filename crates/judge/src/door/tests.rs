@@ -13,12 +13,12 @@ use futures::{FutureExt, StreamExt, stream};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tollgate_client::Client;
+use tollgate_client::{Client, Party};
 use tollgate_listener::grpc::CALL_BYTES;
 use tollgate_listener::{CONNECTION_BYTES, Owner};
 use tollgate_protocol::{
-    Act, AnswerNo, Batch, Credits, Identity, LogTime, PartyKey, Query, Scope, Settings, Terms,
-    Topics, encode,
+    Act, AnswerNo, Batch, Credits, Identity, LogTime, PartyKey, Query, Refusal, Scope, Settings,
+    Terms, Topics, encode,
 };
 use tollgate_wire::{
     Cluster, Dial, Judge, Opening, Pace, Pulse, REPLICAS, ReplicaId, Response, Submission,
@@ -172,6 +172,12 @@ async fn until(holds: impl Fn() -> bool) {
         }
     };
     tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it never came about");
+}
+
+/// On a busy machine the client sends a challenge twice, and may hear only of the second.
+async fn open_game(party: &Party, answer: AnswerNo) {
+    let outcome = party.act(Act::challenge(answer)).await;
+    assert!(matches!(outcome, Ok(_) | Err(Refusal::Repeated)), "{outcome:?}");
 }
 
 /// Waits until the replica hangs up on the line that `calls` are made on.
@@ -400,7 +406,7 @@ async fn of_too_many_parties_the_excess_is_told_to_wait_but_never_one_that_owes_
     let booth = Booth::open(&client, bench.judge.operator()).await;
     let (server, watcher) = (booth.party(&client, 1).await, booth.party(&client, 2).await);
     let receipt = server.claim(&booth.claim(server.key(), 0), &PROMPT, &OUTPUT).await.unwrap();
-    watcher.act(Act::challenge(receipt.body.answer)).await.unwrap();
+    open_game(&watcher, receipt.body.answer).await;
     let parties = Vec::from_iter((0..ROOM_BYTES / CONNECTION_BYTES).map(|_| new_identity()));
     bench.bond(&parties).await;
 
@@ -454,7 +460,7 @@ async fn log_time_stands_still_while_there_is_no_room_for_all_parties_that_are_i
     let receipt = server.claim(&booth.claim(server.key(), 0), &PROMPT, &OUTPUT).await.unwrap();
     let challenge = async |number| {
         let party = booth.party(&client, number as u32).await;
-        party.act(Act::challenge(receipt.body.answer)).await.unwrap();
+        open_game(&party, receipt.body.answer).await;
         party.identity().clone()
     };
     let parties = join_all((1..=ROOM_BYTES / CONNECTION_BYTES).map(challenge)).await;
