@@ -41,3 +41,12 @@ Both faults were run again on real processes in network namespaces, under load, 
 - The peers' protocol has two new requests.
 
 The simulator has no door, so it does not cover attendance.
+
+## An independent review
+
+**One party's silence stopped the clock.** The test `a_server_that_is_late_with_a_move_shows_its_allowance_spent` pauses a market's only server, and it hung.
+Its challenger has no ticket, so the judge heard nobody, and would have waited for a challenge window. A lone cheater could have done the same to its challenger and its buyers.
+
+Now each replica also listens to lines that show no stake: all that have a ticket, and 16 that have none. While one of these **guests** answers, the judge is plainly within reach, and a single absence is that party's own trouble.
+Guests cost nothing, so no number of them outweighs two absences, or shortens the reserve. That test is unchanged. `a_lone_party_s_silence_holds_the_clock_only_while_nobody_else_is_heard` pins the rule.
+The price is pings on 16 more connections, and that a market's only bonded party has just its allowance if an outage spares a guest.

@@ -8,7 +8,8 @@
 //! than present, the fault is more likely the judge's, and the leader holds the clock.
 //!
 //! - Only silence begins such an outage, and no departure does. So a market that everybody has left settles.
-//! - A silent cheater holds nothing while one other bonded party is present.
+//! - A silent cheater holds nothing while anybody else is heard. That may be a **guest**, whose line
+//!   shows no stake. Guests cost nothing, so all of them together outweigh just one absence.
 //! - A cheater that alone can still reach the judge does not outweigh two who cannot.
 //! - A crowd can feign an outage by falling silent. So the judge has a [`Reserve`] for these holds,
 //!   as a party has an allowance.
@@ -34,6 +35,10 @@ const SHORTEST_SILENCE: Duration = Duration::from_millis(300);
 const LONGEST_PERIOD: Duration = Duration::from_secs(1);
 /// With every so many lines that a replica has, it pings new ones less often.
 const QUICK_LINES: usize = 64;
+/// How many lines without a ticket a replica listens to. One that answers is enough.
+const ANONYMOUS_LINES: usize = 16;
+/// The name under which a roll has all guests.
+const GUESTS: u64 = 0;
 /// For how much log time a party that has fallen silent counts as absent.
 const MISSED_MS: u64 = 3000;
 /// A roll that is older shows nobody to be present.
@@ -67,6 +72,7 @@ impl Roll {
 pub(crate) struct Turnout {
     present: usize,
     absent: usize,
+    has_guests: bool,
     /// Each party that has fallen silent, with the place of the roll that says so.
     silences: BTreeSet<(usize, u64)>,
 }
@@ -75,16 +81,19 @@ impl Turnout {
     /// Nobody is counted unless somebody is missed.
     pub fn of(rolls: impl Iterator<Item = Roll>) -> Self {
         let rolls = Vec::from_iter(rolls);
-        let absent = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.absent));
+        let mut absent = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.absent));
+        absent.remove(&GUESTS);
         if absent.is_empty() {
             return Self::default();
         }
-        let present = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.present));
+        let mut present = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.present));
+        let has_guests = present.remove(&GUESTS);
         let silences =
             (0..).zip(&rolls).flat_map(|(at, it)| it.absent.iter().map(move |&it| (at, it)));
         Self {
             present: present.len(),
             absent: absent.difference(&present).count(),
+            has_guests,
             silences: silences.collect(),
         }
     }
@@ -101,12 +110,14 @@ pub(crate) struct Attendance {
 #[derive(Default)]
 struct Register {
     lines: Vec<Entry>,
+    /// How many of them have no ticket.
+    anonymous: usize,
     /// When each absent party fell silent.
     missed: BTreeMap<u64, LogTime>,
 }
 
 struct Entry {
-    party: PartyKey,
+    party: Option<PartyKey>,
     line: Weak<Line>,
     silent_beats: u32,
     quiet_beats: u32,
@@ -138,9 +149,13 @@ impl Attendance {
         }
     }
 
-    /// `party` has finished a handshake, which took `round_trip`.
-    pub fn admit(&self, party: PartyKey, round_trip: Duration) -> Arc<Line> {
+    /// A caller has finished a handshake, which took `round_trip`. None if it need not be listened to.
+    pub fn admit(&self, party: Option<PartyKey>, round_trip: Duration) -> Option<Arc<Line>> {
         let mut register = self.register.lock();
+        if party.is_none() {
+            (register.anonymous < ANONYMOUS_LINES).then_some(())?;
+            register.anonymous += 1;
+        }
         let crowding = 1 + (register.lines.len() / QUICK_LINES) as u32;
         let ping_period = (self.silence / 3 * crowding).min(LONGEST_PERIOD);
         let silence = ping_period + self.silence * 2 / 3 + round_trip.min(LONGEST_PERIOD);
@@ -153,27 +168,30 @@ impl Attendance {
             beats: 0,
             is_settled: false,
         });
-        line
+        Some(line)
     }
 
     /// Calls the roll.
     pub fn handle_beat(&self, now: LogTime, is_bonded: impl Fn(PartyKey) -> bool) {
-        let Register { lines, missed } = &mut *self.register.lock();
+        let Register { lines, anonymous, missed } = &mut *self.register.lock();
         let (mut present, mut has_losses) = (vec![], false);
         lines.retain_mut(|entry| {
             let Some(line) = entry.line.upgrade() else { return false };
             entry.count_beat(line.has_spoken.swap(false, Relaxed));
-            if entry.quiet_beats <= entry.silent_beats && is_bonded(entry.party) {
-                let name = u64::from_le_bytes(std::array::from_fn(|at| entry.party.0[at]));
+            if entry.quiet_beats <= entry.silent_beats {
+                let name_of =
+                    |key: PartyKey| u64::from_le_bytes(std::array::from_fn(|at| key.0[at]));
+                let name = entry.party.filter(|&party| is_bonded(party)).map_or(GUESTS, name_of);
                 if entry.quiet_beats < entry.silent_beats {
                     present.push(name);
                 } else if entry.is_settled {
                     missed.insert(name, now);
-                    has_losses = true;
+                    has_losses |= name != GUESTS;
                 }
             }
             true
         });
+        *anonymous = lines.iter().filter(|entry| entry.party.is_none()).count();
         present.sort_unstable();
         present.dedup();
         missed.retain(|name, &mut at| {
@@ -193,7 +211,7 @@ impl Attendance {
 
     #[cfg(test)]
     pub fn settled_lines(&self) -> usize {
-        self.register.lock().lines.iter().filter(|entry| entry.is_settled).count()
+        self.register.lock().lines.iter().filter(|it| it.is_settled && it.party.is_some()).count()
     }
 
     /// Waits until a party has fallen silent.
@@ -247,7 +265,8 @@ impl Reserve {
     }
 
     /// Whether to hold the clock from now until the next call.
-    pub fn holds(&mut self, Turnout { present, absent, silences }: Turnout) -> bool {
+    pub fn holds(&mut self, turnout: Turnout) -> bool {
+        let Turnout { present, absent, has_guests, silences } = turnout;
         let passed = std::mem::replace(&mut self.updated_at, Instant::now()).elapsed();
         if self.was_holding {
             self.bucket().spent += passed;
@@ -256,8 +275,8 @@ impl Reserve {
                 bucket.spent = bucket.spent.min(bucket.size).saturating_sub(passed / REFILL);
             }
         }
-        let is_outage =
-            absent > present && (self.was_outage || !silences.is_subset(&self.silences));
+        let are_most_absent = absent > present.max(has_guests.into());
+        let is_outage = are_most_absent && (self.was_outage || !silences.is_subset(&self.silences));
         (self.was_outage, self.silences) = (is_outage, silences);
         self.was_empty = is_outage && present == 0;
         // A moment's silence earns only a moment's grace.
@@ -310,7 +329,12 @@ mod tests {
         }
 
         fn connect(&mut self, party: u8, replica: usize) {
-            self.heard.push(self.replicas[replica].admit(PartyKey([party; 32]), Duration::ZERO));
+            let party = Some(PartyKey([party; 32]));
+            self.heard.extend(self.replicas[replica].admit(party, Duration::ZERO));
+        }
+
+        fn connect_without_ticket(&mut self, replica: usize) {
+            self.heard.extend(self.replicas[replica].admit(None, Duration::ZERO));
         }
 
         /// The last `count` lines fall silent.
@@ -352,6 +376,38 @@ mod tests {
         let mut market = Market::of([0, 1, 1, 1, 2, 3]).await;
         market.cut(2);
         assert_eq!(market.held_in(MINUTE).await, 59);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lone_party_s_silence_holds_the_clock_only_while_nobody_else_is_heard() {
+        let mut market = Market::of([0, 1]).await;
+        market.cut(1);
+        assert_eq!(market.held_in(MINUTE).await, 0);
+
+        // The guest is cut off too, and that shows a little later.
+        let mut market = Market::of([1]).await;
+        market.connect_without_ticket(1);
+        market.held_in(2 * SECOND).await;
+        market.heard.reverse();
+        market.cut(1);
+        assert_eq!(market.held_in(SECOND).await, 0);
+        market.cut(1);
+        assert!(market.held_in(MINUTE).await >= 59);
+
+        market.connect_without_ticket(0);
+        assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_number_of_guests_outweighs_two_parties_that_are_cut_off() {
+        let mut market = Market::of([1, 2]).await;
+        market.cut(2);
+        for _ in 0..100 {
+            market.connect(0, 0);
+            market.connect_without_ticket(1);
+        }
+        assert_eq!(market.heard.len(), 100 + ANONYMOUS_LINES);
+        assert_eq!(market.held_in(5 * MINUTE).await, 299);
     }
 
     /// A known issue. The judge sees just the same when the two who fall silent are the cheaters.

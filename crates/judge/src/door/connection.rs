@@ -130,8 +130,11 @@ impl Door {
             *key = key.or_else(|| self.tickets.confirm(&ticket));
         }
         let attendance = &self.replica.pings.soundings.attendance;
-        let party = caller.key.lock().filter(|_| self.takes_attendance.load(Ordering::Relaxed));
-        let line = party.map(|party| attendance.admit(party, began.elapsed()));
+        let party = *caller.key.lock();
+        // The probe shows nothing about the world outside.
+        let is_probe = party == Some(self.replica.identity.key());
+        let is_counted = !is_probe && self.takes_attendance.load(Ordering::Relaxed);
+        let line = is_counted.then(|| attendance.admit(party, began.elapsed())).flatten();
         let ping_period = line.as_ref().map(|line| line.ping_period);
         let ((stream, open_calls), caller) = (charge_tables(stream, &caller.tab), caller.clone());
         let service = service_fn(move |call| calls::answer(call, caller.clone(), &open_calls));
