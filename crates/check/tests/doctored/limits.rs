@@ -26,6 +26,18 @@ fn refusing_a_partys_only_batch_is_caught() {
     history.breaks("guaranteed-batch");
 }
 
+/// Known issue T5. The check looks only for a refusal, which the judge no longer sends.
+#[test]
+#[should_panic(expected = "nothing holds a history to the guaranteed rate")]
+fn a_move_that_waits_for_seconds_of_log_time_is_caught() {
+    let mut history = History::real();
+    let picks = history.0.iter_mut().filter(|line| line["acts"][0]["act"] == "pick");
+    picks.max_by_key(|line| line["sent_us"].as_i64()).unwrap()["sent_us"] = 0.into();
+    let checks = history.report().checks;
+    let finding = checks.iter().find(|finding| finding.name == "guaranteed-batch").unwrap();
+    assert!(finding.broken > 0, "nothing holds a history to the guaranteed rate");
+}
+
 #[test]
 fn a_check_that_is_too_large_or_too_slow_is_caught() {
     change(act("prove", "accepted"), json!({ "acts": { "bytes": 4097 } })).breaks("check-size");

@@ -52,3 +52,13 @@ pub fn open(model: &Arc<Model>, is_second: bool) -> Cuda {
     emulate();
     Cuda::open(if is_second { Emulated::Wide } else { Emulated::Sound } as usize, model).unwrap()
 }
+
+/// Known issue X6. Note the digest here once `bench/gpu.sh` has passed on a real GPU.
+#[test]
+#[should_panic(expected = "these kernels have run only on the emulator")]
+fn the_kernels_are_those_that_last_passed_on_a_real_gpu() {
+    const LAST_PASSED: u64 = 0xf422_dc4e_9fbc_1d2e;
+    let fold = |digest: u64, &byte: &u8| digest.wrapping_mul(257).wrapping_add(byte.into());
+    let digest = include_bytes!("../../ptx/hopper.ptx.zlib").iter().fold(0, fold);
+    assert!(digest == LAST_PASSED, "these kernels have run only on the emulator: {digest:#x}");
+}

@@ -24,6 +24,27 @@ fn the_documents_test_vectors_are_what_the_code_makes() {
     }
 }
 
+/// Known issue X5, in the one form that a program can see.
+#[test]
+#[should_panic(expected = "these tests do not exist")]
+fn every_test_that_the_list_of_bugs_names_exists() {
+    let (mut code, mut paths) = (String::new(), vec![source("crates")]);
+    while let Some(path) = paths.pop() {
+        if path.is_dir() {
+            paths.extend(path.read_dir().unwrap().map(|entry| entry.unwrap().path()));
+        } else if path.extension().is_some_and(|extension| extension == "rs") {
+            code += &std::fs::read_to_string(path).unwrap();
+        }
+    }
+    let bugs = std::fs::read_to_string(source("journal/bugs.md")).unwrap();
+    let is_test = |name: &&str| {
+        name.matches('_').count() > 3 && name.chars().all(|it| it == '_' || it.is_alphanumeric())
+    };
+    let named = bugs.split('`').skip(1).step_by(2).filter(is_test);
+    let missing = Vec::from_iter(named.filter(|name| !code.contains(name)));
+    assert!(missing.is_empty(), "these tests do not exist: {missing:?}");
+}
+
 #[test]
 fn the_python_example_follows_the_feed_past_the_death_of_its_replica() {
     let packages = source("target/sdks/python");
