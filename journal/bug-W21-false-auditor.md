@@ -18,4 +18,5 @@ the price still makes the buyer pay for a second audit, and pays for the first a
 ## An independent review
 
 It held. Its three tests passed six times out of six on two busy cores. By reading, each way to buy again follows a refund.
-One gap was found by reading alone, and left: a retry with no key that finds a refunded answer and no other server ends its purchase, though an earlier try's second order may still be claimed.
+One gap is left: a retry with no key that finds a refunded answer and no other server ends its purchase, though an earlier try's second order may still be claimed.
+`a_retry_with_no_server_left_does_not_end_a_purchase_whose_second_order_stands` is marked as expected to fail. Keeping the purchase open instead would refuse that body for as long as its client kept asking.
