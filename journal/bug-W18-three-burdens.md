@@ -16,3 +16,10 @@ To put the price back only at payment was not enough. A server with exactly the 
 
 A new format of the rules. A cheater's picks now lengthen its reference schedule, but no deadline passes the one that its backlog gives.
 If one key runs a watcher for each of two models, each start takes the other's seat for up to 2 s.
+
+## An independent review
+
+**Counting picks let a lone cheater stall for longer than `quote` says.** It challenged its own 100 lies and followed the watcher's picks late. That took 951 s where 572 were quoted, and it lost no game as a challenger.
+Now a pick on one's own answer is not in the schedule: `a_cheater_that_challenges_its_own_lies_stalls_no_longer_than_the_outlook`. Two cheaters who challenge each other's lies can still buy time so, as accomplices.
+
+Reading found no way to stay bonded cheaply on audits' prices, since each counts only while its answer's collateral is locked. The random test of the rules passed on 1,400 fresh seeds, before the change above.

@@ -146,11 +146,24 @@ impl Clock {
         stretch: Work,
         allowance: Allowance,
     ) -> Debt {
+        let debt = self.owe_unscheduled(settings, now, effort, stretch, allowance);
+        // A server may also challenge, and its picks then take their turn among its dissections.
+        self.schedule.add(now, effort, self.speed);
+        debt
+    }
+
+    /// As [`owe`](Self::owe), for a move that no honest party owes, and that buys its dissections no time.
+    pub fn owe_unscheduled(
+        &mut self,
+        settings: &Settings,
+        now: LogTime,
+        effort: Effort,
+        stretch: Work,
+        allowance: Allowance,
+    ) -> Debt {
         if self.owed_moves == 0 {
             self.schedule.clear(now);
         }
-        // A server may also challenge, and its picks then take their turn among its dissections.
-        self.schedule.add(now, effort, self.speed);
         self.owed_moves += 1;
         self.backlog.computing_us += u128::from(effort.computing.0);
         self.backlog.delivery_us += u128::from(effort.delivery.0);

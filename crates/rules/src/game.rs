@@ -13,7 +13,7 @@ use tollgate_protocol::{
 use tollgate_vm::{entry_root, halted_root};
 
 use crate::answer::Answer;
-use crate::clock::Debt;
+use crate::clock::{Clock, Debt};
 use crate::court::Court;
 use crate::dispute::{Dispute, Game, Standing, Wager};
 use crate::effort::Effort;
@@ -390,13 +390,11 @@ impl Court {
             SpotState::Dissected | SpotState::Unproven => {
                 let stretch = self.stretch(dispute.answer.model);
                 let clock = &mut self.ledger[game.challenger].clock;
-                let debt = clock.owe(
-                    &self.genesis.settings,
-                    self.head.now,
-                    effort,
-                    stretch,
-                    clock.allowance,
-                );
+                // A cheater that challenges its own lie wins that game, and so pays nothing for it.
+                let is_own = game.challenger == dispute.answer.server;
+                let owe = if is_own { Clock::owe_unscheduled } else { Clock::owe };
+                let (settings, allowance) = (&self.genesis.settings, clock.allowance);
+                let debt = owe(clock, settings, self.head.now, effort, stretch, allowance);
                 let mut deadline = debt.deadline.after(self.unclocked_work.ms());
                 if game.is_backed_by_seat {
                     deadline = deadline.min(self.latest_for_seat(game.challenger));

@@ -1,6 +1,8 @@
 //! Declared speeds, and the cap that the horizon puts on a server's load.
 
-use tollgate_protocol::{Act, AnswerNo, Manifest, Refusal, Settings, Speed, Work};
+use std::collections::BTreeMap;
+
+use tollgate_protocol::{Act, AnswerNo, Duty, Manifest, Refusal, Settings, Speed, Turn, Work};
 use tollgate_rules::{MemoryStore, Outlook};
 
 use crate::courtroom::*;
@@ -117,6 +119,36 @@ fn the_outlook_for_a_silent_server_counts_a_full_dissection_of_every_answer() {
     let work_ms = manifest.longest_stretch().ms() + 1001 * worst_ms(SERVER_MS) + delivery_ms;
     let waiting_ms = SLOW.response_window_ms + SLOW.allowance_ms + SLOW.max_tick_ms;
     assert_eq!(outlook.silent_ms, work_ms + waiting_ms);
+}
+
+/// It follows the watcher's picks, each as late as it can. It is on the winning side, so it pays nothing.
+#[test]
+fn a_cheater_that_challenges_its_own_lies_stalls_no_longer_than_the_outlook() {
+    const LIES: u64 = 100;
+    let (mut room, truth, lie) = (room_at(FLOOR), Run::honest(), Run::lying(6, 9));
+    let mut picks = BTreeMap::from_iter((0..LIES).map(|_| (room.sell(&lie), None)));
+    for party in [WATCHER, SERVER] {
+        picks.keys().for_each(|&answer| room.challenge(party, answer));
+    }
+    loop {
+        let duties = picks.keys().flat_map(|&answer| room.duties(SERVER, answer));
+        let owed = duties.filter(|duty| duty.turn == Turn::Dissect);
+        let Some(Duty { answer, interval, deadline, .. }) = owed.min_by_key(|it| it.deadline)
+        else {
+            break;
+        };
+        room.wait_until(deadline.unwrap());
+        let pick = picks.get_mut(&answer).unwrap();
+        pick.iter().for_each(|pick| _ = room.act(SERVER, pick));
+        let roots = lie.roots(room.course(), interval);
+        room.must(SERVER, Act::Dissect { answer, interval, roots });
+        *pick = room.next_move(WATCHER, answer, &truth);
+        while room.make_move(WATCHER, answer, &truth) {}
+    }
+    assert_eq!(room.overview().counts.overturned, LIES);
+    let outlook = Outlook::new(&SLOW, &manifest(), LENGTHS, LIES, Some(Speed::FLOOR)).unwrap();
+    let (took_ms, most_ms) = (room.rules.now().0, outlook.stalling_ms);
+    assert!(took_ms <= most_ms, "it has stalled for {took_ms} ms, and was quoted {most_ms}");
 }
 
 #[test]
