@@ -12,3 +12,9 @@ cheapest and 256 others, in turn, go again behind all new challenges. Each chall
 `stake_that_comes_free_is_used_within_a_moment_on_all_that_it_covers`, on the docket in simulated time. The flood of 250,000 lies on real processes was not run again.
 
 **Cost.** With over 256 lies parked, stake that comes free goes to the cheapest first, and not the oldest. A parked lie whose window has closed is dropped only when its turn comes.
+
+## An independent review
+
+Cheap lies could keep a dear one parked after its stake had come free. If they were settled, or past their windows, no acceptance let the next ones out, and the dear lie waited for its turn among them all.
+Now settled ones are skipped, and a refusal as late or settled lets two more out. `cheap_lies_that_are_settled_or_past_their_windows_keep_no_dear_one_parked` failed before that.
+Cheap lies that are still open take free stake first, as decoys always could (W14).

@@ -118,7 +118,7 @@ impl Prosecution {
         }
         let next_look = now.after(self.planner.retry_ms());
         for (parked, party) in iter::zip(&mut self.parked, (0..).map(PartyNo)) {
-            for answer in parked.take_due(now, next_look) {
+            for answer in parked.take_due(now, next_look, |it| self.disputes.contains_key(&it)) {
                 self.challenges.push(party, now, Waiting::unparked(answer));
             }
         }

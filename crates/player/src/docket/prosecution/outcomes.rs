@@ -27,6 +27,13 @@ impl Prosecution {
 
     fn handle_challenged(&mut self, party: PartyNo, answer: AnswerNo, outcome: Outcome) {
         self.challenges.handle_return(party);
+        if matches!(outcome, Ok(_) | Err(Refusal::Late | Refusal::Settled(_))) {
+            let (parked, is_open) =
+                (&mut self.parked[party.index()], |it| self.disputes.contains_key(&it));
+            for answer in iter::from_fn(|| parked.take_cheapest(is_open)).take(2) {
+                self.challenges.push(party, self.planner.now, Waiting::unparked(answer));
+            }
+        }
         let (planner, Some(dispute)) = (&mut self.planner, self.disputes.get_mut(&answer)) else {
             return;
         };
@@ -40,11 +47,6 @@ impl Prosecution {
         let place = dispute.games[index].place;
         let of_audit = self.audits.place_of_challenge(party, answer);
         let parked = &mut self.parked[party.index()];
-        if outcome.is_ok() {
-            for answer in iter::from_fn(|| parked.take_cheapest()).take(2) {
-                self.challenges.push(party, planner.now, Waiting::unparked(answer));
-            }
-        }
         match outcome {
             Ok(Done::Arrived { ahead, sequence }) => {
                 planner.counted(dispute, party, place, sequence);

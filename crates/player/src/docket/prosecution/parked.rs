@@ -2,9 +2,10 @@
 //!
 //! A cheater can make any number of lies that a watcher cannot afford. So they are tried again only a few
 //! at a time, in turn, which also finds those whose windows have closed. The cheapest is tried every time,
-//! and each one that is accepted lets more out. So free stake does not wait for a whole turn.
+//! and each one that is accepted, or is too late, lets more out. So free stake does not wait for a whole turn.
 
 use std::collections::BTreeSet;
+use std::iter;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use tollgate_protocol::{AnswerNo, Credits, LogTime};
@@ -29,16 +30,22 @@ impl Parked {
         self.look_at.get_or_insert(look_at);
     }
 
-    pub fn take_cheapest(&mut self) -> Option<AnswerNo> {
-        self.answers.pop_first().map(|(_, answer)| answer)
+    /// Drops any cheaper one that is no longer open.
+    pub fn take_cheapest(&mut self, is_open: impl Fn(AnswerNo) -> bool) -> Option<AnswerNo> {
+        iter::from_fn(|| self.answers.pop_first()).map(|(_, answer)| answer).find(|&it| is_open(it))
     }
 
     /// Those to try again, if it is time for a look. The one after is at `next_look`.
-    pub fn take_due(&mut self, now: LogTime, next_look: LogTime) -> Vec<AnswerNo> {
+    pub fn take_due(
+        &mut self,
+        now: LogTime,
+        next_look: LogTime,
+        is_open: impl Fn(AnswerNo) -> bool,
+    ) -> Vec<AnswerNo> {
         if self.look_at.take_if(|at| *at <= now).is_none() {
             return Vec::new();
         }
-        let mut due = Vec::from_iter(self.take_cheapest());
+        let mut due = Vec::from_iter(self.take_cheapest(is_open));
         while due.len() <= TRIED_AT_ONCE
             && let next = self.answers.range((Excluded(self.last_tried), Unbounded)).next()
             && let Some(&next) = next.or(self.answers.first())
