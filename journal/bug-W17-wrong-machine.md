@@ -16,3 +16,11 @@ If the loss can only be its own doing, it also stakes nothing more, plays out wh
 
 **What is left.** A party learns of bad weights only by losing once. One that has become too slow is not found out: `a_watcher_that_has_become_too_slow_starts_no_new_game` is expected to fail.
 A timeout alone does not show slowness, since an absence ends the same way, and a watcher that stopped for it could be disarmed.
+
+## An independent review
+
+**The fix could stop a sound watcher.** One that exits for its weights leaves games on right answers. The next process has good weights, plays those out, loses one on a step, and then challenged nothing.
+Now only a loss on an answer that this process has accused, or that was claimed since its start, stops its challenges. `a_watcher_that_loses_a_game_from_before_its_start_goes_on_challenging` failed before that.
+`a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more` had used just such a game. It now loses one that begins after the start, and asserts what it did.
+
+By reading, no opponent can make a sound watcher lose on a step. A lying standby could stop its server's sales only by keeping a game open until half of the server's allowance has grown back, which takes 50 allowances.

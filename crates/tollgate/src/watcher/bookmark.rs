@@ -79,6 +79,10 @@ impl Bookmark {
         self.accused().insert(answer);
     }
 
+    pub fn holds(&self, answer: AnswerNo) -> bool {
+        self.accused().contains(&answer)
+    }
+
     /// Lets it pass. Says whether it was held.
     pub fn release(&self, answer: AnswerNo) -> bool {
         self.accused().remove(&answer)

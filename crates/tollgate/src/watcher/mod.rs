@@ -14,7 +14,9 @@ use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Speeds};
 use tollgate_catalog::ModelName;
 use tollgate_client::Party;
 use tollgate_node::{Probes, Stop};
-use tollgate_protocol::{AccountView, By, Credits, Refusal, Side, Speed, Status, Transcript};
+use tollgate_protocol::{
+    AccountView, AnswerNo, By, Credits, Refusal, Side, Speed, Status, Transcript,
+};
 use tollgate_watcher::{Config, Progress, Watcher, secret_share};
 use tollgate_wire::{MirrorUrl, read_key};
 
@@ -132,7 +134,9 @@ async fn start(
     // Games left over from before a restart must be played, whatever else is wrong.
     let seat = Arc::new(Seat::new(party.clone(), manifest.root(), !args.no_seat));
     let soundness = Arc::<Soundness>::default();
-    setup.notify = Arc::new(listener(bookmark.clone(), seat.clone(), soundness.clone(), probes));
+    let first_new = AnswerNo(client.overview().await.counts.claimed);
+    setup.notify =
+        Arc::new(listener(bookmark.clone(), first_new, seat.clone(), soundness.clone(), probes));
     let setup = hooks.adapt_games(&client, &engine, setup);
     let advocate = Advocate::prosecute(&client, vec![party.clone()], setup);
 
@@ -209,8 +213,11 @@ async fn adjust(party: &Party, advocate: &Advocate<Prosecution>, seat: &Seat, sp
     seat.review(&AccountView { speed, ..account }, speeds.measured).await;
 }
 
+/// A game on an answer before `first_new` that this process has not accused is an earlier process's, whose
+/// weights may have been bad. To lose it says nothing of this one.
 fn listener(
     bookmark: Arc<Bookmark>,
+    first_new: AnswerNo,
     seat: Arc<Seat>,
     soundness: Arc<Soundness>,
     probes: &Probes,
@@ -241,10 +248,12 @@ fn listener(
             }
         }
         Notice::Dismissed(answer, _, by) => {
-            bookmark.release(answer);
+            let is_own = bookmark.release(answer) || answer >= first_new;
             if by == By::Step {
                 seat.handle_lost_step();
-                soundness.condemn("it has lost a game on a step");
+                if is_own {
+                    soundness.condemn("it has lost a game on a step");
+                }
             }
             soundness.doubt();
             tracing::error!(%answer, "lost a game by {by}; check this machine and its model file");
@@ -255,7 +264,10 @@ fn listener(
             }
             if refusal == Refusal::BadProof {
                 seat.handle_lost_step();
-                soundness.condemn("the judge has refused its proof of a step");
+                soundness.doubt();
+                if bookmark.holds(answer) || answer >= first_new {
+                    soundness.condemn("the judge has refused its proof of a step");
+                }
             }
             // A watcher that is short of stake is refused again and again.
             if (refused.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two() {

@@ -10,8 +10,8 @@ use tollgate_cluster::Layout;
 use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::respond;
 use tollgate_protocol::{
-    Act, AnswerId, AnswerNo, AnswerRef, Claim, Course, Credits, Duty, Order, Receipt, Root,
-    Sampling, Scope, Tariff, Task, Token, Turn,
+    Act, AnswerId, AnswerNo, AnswerRef, Claim, Course, Credits, Duty, Order, Outcome, Receipt,
+    Root, Sampling, Scope, Tariff, Task, Token, Turn,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
@@ -121,6 +121,10 @@ impl Game {
     }
 
     pub fn make_move(&mut self, duty: &Duty) {
+        self.try_move(duty).unwrap();
+    }
+
+    fn try_move(&mut self, duty: &Duty) -> Outcome {
         let Hand { party, model, runtime } = &self.hand;
         let course = Course::new(model.graph(), party.client().genesis().settings.arity);
         let mut act = respond(course, &mut self.trace, duty).unwrap();
@@ -128,14 +132,23 @@ impl Game {
         if let Act::Pick { segment, .. } = &mut act {
             *segment /= 2;
         }
-        runtime.block_on(party.act(act)).unwrap();
+        runtime.block_on(party.act(act))
     }
 
     /// Makes every further move as soon as it is due, until the game has a winner.
-    pub fn play_out(mut self) {
+    pub fn play_out(self) {
+        self.play_out_with(Self::make_move);
+    }
+
+    /// The same, for a key whose process may make some of the moves first.
+    pub fn play_along(self) {
+        self.play_out_with(|game, duty| _ = game.try_move(duty));
+    }
+
+    fn play_out_with(mut self, make_move: impl Fn(&mut Self, &Duty)) {
         eventually("the game is over", || {
             if let Some(duty) = self.duty() {
-                self.make_move(&duty);
+                make_move(&mut self, &duty);
             }
             let view = self.hand.party.client().answer(AnswerRef::Id(self.id));
             self.hand.runtime.block_on(view).unwrap().games.items.first()?.verdict

@@ -39,6 +39,24 @@ fn a_server_whose_answer_falls_on_a_step_stops_selling_and_goes_on_defending() {
 #[test]
 fn a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more() {
     let dir = tempfile::tempdir().unwrap();
+    let local = Local::up(dir.path(), "--challenge-window 1h");
+    let Hand { party, runtime, .. } = Hand::join(&local);
+    let view = |id| runtime.block_on(party.client().answer(AnswerRef::Id(id))).unwrap();
+    hand_of(&local, "watcher-0").challenge(&local.buy("server-0")).play_along();
+    wait_until_it_says(&local, "watcher-0", "lost a game on a step");
+
+    let lie = Hand::join(&local).cheat(&local).id;
+    let url = format!("{}/metrics", local.node("watcher-0").http);
+    eventually("it has found the lie", || {
+        get(&url).filter(|(_, metrics)| metrics.contains("tollgate_watcher_unchallenged_total 1"))
+    });
+    assert!(view(lie).games.items.is_empty());
+}
+
+/// As when the last process exited for its weights, and left games that cannot be won.
+#[test]
+fn a_watcher_that_loses_a_game_from_before_its_start_goes_on_challenging() {
+    let dir = tempfile::tempdir().unwrap();
     let mut local = Local::up(dir.path(), "--challenge-window 1h");
     let (Hand { party, runtime, .. }, right) =
         (hand_of(&local, "watcher-0"), local.buy("server-0"));
@@ -50,12 +68,14 @@ fn a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more() {
         .unwrap();
     local.restart("watcher-0", &[]);
     local.restart("server-0", &[]);
-    wait_until_it_says(&local, "watcher-0", "lost a game on a step");
+    eventually("it has heard of the loss", || {
+        let log = std::fs::read_to_string(local.dir.join("logs/watcher-0.log")).unwrap();
+        log.contains("lost a game by").then_some(())
+    });
+    let url = format!("{}/readyz", local.node("watcher-0").http);
+    let (_, said) = eventually("it answers", || get(&url));
+    assert!(!said.contains("not challenging"), "{said}");
 
     let lie = Hand::join(&local).cheat(&local).id;
-    let url = format!("{}/metrics", local.node("watcher-0").http);
-    eventually("it has found the lie", || {
-        get(&url).filter(|(_, metrics)| metrics.contains("tollgate_watcher_unchallenged_total 1"))
-    });
-    assert!(view(lie).games.items.is_empty());
+    eventually("it has challenged the lie", || view(lie).games.items.first().copied());
 }
