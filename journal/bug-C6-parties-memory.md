@@ -14,3 +14,7 @@ adversary `orders_with_long_steering_keep_to_the_memory_for_sales`. The floods o
 
 **What is left.** The transcripts of all moves that are owed are still fetched at once. Each costs an opponent a bond or a collateral, and the party's stake bounds their number:
 `transcripts_of_moves_that_are_owed_keep_to_the_budget_too` is expected to fail. A watcher also keeps a few hundred bytes for each lie that waits.
+
+## An independent review
+
+This was by reading alone. A transcript is dropped only when its answer has no duty and none in hand, and the next duty then fetches it. A move that is put off is queued again before that test.

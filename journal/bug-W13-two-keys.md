@@ -18,3 +18,8 @@ Both failed with the turns taken out. So does seed 910012251, which passes with 
 **What is left.** A deadline allows for the work that one crash loses, and later crashes spend the allowance. The model of the deadline rule shows that with two:
 `a_party_that_crashes_twice_within_its_allowance_is_never_late` is expected to fail. No rule can allow for any number, since a party that is killed just before it ends each move looks like a silent cheater.
 `sim` could count that work as time cut off. It does not, because that would excuse every siege with two crashes.
+
+## An independent review
+
+The change to `deadlines` eases no run that failed. Runs that had two keys, such as seed 910012251, keep their cores. Only runs that had one key now have two, with twice the cores,
+and the other watcher still has one key on the plain machine. That seed and the 99 after it broke no promise. Reading `turns.rs` found no fault.

@@ -12,3 +12,8 @@ queue. So busy shards shared the key's guaranteed rate equally, but a deadline a
 The siege above lost none after the fix, in one run on 4 cores and one on 8.
 
 **Cost.** One thread keeps track of all a key's moves. That was not measured.
+
+## An independent review
+
+The fix held against the siege that first showed the bug in one process: 24,000 answers, every fourth challenged first, on a judge paced at 1.1 times the guarantee. None fell, where 2,243 had.
+Its control lost none either.

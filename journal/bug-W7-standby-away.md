@@ -22,3 +22,13 @@ Two older tests pinned the empty allowance, and now pin the half: `a_cheater_sta
 An operator with several servers needs a standby process, a key and a least stake for each.
 
 **What is left.** A server that was away for over half an allowance and came back has spent part of its standby's half, until a takeover. Nothing stops two standbys from sharing a key.
+
+## An independent review
+
+- A cheater whose accomplice's game brings the takeover on gained no more than the half allowance: `an_accomplices_takeover_gives_a_cheater_no_more_than_the_standbys_allowance`.
+- **The bug is partly open.** A server spent nine tenths of an answer's allowance and was then lost. Its standby, away for half an allowance, came too late, which breaks promise 17a.
+  `a_standby_may_be_away_for_half_an_allowance_after_its_server_has_spent_most_of_its_own` is expected to fail. The design left to try is a deadline for lodging that has an allowance of its own.
+- One key that stood by for four lost servers, through the library and at 1.1 times the guaranteed rate, still lost 5,446 of 12,000 right answers. For one server it lost none.
+  So two standbys must not share a key, and nothing refuses that.
+- The alerts' test passes under `promtool`. The binary from before the fix does not give the refusal that `a_standby_refuses_to_start_for_two_servers` looks for.
+- The two changed tests of the rules move their bounds by exactly half an allowance. The tests of the alerts and of `quote` only gained cases, and the planted patch plants the same fault.

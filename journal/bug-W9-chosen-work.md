@@ -12,3 +12,8 @@
 
 **What is left.** On `tiny` a third leaves almost no margin for other work on the machine. Nothing measures steered work, which a GPU leaves to one thread of the host:
 `the_trial_of_a_machine_includes_steered_work` is expected to fail. After a GPU has failed, the processor is held to the GPU's deadlines. Neither was run on a GPU.
+
+## An independent review
+
+`a_backlog_takes_none_of_the_room_under_a_horizon` passes with the lower cap. So did a shortened `siege-capped` on four cores, with its 3,000 answers and its horizon but one challenger and no fault: no claim was refused.
+The shipped workloads were not run at full size.

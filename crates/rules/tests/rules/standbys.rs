@@ -271,6 +271,59 @@ fn a_standby_keeps_its_allowance_in_hand_when_its_server_has_spent_part_of_its_o
     assert!(in_hand_ms >= SETTINGS.response_window_ms + SETTINGS.allowance_ms / 2, "{in_hand_ms}");
 }
 
+/// Known issue W7. Until a takeover, the server and its standby draw on one allowance.
+#[test]
+#[should_panic(expected = "the server has spent its standby's time")]
+fn a_standby_may_be_away_for_half_an_allowance_after_its_server_has_spent_most_of_its_own() {
+    let (mut room, answer) = challenged(&Run::honest());
+    room.wait(SETTINGS.response_window_ms + SETTINGS.allowance_ms * 9 / 10);
+    room.must(SERVER, truth(&room, answer));
+    room.make_move(RIVAL, answer, &Run::lying(9, 20));
+    let second = truth(&room, answer);
+    room.wait(SETTINGS.allowance_ms / 2);
+    assert_eq!(
+        room.act(STANDBY, &second),
+        Ok(Done::Lodged),
+        "the server has spent its standby's time"
+    );
+}
+
+/// The honest challenger's first demand is shared with an accomplice, whose games then run ahead.
+#[test]
+fn an_accomplices_takeover_gives_a_cheater_no_more_than_the_standbys_allowance() {
+    let (honest, wrong) = (Run::honest(), Run::lying(9, 20));
+    let [alone, through_standby] = [SERVER, STANDBY].map(|mover| {
+        let (mut room, answer) = challenged(&wrong);
+        room.challenge(WATCHER, answer);
+        room.make_move(SERVER, answer, &wrong);
+        let last = room.course().segments(room.duties(RIVAL, answer)[0].interval) - 1;
+        let Some(Act::Pick { segment, .. }) = room.next_move(RIVAL, answer, &honest) else {
+            panic!("it owes a pick");
+        };
+        let segment = if segment == 0 { last } else { 0 };
+        room.must(WATCHER, Act::Pick { answer, round: 0, segment });
+        room.wait(SETTINGS.response_window_ms);
+        room.make_move(RIVAL, answer, &honest);
+        while let Some(duty) = room.duties(SERVER, answer).into_iter().min_by_key(|it| it.deadline)
+        {
+            room.wait_until(duty.deadline.unwrap());
+            let roots = wrong.roots(room.course(), duty.interval);
+            if room.must(mover, Act::Dissect { answer, interval: duty.interval, roots })
+                == Done::Lodged
+            {
+                room.wait(1);
+            }
+            while room.make_move(RIVAL, answer, &honest) {}
+        }
+        assert_eq!(room.status(answer), Status::Overturned(By::Step));
+        room.rules.now()
+    });
+    assert!(through_standby > alone);
+    // An allowance grows back by a hundredth of the time that passes.
+    let most_ms = SETTINGS.allowance_ms / 2 + SETTINGS.allowance_ms / 100 + 1;
+    assert!(through_standby.since(alone) <= most_ms, "{alone:?} {through_standby:?}");
+}
+
 /// A lost server, and a standby with exactly its speed that starts each move when it is told to.
 struct Relief {
     room: Courtroom,
