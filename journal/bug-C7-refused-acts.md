@@ -37,3 +37,11 @@ Run once each, the first script now puts under 0.5 MiB a second into the log, an
 - No format or protocol changes.
 
 Acts that are accepted have no quota, so a key with an account can still fill the log with repeats of its own claims.
+
+## An independent review
+
+**What broke.** A challenge of many is accepted as a whole even if each of its parts is refused, and so got all of its charge back. Any key with an account could send those with no quota.
+It now gets back only the share of its parts that were accepted. `challenges_that_are_refused_one_by_one_count_as_refused` failed without that.
+
+**What held.** Refused batches from a key with no account, sent without waiting for answers, left the pace at 1.00 and the leader at 661 MiB (one run). By reading: a gateway signs its contradictions with its user's key, which has an account,
+and a batch is charged less than the cost in which the guaranteed rate is counted. A storm was not run. Accepted repeats now have an expected failure, `acts_that_change_nothing_get_a_bounded_share_of_the_log`.

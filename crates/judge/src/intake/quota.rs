@@ -15,7 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
-use tollgate_protocol::{Act, Batch, Lane, Outcome, PartyKey};
+use tollgate_protocol::{Act, Batch, Done, Lane, Outcome, PartyKey};
 
 /// What a signature counts for, in bytes.
 const SIGNATURE_BYTES: u64 = 1024;
@@ -121,8 +121,15 @@ impl Quotas {
 impl Charge {
     /// Gives back what the accepted acts took.
     pub fn settle(self, sizes: &Sizes, outcomes: &[Outcome]) {
-        let accepted = sizes.0.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_ok());
-        let bytes: u64 = accepted.map(|(size, _)| size).sum();
+        let accepted = |(&size, outcome): (&u64, &Outcome)| match outcome {
+            // It is accepted as a whole, even if each of its parts is refused.
+            Ok(Done::Each(parts)) => {
+                size * parts.iter().flatten().count() as u64 / parts.len().max(1) as u64
+            }
+            Ok(_) => size,
+            Err(_) => 0,
+        };
+        let bytes: u64 = sizes.0.iter().zip(outcomes).map(accepted).sum();
         if bytes > 0 && self.payer != Payer::Nobody {
             self.debt.refund(SIGNATURE_BYTES + bytes);
         }

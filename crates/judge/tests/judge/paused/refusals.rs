@@ -1,6 +1,6 @@
 //! How much of the log goes to acts that the rules refuse.
 
-use tollgate_protocol::{NodeIndex, StepIndex};
+use tollgate_protocol::{Answers, NodeIndex, StepIndex};
 
 use super::*;
 use crate::booth::FORTUNE;
@@ -71,4 +71,28 @@ async fn accepted_acts_are_held_to_no_quota() {
     let claims = vec![bench.claim(0).remove(0); 30];
     let acks = leader.submit(bench.server.identity(), claims, 300);
     assert_eq!(timeout(5 * SECOND, acks.count()).await, Ok(300));
+}
+
+#[tokio::test(start_paused = true)]
+async fn challenges_that_are_refused_one_by_one_count_as_refused() {
+    let bench = Bench::new().await;
+    let (buyer, leader) = (identity(7), bench.roles()[0]);
+    bench.booth.fund(buyer.key()).await;
+    let answers = Answers::pack((0..2 * Answers::MOST as u64).map(|it| AnswerNo((1 << 40) + it)));
+    let many = |answers| Act::ChallengeMany { answers, refunds: false };
+    let acts = Vec::from_iter(answers.into_iter().map(many));
+    let room: usize = acts.iter().map(Batch::room_of).sum();
+    let acks = leader.submit(&buyer, acts, 1500).take_until(sleep(10 * SECOND));
+    let bytes = (acks.count().await * room) as u64;
+    assert!((7 * MIB..10 * MIB).contains(&bytes), "{bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "repeats filled the log")]
+async fn acts_that_change_nothing_get_a_bounded_share_of_the_log() {
+    let bench = Bench::new().await;
+    let [leader, ..] = bench.roles();
+    let claims = vec![bench.claim(0).remove(0); 30];
+    let acks = leader.submit(bench.server.identity(), claims, 300).take_until(sleep(5 * SECOND));
+    assert!(acks.count().await < 300, "repeats filled the log");
 }
