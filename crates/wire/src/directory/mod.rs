@@ -8,7 +8,7 @@ mod memory;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use bytes::Bytes;
 use tokio::sync::watch;
@@ -25,6 +25,8 @@ pub struct Directory {
     memory: Arc<Memory>,
     /// Whose tickets its connections show.
     owner: Option<Identity>,
+    /// Of a false relocation. Whoever sends one can send enough to fill a disk with warnings.
+    warned: Arc<Once>,
 }
 
 struct Known {
@@ -51,7 +53,13 @@ impl From<Cluster> for Directory {
     fn from(listed: Cluster) -> Self {
         let newest = listed.relocations.iter().map(|it| (it.replica, it.clone())).collect();
         let known = watch::Sender::new(Known { listed, newest });
-        Self { known, file: None, memory: Arc::default(), owner: None }
+        Self {
+            known,
+            file: None,
+            memory: Arc::default(),
+            owner: None,
+            warned: Arc::new(Once::new()),
+        }
     }
 }
 
@@ -113,7 +121,9 @@ impl Directory {
         for bytes in relocations.iter().take(crate::REPLICAS) {
             match borsh::from_slice(bytes) {
                 Ok(relocation) => self.learn(relocation),
-                Err(error) => tracing::warn!(%error, "ignoring a malformed relocation"),
+                Err(error) => self
+                    .warned
+                    .call_once(|| tracing::warn!(%error, "ignoring a malformed relocation")),
             }
         }
     }
@@ -157,7 +167,12 @@ impl Directory {
                 return false;
             }
             if !relocation.is_valid(&known.listed.genesis) {
-                tracing::warn!(replica, "ignoring a relocation that the operator has not signed");
+                self.warned.call_once(|| {
+                    tracing::warn!(
+                        replica,
+                        "ignoring a relocation that the operator has not signed"
+                    );
+                });
                 return false;
             }
             known.newest.insert(*replica, relocation.clone());
