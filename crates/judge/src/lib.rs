@@ -49,6 +49,7 @@ mod learner;
 mod local;
 mod meters;
 mod os;
+mod pacing;
 mod peer;
 mod pings;
 mod position;

@@ -22,6 +22,7 @@ use crate::halt::{Halt, Stopped};
 use crate::handover::Handover;
 use crate::host::Pool;
 use crate::intake::{Intake, Session};
+use crate::pacing::Pacing;
 use crate::pings::Pings;
 use crate::publisher::Publisher;
 use crate::pulse::Pulses;
@@ -101,6 +102,7 @@ pub struct Parts {
     pub(crate) pings: Arc<Pings>,
     pub(crate) publisher: Arc<Publisher>,
     pub(crate) vetting: Vetting,
+    pub(crate) pacing: Pacing,
     pulses: Pulses,
     muffler: raft::Muffler,
     pub(crate) leadership: watch::Receiver<Leadership>,
@@ -188,6 +190,7 @@ impl Replica {
             id,
             identity: config.identity,
             vetting: Vetting::new(id, machine.clone(), &host),
+            pacing: Pacing::new(),
             host,
             halt,
             raft,

@@ -93,8 +93,12 @@ impl Replica {
             }
             Asked::Snapshot(_) => self.install(only!(Asked::Snapshot, all(first))).await?,
             Asked::Export(_) => return self.export().await,
-            Asked::HandOver(wish) => Answer::Leader(self.hand_over(wish.heir).await?),
+            Asked::HandOver(wish) => {
+                self.pacing.wait_to_hand_over().await;
+                Answer::Leader(self.hand_over(wish.heir).await?)
+            }
             Asked::Succession(it) => {
+                self.pacing.handle_succession();
                 self.handover.succeed(it).await.map(|()| Answer::Done(Nothing {}))?
             }
             Asked::Doubt(leader) => Answer::Candidacy(self.takeover.candidacy(leader).await?),
@@ -128,6 +132,7 @@ impl Replica {
             }
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
+                self.pacing.wait_to_hash(&self.machine).await;
                 self.commit(Commands(encode(&Command::HashState).into())).await?
             }
             Asked::WantSnapshot(_) => {
@@ -225,6 +230,7 @@ impl Replica {
             let leader = self.leadership.borrow().leader;
             let index = match leader.ok_or_else(|| io::Error::other("there is no leader"))? {
                 leader if leader == self.id => {
+                    self.pacing.wait_to_hash(&self.machine).await;
                     let commands = Commands(encode(&Command::HashState).into());
                     self.raft.client_write(commands).await.map_err(io::Error::other)?.log_id.index
                 }

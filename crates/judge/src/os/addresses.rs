@@ -67,6 +67,13 @@ impl AddressBook {
         request
     }
 
+    /// The replica that has made a call with these `headers`, if that is known without calling back.
+    pub fn recognise(&self, headers: &MetadataMap) -> Option<Caller> {
+        let (address, pass) = (headers.get(CALLER)?, headers.get(PASS)?.as_bytes());
+        let is_its = |route: &Route| *address == route.at.parties && route.pass.is_known(pass);
+        Some(Caller::Replica(self.routes.borrow().iter().position(is_its)? as ReplicaId))
+    }
+
     /// Who has made a call with these `headers`.
     pub async fn identify(&self, headers: &MetadataMap) -> Result<Caller, Status> {
         let Some(address) = headers.get(CALLER) else { return Ok(Caller::Operator) };

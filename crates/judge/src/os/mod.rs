@@ -20,6 +20,7 @@ mod state;
 mod tests;
 mod threads;
 mod tuning;
+mod visitors;
 mod warming;
 
 pub(crate) use self::addresses::AddressBook;

@@ -22,7 +22,9 @@ use super::addresses::{AddressBook, CALLER};
 use super::gossip;
 use super::peer_port;
 use super::route::{MAX_FRAME_BYTES, PING, PING_TIMEOUT, Route, WINDOW_BYTES};
+use super::visitors::{self, Identified};
 use crate::host::{Caller, Link, Network};
+use crate::pacing::Pace;
 use crate::peer::Peers;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::peer_server::{Peer, PeerServer};
@@ -31,8 +33,6 @@ use crate::{Replica, ReplicaId};
 
 /// All the unfinished claims are one row.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 20;
-/// The most in a message from anyone but a replica. Decoded, one can take many times its length.
-const MAX_OPERATORS_BYTES: usize = 16 << 10;
 /// The header in which every caller says how it reads the log. A replica of another release could
 /// start on an empty disk, apply the same entries by other rules, and differ without knowing it.
 const FORMAT: &str = "tollgate-format";
@@ -119,7 +119,7 @@ pub async fn serve_peers(
     tls: ServerTlsConfig,
     listener: Listener,
 ) -> Result<(), tonic::transport::Error> {
-    let cluster = directory.cluster();
+    let (cluster, visitors) = (directory.cluster(), Pace::new(visitors::PAUSE));
     Server::builder()
         .tls_config(tls)?
         .http2_keepalive_interval(Some(PING))
@@ -127,16 +127,14 @@ pub async fn serve_peers(
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
-        .add_service(Porter(Arc::new(Service { replica, book, directory })))
+        .add_service(Porter(Arc::new(Service { replica, book, directory, visitors })))
         .serve_with_incoming(peer_port::admitted(listener, &cluster, &secrets))
         .await
 }
 
-/// Finds out who calls, before any of the call's messages is read.
+/// Finds out who calls, before any of the call's messages is decoded.
 #[derive(Clone)]
 struct Porter(Arc<Service>);
-
-type Identified = Result<Caller, Status>;
 
 impl NamedService for Porter {
     const NAME: &'static str = PeerServer::<Service>::NAME;
@@ -151,19 +149,33 @@ impl tower::Service<hyper::Request<Body>> for Porter {
         Poll::Ready(Ok(()))
     }
 
-    fn call(&mut self, mut request: hyper::Request<Body>) -> Self::Future {
-        let service = self.0.clone();
+    fn call(&mut self, request: hyper::Request<Body>) -> Self::Future {
+        let (service, (mut head, body)) = (self.0.clone(), request.into_parts());
+        let (tab, headers) = (Tab::of(&head.extensions).clone(), head.headers.clone());
+        let headers = MetadataMap::from_headers(headers);
+        let known = service.book.recognise(&headers);
+        let mut charge = known.is_none().then(|| tab.charge(visitors::CALL_BYTES));
         async move {
-            let headers = MetadataMap::from_headers(request.headers().clone());
-            let caller: Identified = service.book.identify(&headers).await;
-            let most_bytes = if let Ok(Caller::Replica(_)) = caller {
-                Tab::of(request.extensions()).identify(Owner::Peer);
-                MAX_MESSAGE_BYTES
-            } else {
-                MAX_OPERATORS_BYTES
+            let identify = service.book.identify(&headers);
+            let (caller, body): (Identified, _) = match known {
+                Some(replica) => (Ok(replica), body),
+                None => match visitors::receive(&service.visitors, identify, body).await {
+                    Ok(received) => received,
+                    Err(refusal) => return Ok(refusal.into_http()),
+                },
             };
-            request.extensions_mut().insert(caller);
-            PeerServer::from_arc(service).max_decoding_message_size(most_bytes).call(request).await
+            if let Ok(Caller::Replica(_)) = caller {
+                charge = None;
+                tab.identify(Owner::Peer);
+            }
+            head.extensions.insert(caller);
+            let server = PeerServer::from_arc(service.clone());
+            let mut server = server.max_decoding_message_size(MAX_MESSAGE_BYTES);
+            let response = server.call(hyper::Request::from_parts(head, body)).await?;
+            Ok(match charge {
+                Some(charge) => response.map(|body| visitors::keep_until_sent(body, charge)),
+                None => response,
+            })
         }
         .boxed()
     }
@@ -173,6 +185,7 @@ struct Service {
     replica: Replica,
     book: Arc<AddressBook>,
     directory: Directory,
+    visitors: Pace,
 }
 
 #[tonic::async_trait]
@@ -251,7 +264,7 @@ async fn a_key_file_alone_gets_only_the_operators_calls_whatever_address_it_give
     let refusal = poser.wait(0, ping()).await.unwrap_err().to_string();
     assert!(refusal.contains("another process") || refusal.contains("call replica 1 back"));
 
-    let news = Relocations { relocations: vec![<_>::default(); MAX_OPERATORS_BYTES] };
+    let news = Relocations { relocations: vec![<_>::default(); 16 << 10] };
     let [channel, ..] = book.route(0).unwrap().channels;
     assert_eq!(PeerClient::new(channel).gossip(news).await.unwrap_err().code(), Code::OutOfRange);
 }

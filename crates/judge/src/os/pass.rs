@@ -52,15 +52,19 @@ struct Known {
 }
 
 impl Expected {
+    /// Whether the peer has said already that it shows `pass`.
+    pub fn is_known(&self, pass: &[u8]) -> bool {
+        *self.0.hash.lock() == Some(blake3::hash(pass))
+    }
+
     /// Whether the peer that `channel` leads to shows `pass` to the replica `own`. None if it does not say.
     pub async fn matches(&self, pass: &[u8], own: ReplicaId, channel: Channel) -> Option<bool> {
-        let hash = Some(blake3::hash(pass));
-        if *self.0.hash.lock() == hash {
+        if self.is_known(pass) {
             return Some(true);
         }
         // A task, so that a caller who gives up too soon finds the answer there at its next try.
         let is_answered = tokio::spawn(self.clone().ask(own, channel)).await.ok()?;
-        is_answered.then(|| *self.0.hash.lock() == hash)
+        is_answered.then(|| self.is_known(pass))
     }
 
     /// One call serves all who were waiting when it began.

@@ -258,3 +258,16 @@ async fn a_connection_to_a_peer_that_goes_dead_while_idle_is_replaced_before_it_
         let _ = hung_up.await.expect("the dead connection is given up");
     }
 }
+
+#[tokio::test]
+async fn a_key_file_that_leaves_many_calls_open_is_hung_up_on() {
+    let bench = Bench::new().await;
+    let thief = Peers::dial(bench.judge.cluster(), bench.judge.secrets(1)).unwrap();
+    // No replica ever gets so far.
+    let calls = (0..500).map(|_| thief.state_hash(0, u64::MAX));
+    let mut calls = stream::FuturesUnordered::from_iter(calls);
+    let ended = tokio::time::timeout(Duration::from_secs(60), calls.next()).await;
+    assert!(ended.expect("they are all held").unwrap().is_err());
+    drop(calls);
+    bench.sell(0).await;
+}

@@ -172,6 +172,24 @@ async fn followers_that_were_cut_off_for_long_catch_up_from_the_leader_alone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn followers_that_have_lagged_or_been_away_hold_back_no_sound_leaders_ticks() {
+    let bench = Bench::new().await;
+    sleep(10 * SECOND).await;
+    let [leader, lagging, absent, third, fourth] = bench.roles();
+    bench.unplug(absent.id);
+    bench.delays.lock()[lagging.id as usize] = 3 * SECOND;
+    sleep(60 * SECOND).await;
+    bench.delays.lock()[lagging.id as usize] = Duration::ZERO;
+    bench.switch.send_modify(|plugged| _ = plugged.insert(absent.id, absent.replica.clone()));
+    // Neither has the two witnesses that could tell it the time.
+    [third, fourth].iter().for_each(|node| bench.unplug(node.id));
+    sleep(10 * SECOND).await;
+    let before = leader.now();
+    sleep(10 * SECOND).await;
+    assert!(leader.now().since(before) > 9000);
+}
+
+#[tokio::test(start_paused = true)]
 async fn nobody_leads_or_campaigns_in_anothers_name_and_the_operator_does_neither() {
     let bench = Bench::new().await;
     let [leader, thief, .., follower] = bench.roles();
@@ -197,6 +215,39 @@ async fn nobody_leads_or_campaigns_in_anothers_name_and_the_operator_does_neithe
     assert!(leader.answers(Caller::Operator, Kind::RollCall(Nothing {})).await);
     assert_eq!(bench.term(), term);
     bench.assert_unharmed().await;
+}
+
+/// Makes the operator's call `kind` at every replica, many at once and over and over, for 20 s.
+async fn pester(bench: &Bench, kind: Kind) {
+    let pestering = async |node: &Node| {
+        loop {
+            let request = Request { kind: Some(kind.clone()), ..Request::default() };
+            node.replica.exchange(Caller::Operator, stream::iter([request]).boxed()).count().await;
+            sleep(SECOND / 20).await;
+        }
+    };
+    let all = bench.nodes.iter().cycle().take(15).map(pestering);
+    let _ = timeout(20 * SECOND, futures::future::join_all(all)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_file_that_keeps_moving_the_lead_does_not_stop_the_clock() {
+    let bench = Bench::new().await;
+    let (term, before) = (bench.term(), bench.nodes[0].now());
+    pester(&bench, Kind::HandOver(proto::HandOver { heir: None })).await;
+    let (terms, gained_ms) = (bench.term() - term, bench.nodes[0].now().since(before));
+    assert!((2..=8).contains(&terms) && gained_ms > 15_000, "{terms} terms, {gained_ms} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_file_has_the_state_hashed_at_most_once_a_second() {
+    for kind in [Kind::HashState(Nothing {}), Kind::Export(Nothing {})] {
+        let bench = Bench::new().await;
+        let before = bench.nodes[0].reading("checkpoints");
+        pester(&bench, kind).await;
+        let checkpoints = bench.nodes[0].reading("checkpoints") - before;
+        assert!((15..=25).contains(&checkpoints), "{checkpoints}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
