@@ -22,3 +22,11 @@ The same attack now leaves a replica at 379 MiB and a mirror at 245, and both ha
 
 - Up to six queries keep their place before the rules after their askers have gone. They are then on nobody's tab, with at most 8 MiB each.
 - The peers' port takes messages of 256 MiB from a caller that has proved to be a replica, and does not count their lists.
+
+## An independent review
+
+Five floods were sent at replicas with `RLIMIT_DATA` at 1 GiB, for ten seconds each and then together: thousands of calls that send only a long message's prefix, large queries that are abandoned at once,
+a list split over 170,000 repeats of its parent, feeds of 30,000 real keys, and batches that wait for their quota. No replica died. The largest held 661 MiB, and the pace was 0.81 to 1.00 (one run each, on a busy machine).
+A reading of the walk against prost found no list that it misses. The fix changed no assertion of an existing test.
+
+The peers' port charged for no call at all, so a key file could do there what a stranger no longer can here: see [C2](bug-C2-stolen-key.md#an-independent-review).

@@ -45,3 +45,25 @@ The script does none of its three things now. Nor does a copy that gives the fol
 - **Latency.** A batch's signatures are now checked up to three times in a row before it commits, where it was once.
 - **Availability.** After a replica starts, each peer must be able to call it once before that peer hears it. A follower whose clock stood still, as in a suspended machine, needs two other followers to tell it the time, or a restart.
 - **Protocol.** A header, the calls `Introduce` and `log_time`, and the secret in a `Forward`. Nothing changes on disk or for parties.
+
+## An independent review
+
+**What broke.** A key file alone still killed replicas, with the operator's calls. Each attack ran once before and once after, for about ten seconds, at five replicas with `RLIMIT_DATA` at 1 GiB, on a busy machine.
+
+| Sent over and over | Before | After |
+|---|---|---|
+| Calls that are opened and left | All five aborted | Pace 1.00, 106 MiB |
+| Hash the state | One aborted | Pace 1.00, 106 MiB |
+| Copy the state, and never read it | Two aborted | Pace 1.00, 106 MiB |
+| Hand over | Pace 0.00, 838 terms | Pace 0.83, 6 terms |
+| Malformed gossip | Pace 0.03, and 47 MiB of warnings at one replica | Pace 1.00 |
+| False passes, and roll calls | Pace 0.74 and 0.81 | Pace 1.00 |
+
+A call from anyone who is not known for a replica is now charged to its connection, takes one of 200 turns a second, and is read no further than its first message (`os/visitors.rs`). The leader
+orders a hash at most once a second, and a new leader hands over no sooner than 3 s after the last did (`pacing.rs`). A false relocation is warned of once.
+`a_key_file_that_leaves_many_calls_open`, `a_key_file_that_keeps_moving_the_lead` and `a_key_file_has_the_state_hashed` each failed with its limit taken out.
+
+That costs an operator who repeats `hand-over` up to 3 s, and one who repeats `hashes` or `backup` up to 1 s. A thief can still crowd out the operator's own calls. To have the operator sign hand-overs would end more of it, and was not tried.
+
+**What held.** Followers that had lagged by seconds or been away for a minute held back no sound leader's ticks, with no witnesses to ask (`followers_that_have_lagged_or_been_away`). Links cut one way across a restart were only read, not tried.
+The fix changed no assertion of an existing test.

@@ -14,3 +14,7 @@ The same attacks now leave a mirror at 150 MiB and a watcher at 72, and the new 
 bulletin can hold only as many events as fit the 64 MiB. A mirror needs twice a snapshot's size free to take it. No format changed.
 
 **What is left.** A mirror that reaches no replica has only its upstream to start from.
+
+## An independent review
+
+The fix and its tests were read, and no attack was run. Empty rows count toward a snapshot's bound, and each of a relay's messages passes the walk. No existing assertion changed.
