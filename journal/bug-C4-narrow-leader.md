@@ -30,3 +30,8 @@ A hand-over would not have done: the heir must hold the leader's whole log, and 
 ## What it costs
 
 The judge is out for about 5 s, with log time held, before another replica leads. A link that needs over 2 s for 64 KiB counts as broken.
+
+## An independent review
+
+These attacks all held, and are now in `paused/links.rs`. A fault followed the lead through ten elections and then hit every link, and left no replica muffled. When only one replica's large packets reached a quorum, the lead found it.
+At 80 and 150 ms between replicas there was no election and no wait for a sounding. Nor was there at 200 ms, the ticker's longest distance, where log time ran at 0.94 of its pace.

@@ -23,3 +23,10 @@ The limit of 20 s alone was not enough. It bounded the log, but at 11 MiB a seco
 ## What it costs
 
 A follower whose disk stalls for that long in a transfer starts it again. A transfer that keeps moving, however slowly, still holds the log until it ends.
+
+## An independent review
+
+The fix broke a slow follower. An install shows no progress, so one that took over 20 s lost the log that follows its snapshot. It was sent another, and so on for ever.
+The leader now waits longer by twice the time that this follower's last install took. So the first snapshot may be wasted and the second is not, and a follower that never answers gains nothing.
+One that hangs, recovers, and hangs again in its next install holds the log for twice its first hang.
+`a_follower_that_takes_half_a_minute_to_install_each_snapshot_catches_up` failed without that.

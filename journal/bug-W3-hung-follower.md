@@ -21,3 +21,7 @@ On two cores Raft's runtime has one thread, and that thread hung. The pings and 
 ## What it costs
 
 A starved follower reports lag up to 100 ms sooner.
+
+## An independent review
+
+The fix was read, and no fault was found. It was not attacked with a run of its own.

@@ -7,16 +7,18 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
+use tollgate_wire::REPLICAS;
 
 use super::convert::log_id;
 use super::handle::Raft;
-use crate::Position;
 use crate::halt::Halt;
 use crate::host::LogDisk;
 use crate::state::ENTRY_OVERHEAD_BYTES;
+use crate::{Position, ReplicaId};
 
 /// Time for Raft to go from a snapshot to the entries after it, which it then keeps by itself.
 const KEPT_AFTER: Duration = Duration::from_secs(2);
@@ -33,6 +35,8 @@ const COSTLY_STALL: Duration = Duration::from_secs(1);
 pub struct Transfers {
     indexes: Arc<Mutex<Vec<Weak<u64>>>>,
     wanted: watch::Sender<Purge>,
+    /// How long each follower took to install its last snapshot, once it had been sent.
+    install_times: Arc<Mutex<[Duration; REPLICAS]>>,
 }
 
 /// The purge that the retention calls for.
@@ -45,12 +49,13 @@ struct Purge {
 
 impl Transfers {
     /// Keeps the entries after `index` for as long as `transfer` needs them, and tells of `progress`.
-    /// Gives nothing once it has stalled.
+    /// Gives nothing once it has stalled, and its `grace` is over too.
     pub async fn keep_during<T>(
         &self,
         index: u64,
         halt: &Halt,
         progress: &Notify,
+        grace: impl FnOnce() -> Duration,
         transfer: impl Future<Output = T>,
     ) -> Option<T> {
         let kept = Arc::new(index);
@@ -58,13 +63,22 @@ impl Transfers {
         let outcome = tokio::select! {
             biased;
             outcome = transfer => outcome,
-            () = self.stall(progress) => return None,
+            () = self.stall(progress).then(|()| sleep(grace())) => return None,
         };
         halt.spawn(async move {
             sleep(KEPT_AFTER).await;
             drop(kept);
         });
         Some(outcome)
+    }
+
+    /// An install shows no progress, so only one that has ended tells a slow follower from a hung one.
+    pub fn install_grace(&self, follower: ReplicaId) -> Duration {
+        2 * self.install_times.lock()[follower as usize]
+    }
+
+    pub fn handle_install(&self, follower: ReplicaId, took: Duration) {
+        self.install_times.lock()[follower as usize] = took;
     }
 
     async fn stall(&self, progress: &Notify) {

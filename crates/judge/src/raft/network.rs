@@ -1,8 +1,8 @@
 //! Raft's view of its peers.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
@@ -19,6 +19,7 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::applier::SnapshotData;
 use super::compaction::Transfers;
@@ -183,7 +184,9 @@ impl NetSnapshot<Types> for Connection {
             let sending = sending.clone();
             move |part| {
                 sending.progress.notify_one();
-                sending.is_done.store(part.end.is_some(), Relaxed);
+                if part.end.is_some() {
+                    sending.done_at.get_or_init(Instant::now);
+                }
                 request::Kind::Snapshot(part)
             }
         });
@@ -193,13 +196,22 @@ impl NetSnapshot<Types> for Connection {
             response::Kind::Installed(vote) => Wire::decode(vote).map(SnapshotResponse::new),
             _ => Err(unexpected()),
         };
+        let (Sending { progress, done_at }, peer) = (&*sending, self.peer);
+        let grace = || done_at.get().map(|_| transfers.install_grace(peer)).unwrap_or_default();
         let transfer = async {
-            match transfers.keep_during(index, &halt, &sending.progress, responses.next()).await {
+            let response = match transfers
+                .keep_during(index, &halt, progress, grace, responses.next())
+                .await
+            {
                 Some(response) => response,
                 // To begin again would not hasten an install, and this holds nothing any more.
-                None if sending.is_done.load(Relaxed) => responses.next().await,
+                None if done_at.get().is_some() => responses.next().await,
                 None => Some(Err(io::Error::other("it takes no more of its snapshot"))),
+            };
+            if let (Some(Ok(_)), Some(done_at)) = (&response, done_at.get()) {
+                transfers.handle_install(peer, done_at.elapsed());
             }
+            response
         };
         tokio::select! {
             biased;
@@ -213,7 +225,7 @@ impl NetSnapshot<Types> for Connection {
 #[derive(Default)]
 struct Sending {
     progress: Notify,
-    is_done: AtomicBool,
+    done_at: OnceLock<Instant>,
 }
 
 impl NetTransferLeader<Types> for Connection {

@@ -163,3 +163,75 @@ async fn five_slow_disks_cause_no_election_and_no_wait_for_a_quorums_call() {
         assert!(bench.nodes.iter().all(|node| node.reading("uncalled_held_clock_ms") == 0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn distance_causes_no_election_and_no_wait_for_a_quorums_call() {
+    for round_trip in [80, 150].map(Duration::from_millis) {
+        let bench = Bench::new().await;
+        bench.spread(round_trip);
+        sleep(5 * SECOND).await;
+        let (term, began_at) = (bench.term(), bench.latest());
+        sleep(60 * SECOND).await;
+        assert_eq!(bench.term(), term, "{round_trip:?}");
+        assert!(bench.nodes.iter().all(|node| node.reading("uncalled_held_clock_ms") == 0));
+        let gained_ms = bench.latest().since(began_at);
+        assert!(gained_ms > 57_000, "{gained_ms} ms at {round_trip:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fault_that_follows_the_lead_leaves_no_replica_muffled_once_it_is_over() {
+    let bench = Bench::new().await;
+    for _ in 0..10 {
+        let is_leading = |it: &&Node| it.replica.status().leader == Some(it.id);
+        let leader = bench.nodes.iter().find(is_leading).expect("somebody leads").id;
+        bench.lose(move |it| it.to == leader && it.bytes > MTU);
+        sleep(8 * SECOND).await;
+        assert_ne!(bench.roles()[0].id, leader);
+    }
+    // Nobody is better than anybody else.
+    bench.lose(|it| it.bytes > MTU);
+    sleep(15 * SECOND).await;
+    assert!(bench.nodes.iter().all(|node| !node.replica.status().is_cut_off));
+    bench.lose(|_| false);
+    sleep(5 * SECOND).await;
+    let began_at = bench.latest();
+    timeout(5 * SECOND, bench.sell(0)).await.expect("it serves again");
+    sleep(10 * SECOND).await;
+    assert!(bench.latest().since(began_at) > 9000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lead_finds_the_one_replica_whose_large_packets_reach_a_quorum() {
+    for nth in 1..5 {
+        let bench = Bench::new().await;
+        let hub = bench.roles()[nth].id;
+        bench.lose(move |it| it.from != hub && it.to != hub && it.bytes > MTU);
+        sleep(40 * SECOND).await;
+        assert_eq!(bench.nodes[hub as usize].replica.status().leader, Some(hub));
+        let began_at = bench.latest();
+        sleep(10 * SECOND).await;
+        assert!(bench.latest().since(began_at) > 9000);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_takes_half_a_minute_to_install_each_snapshot_catches_up() {
+    let bench = Bench::new().await;
+    let [leader, slow, ..] = bench.roles();
+    bench.unplug(slow.id);
+    sleep(30 * SECOND).await;
+    // The leader hears of each install half a minute late.
+    let (id, due) = (slow.id, std::cell::Cell::new(None));
+    *leader.loss.lock() = Some(Box::new(move |it| {
+        if it.link != Link::Bulk || it.from != id {
+            return false;
+        }
+        let now = tokio::time::Instant::now();
+        due.set(Some(due.get().unwrap_or(now + 30 * SECOND)).filter(|&due| due > now));
+        due.get().is_some()
+    }));
+    bench.switch.send_modify(|plugged| _ = plugged.insert(id, slow.replica.clone()));
+    sleep(80 * SECOND).await;
+    assert!(leader.now().since(slow.now()) < 1000, "it is sent snapshots for ever");
+}
