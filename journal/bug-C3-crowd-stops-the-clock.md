@@ -35,3 +35,6 @@ Parties that are evicted from a full room have no turns: they have 12 s in each 
 Two logged failures of the door's crowded tests on a starved machine were traced, and in both the test had assumed more than the system promises.
 The door hangs up on a handshake that cannot begin within a second, and one thread runs those tests' five doors and 425 callers. Dialling again is right, and a refusal by `told to wait` still fails.
 And a challenge that is slow is sent twice, and may come back as `Repeated`. Both tests now take that for the open game that it is.
+After that they passed eight runs of eight, beside each other, with five times as many runnable threads as cores.
+
+The three changed tests were checked. Each still fails if the clock runs while a party waits for its turn, and they give up only the hold without end, which was the bug.

@@ -50,3 +50,12 @@ Its challenger has no ticket, so the judge heard nobody, and would have waited f
 Now each replica also listens to lines that show no stake: all that have a ticket, and 16 that have none. While one of these **guests** answers, the judge is plainly within reach, and a single absence is that party's own trouble.
 Guests cost nothing, so no number of them outweighs two absences, or shortens the reserve. That test is unchanged. `a_lone_party_s_silence_holds_the_clock_only_while_nobody_else_is_heard` pins the rule.
 The price is pings on 16 more connections, and that a market's only bonded party has just its allowance if an outage spares a guest.
+
+**A crowd that fell silent and was then killed held the clock for the whole reserve.** That is four hours by default. Absences are forgotten in log time, which stood still, and nobody was left to come back.
+A check of the promises had shown a hold of 60 s after a hundred flooding keys were killed. Now a silent party whose connection is closed from its own end has **gone**, and counts only while nobody at all is heard.
+Soundings carry one more list for that. The tests are `log_time_goes_on_once_parties_that_fell_silent_have_been_killed` and `a_crowd_that_falls_silent_and_then_hangs_up`. Both failed without the fix.
+
+With real processes, cutting all five off from the parties kept every promise, after each of these changes. Dropping only what the replicas send lost no answer and no allowance in two runs.
+In one of them the clock gained 620 ms before it stopped, where the check allows 500. Dropping only the parties' large packets [lost right answers](bug-W24-narrow-ways-to-all-five.md).
+
+A follower that lies in its soundings can begin a hold or prevent one, within the same reserve (read, not run). `promtool` accepts the three new alerts and passes their test. The planted patch `wall-clock-deadlines` still plants the same fault (read).

@@ -27,3 +27,9 @@ That is one run of 15 s each. The leader hung up on the party before the fix too
 ## What it costs
 
 The clock begins to slow at about 80 keys that use their whole turns, where it was about 250 (reasoned).
+
+## An independent review
+
+On a later build and four cores, the honest party was served 1,317 to 1,524 dissections in a second of log time, in five measurements with 60 or 80 keys. It settled at about 970, presumably because its dissections are refused, and refused acts now have a bounded share.
+It was hung up on once in each, in its first burst. In the two that were traced, the room held over 510 MB, and the party had 180 or 190 full batches unanswered, or 6 MB. So it held about as much as any of the crowd.
+It dialled again at once, and was never hung up on at the steady rate.

@@ -10,6 +10,8 @@
 //! - Only silence begins such an outage, and no departure does. So a market that everybody has left settles.
 //! - A silent cheater holds nothing while anybody else is heard. That may be a **guest**, whose line
 //!   shows no stake. Guests cost nothing, so all of them together outweigh just one absence.
+//! - A party that falls silent and then hangs up has **gone**. It stays absent only while nobody at all
+//!   is heard, as when the judge can hear and cannot speak.
 //! - A cheater that alone can still reach the judge does not outweigh two who cannot.
 //! - A crowd can feign an outage by falling silent. So the judge has a [`Reserve`] for these holds,
 //!   as a party has an allowance.
@@ -18,8 +20,8 @@
 //! those who drop out one by one never add up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -55,6 +57,8 @@ const REFILL: u32 = 10;
 pub(crate) struct Roll {
     pub present: Arc<[u64]>,
     pub absent: Arc<[u64]>,
+    /// Those of the absent that have hung up since.
+    pub gone: Arc<[u64]>,
 }
 
 impl Roll {
@@ -63,6 +67,7 @@ impl Roll {
         Self {
             present: if age <= FRESH { self.present.clone() } else { Arc::default() },
             absent: if log_ms <= MISSED_MS { self.absent.clone() } else { Arc::default() },
+            gone: self.gone.clone(),
         }
     }
 }
@@ -87,6 +92,9 @@ impl Turnout {
             return Self::default();
         }
         let mut present = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.present));
+        if !present.is_empty() {
+            rolls.iter().flat_map(|roll| &*roll.gone).for_each(|name| _ = absent.remove(name));
+        }
         let has_guests = present.remove(&GUESTS);
         let silences =
             (0..).zip(&rolls).flat_map(|(at, it)| it.absent.iter().map(move |&it| (at, it)));
@@ -114,11 +122,12 @@ struct Register {
     anonymous: usize,
     /// When each absent party fell silent.
     missed: BTreeMap<u64, LogTime>,
+    gone: BTreeSet<u64>,
 }
 
 struct Entry {
     party: Option<PartyKey>,
-    line: Weak<Line>,
+    line: Arc<Line>,
     silent_beats: u32,
     quiet_beats: u32,
     beats: u32,
@@ -126,7 +135,7 @@ struct Entry {
     is_settled: bool,
 }
 
-/// One connection. Its party has left once it is dropped.
+/// One connection. It has ended once the door drops it.
 pub(crate) struct Line {
     /// How long it may be quiet before it must be pinged.
     pub ping_period: Duration,
@@ -134,6 +143,7 @@ pub(crate) struct Line {
 }
 
 impl Line {
+    /// Anything has come from the other end, be it only the news that it has hung up.
     pub fn handle_bytes(&self) {
         self.has_spoken.store(true, Relaxed);
     }
@@ -162,7 +172,7 @@ impl Attendance {
         let line = Arc::new(Line { ping_period, has_spoken: true.into() });
         register.lines.push(Entry {
             party,
-            line: Arc::downgrade(&line),
+            line: line.clone(),
             silent_beats: silence.div_duration_f32(BEAT).round() as u32,
             quiet_beats: 0,
             beats: 0,
@@ -173,19 +183,23 @@ impl Attendance {
 
     /// Calls the roll.
     pub fn handle_beat(&self, now: LogTime, is_bonded: impl Fn(PartyKey) -> bool) {
-        let Register { lines, anonymous, missed } = &mut *self.register.lock();
+        let Register { lines, anonymous, missed, gone } = &mut *self.register.lock();
         let (mut present, mut has_losses) = (vec![], false);
         lines.retain_mut(|entry| {
-            let Some(line) = entry.line.upgrade() else { return false };
-            entry.count_beat(line.has_spoken.swap(false, Relaxed));
+            let has_ended = Arc::get_mut(&mut entry.line).is_some();
+            let has_spoken = entry.line.has_spoken.swap(false, Relaxed);
+            if has_ended {
+                gone.extend(entry.party.filter(|_| has_spoken).map(name_of));
+                return false;
+            }
+            entry.count_beat(has_spoken);
             if entry.quiet_beats <= entry.silent_beats {
-                let name_of =
-                    |key: PartyKey| u64::from_le_bytes(std::array::from_fn(|at| key.0[at]));
                 let name = entry.party.filter(|&party| is_bonded(party)).map_or(GUESTS, name_of);
                 if entry.quiet_beats < entry.silent_beats {
                     present.push(name);
                 } else if entry.is_settled {
                     missed.insert(name, now);
+                    gone.remove(&name);
                     has_losses |= name != GUESTS;
                 }
             }
@@ -197,7 +211,12 @@ impl Attendance {
         missed.retain(|name, &mut at| {
             now.since(at) <= MISSED_MS && present.binary_search(name).is_err()
         });
-        let roll = Roll { present: present.into(), absent: missed.keys().copied().collect() };
+        gone.retain(|name| missed.contains_key(name));
+        let roll = Roll {
+            present: present.into(),
+            absent: missed.keys().copied().collect(),
+            gone: gone.iter().copied().collect(),
+        };
         *self.roll.lock() = (Instant::now(), roll);
         if has_losses {
             self.losses.notify_one();
@@ -218,6 +237,10 @@ impl Attendance {
     pub async fn loss(&self) {
         self.losses.notified().await;
     }
+}
+
+fn name_of(party: PartyKey) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|at| party.0[at]))
 }
 
 impl Entry {
@@ -408,6 +431,24 @@ mod tests {
         }
         assert_eq!(market.heard.len(), 100 + ANONYMOUS_LINES);
         assert_eq!(market.held_in(5 * MINUTE).await, 299);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_that_falls_silent_and_then_hangs_up_is_waited_for_only_while_nobody_is_heard()
+    {
+        for other in [0, 1] {
+            let mut market = Market::of([other, 2, 3, 4]).await;
+            market.cut(3);
+            assert!(market.held_in(10 * SECOND).await >= 9);
+            market.silent.drain(..).for_each(|line| line.handle_bytes());
+            assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs());
+        }
+
+        let mut market = Market::of(1..=3).await;
+        market.cut(3);
+        market.held_in(10 * SECOND).await;
+        market.silent.drain(..).for_each(|line| line.handle_bytes());
+        assert_eq!(market.held_in(MINUTE).await, 60);
     }
 
     /// A known issue. The judge sees just the same when the two who fall silent are the cheaters.

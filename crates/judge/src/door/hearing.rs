@@ -14,18 +14,34 @@ pub(super) struct Heard<S> {
     pub line: Option<Arc<Line>>,
 }
 
+impl<S> Heard<S> {
+    fn hear(&self) {
+        self.line.iter().for_each(|line| line.handle_bytes());
+    }
+
+    /// A reset comes from the other end, and a timeout does not.
+    fn hear_hang_up<T>(&self, outcome: Poll<io::Result<T>>) -> Poll<io::Result<T>> {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        if let Poll::Ready(Err(error)) = &outcome
+            && matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
+        {
+            self.hear();
+        }
+        outcome
+    }
+}
+
 impl<S: AsyncRead + Unpin> AsyncRead for Heard<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let before = into.filled().len();
         let read = Pin::new(&mut self.socket).poll_read(context, into);
-        if let Some(line) = self.line.as_ref().filter(|_| into.filled().len() > before) {
-            line.handle_bytes();
+        if matches!(read, Poll::Ready(Ok(()))) {
+            self.hear();
         }
-        read
+        self.hear_hang_up(read)
     }
 }
 
@@ -35,7 +51,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Heard<S> {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+        let written = Pin::new(&mut self.socket).poll_write(context, bytes);
+        self.hear_hang_up(written)
     }
 
     fn poll_write_vectored(
@@ -43,7 +60,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Heard<S> {
         context: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        let written = Pin::new(&mut self.socket).poll_write_vectored(context, slices);
+        self.hear_hang_up(written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -51,7 +69,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Heard<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+        let flushed = Pin::new(&mut self.socket).poll_flush(context);
+        self.hear_hang_up(flushed)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {

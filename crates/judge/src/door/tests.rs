@@ -645,6 +645,69 @@ async fn log_time_stands_still_while_the_parties_are_cut_off_though_a_cheater_ge
 }
 
 #[tokio::test]
+async fn log_time_goes_on_once_parties_that_fell_silent_have_been_killed() {
+    let (bench, parties) = (Bench::new().await, [(); 3].map(|()| new_identity()));
+    bench.bond(&parties).await;
+    let (cluster, is_cut) = (bench.judge.cluster(), tokio::sync::watch::Sender::new(false));
+    let [survivor, doomed @ ..] = &parties;
+    let mut lines = vec![cluster.as_party(survivor).dial(0).await.unwrap()];
+    for (replica, party) in (1..).zip(doomed) {
+        let door = cluster.replicas[replica as usize].parties.clone();
+        let address = cable_to(door, is_cut.subscribe()).await;
+        let key = TicketKey::of_party(party, cluster.genesis.replicas[replica as usize]);
+        lines.push(cluster.dial_at(replica, &address, key).await.unwrap());
+    }
+    let replicas = || bench.doors.iter().map(|door| &door.replica);
+    until(|| replicas().take(3).all(|it| it.pings.soundings.attendance.settled_lines() == 1)).await;
+
+    is_cut.send_replace(true);
+    let held_ms =
+        || replicas().map(|it| it.machine.meters.absence_held_clock_ms.get()).sum::<u64>();
+    let before = held_ms();
+    until(|| held_ms() >= before + 1000).await;
+    // The cables close their sockets, with pings unread.
+    drop(is_cut);
+    bench.wait_for_clock().await;
+}
+
+/// A known issue. The party's small packets pass, so it counts as present.
+#[tokio::test]
+#[should_panic(expected = "the clock ran")]
+async fn log_time_stands_still_while_no_large_packet_gets_from_a_party_to_any_replica() {
+    const MTU: usize = 1280;
+    let (bench, party) = (Bench::new().await, new_identity());
+    bench.bond(std::slice::from_ref(&party)).await;
+    let cluster = bench.judge.cluster();
+    let dial_narrowly = async || {
+        let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = socket.local_addr().unwrap().to_string();
+        let door = cluster.replicas[0].parties.clone();
+        tokio::spawn(async move {
+            let (mut from_party, mut to_party) = socket.accept().await?.0.into_split();
+            let (mut from_door, mut to_door) = TcpStream::connect(door).await?.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_door, &mut to_party).await });
+            let mut packet = [0; MTU + 1];
+            while let length @ 1..=MTU = from_party.read(&mut packet).await? {
+                to_door.write_all(&packet[..length]).await?;
+            }
+            std::future::pending::<io::Result<()>>().await
+        });
+        cluster.dial_at(0, &address, TicketKey::of_party(&party, cluster.genesis.replicas[0])).await
+    };
+    let mut lines = vec![];
+    while lines.len() < 2 {
+        lines.extend(dial_narrowly().await);
+    }
+    let large = Submission { id: 0, term: None, batch: vec![0; 8 * MTU].into() };
+    let (mut acks, began_at) = (lines[0].submit(stream::iter([large]).boxed()), bench.now());
+    tokio::spawn(async move { acks.next().await });
+    for _ in 0..1200 {
+        assert!(bench.now().since(began_at) < 3000, "the clock ran");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_key_loses_its_place_at_the_door_as_soon_as_the_least_stake_is_raised_above_its_own() {
     let (bench, party) = (Bench::new().await, new_identity());
     bench.bond(std::slice::from_ref(&party)).await;
