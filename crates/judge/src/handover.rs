@@ -8,15 +8,18 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use openraft::raft::TransferLeaderRequest;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use tollgate_wire::REPLICAS;
 
 use crate::peer::others;
+use crate::pings::Pings;
 use crate::proto::Succession;
 use crate::raft::{self, Leadership, Raft, Wire};
 use crate::rejoin::Rejoin;
+use crate::soundings::SURVEY_TIMEOUT;
 use crate::state::Machine;
 use crate::{Peers, Position, ReplicaId, Standing};
 
@@ -30,6 +33,8 @@ const POLL: Duration = Duration::from_millis(5);
 const SLOW: Duration = Duration::from_millis(250);
 /// It gives way once it has been that slow this many times more than it has not.
 const LAPSES: u32 = 6;
+/// How often a leader counts the followers that answer it.
+const HEAD_COUNT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct Handover {
@@ -90,6 +95,35 @@ impl Handover {
         }
     }
 
+    /// Hands over whenever this replica leads a bare quorum, whose other two each reach everyone.
+    ///
+    /// Raft would keep such a leader, and the two that are left out would answer nobody. That befalls
+    /// a successor whose name still leads them to its predecessor. No one replica can bring this
+    /// about, by its silence or by its word.
+    pub async fn give_way_if_out_of_reach(self, pings: Arc<Pings>) {
+        let reaches_all = async |peer| {
+            let survey = timeout(SURVEY_TIMEOUT * 3 / 2, self.peers.survey(peer)).await;
+            matches!(survey, Ok(Ok(reached)) if reached.count_ones() as usize == REPLICAS - 1)
+        };
+        loop {
+            let followers = pings.answering();
+            sleep(HEAD_COUNT).await;
+            let is_still_so = || followers.len() == REPLICAS / 2 && pings.answering() == followers;
+            if is_still_so()
+                && !join_all(followers.iter().copied().map(reaches_all)).await.contains(&false)
+                // The two may have come back a moment ago.
+                && pings.soundings.survey(&self.peers).await.count_ones() as usize == REPLICAS / 2
+                && is_still_so()
+            {
+                tracing::warn!(
+                    "two replicas that the others reach are out of this one's reach, so it hands \
+                     over; check its firewall, and what its name leads to on their hosts"
+                );
+                let _ = self.hand_over(None).await;
+            }
+        }
+    }
+
     async fn choose(&self, wanted: Option<ReplicaId>, last: Position) -> Option<ReplicaId> {
         let heirs = wanted.map_or_else(|| others(self.id).collect(), |heir| vec![heir]);
         let racing = heirs.into_iter().map(|heir| Box::pin(catch_up(&self.peers, heir, last)));
@@ -120,8 +154,6 @@ async fn catch_up(peers: &Peers, heir: ReplicaId, last: Position) -> io::Result<
 
 #[cfg(test)]
 mod tests {
-    use tollgate_wire::REPLICAS;
-
     use super::*;
     use crate::LocalJudge;
 

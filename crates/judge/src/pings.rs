@@ -95,6 +95,12 @@ impl Pings {
         self.is_leader_overdue.subscribe()
     }
 
+    /// The peers that answered their last ping. A follower pings only its leader.
+    pub fn answering(&self) -> Vec<ReplicaId> {
+        let records = self.records.lock();
+        (0..).zip(&*records).filter(|(_, it)| it.is_answering).map(|(peer, _)| peer).collect()
+    }
+
     /// The least time in which a leader can hear back from a quorum. Zero until that is known.
     pub fn distance(&self) -> Duration {
         let records = self.records.lock();

@@ -169,6 +169,7 @@ impl Replica {
             leadership: leadership.clone(),
         };
         halt.spawn(handover.clone().give_way_if_slow());
+        halt.spawn(handover.clone().give_way_if_out_of_reach(pings.clone()));
         let takeover = Takeover { handover: handover.clone(), pings: pings.clone() };
         let pulses =
             Pulses::new(machine.clone(), intake.clone(), pings.clone(), leadership.clone());

@@ -158,6 +158,10 @@ impl Hosts {
         }
     }
 
+    pub fn leads(&self, process: usize) -> bool {
+        self[process].replica.status().role == Role::Leader
+    }
+
     pub fn obstacle(&self, process: usize) -> String {
         self[process].replica.status().waiting_because.unwrap_or_default()
     }

@@ -156,3 +156,74 @@ async fn a_key_alone_takes_no_replicas_place() {
     assert_eq!(thief.status().role, Role::Rejoining);
     assert_eq!(bench.nodes[0].replica.status().waiting_because, None);
 }
+
+/// Neither can call the successor back, so it cannot call them either.
+#[tokio::test(start_paused = true)]
+async fn a_successor_that_leads_and_that_two_peers_cannot_find_hands_over_once() {
+    let (mut hosts, [a, b, c, d, old]) = Hosts::founded().await;
+    let new = replace(&mut hosts, old, &[a, b, c, d]).await;
+    hosts.connect(&[a, b, c, d, new]);
+    hosts.assert_balance(&[a, b, c, d, new], 5000).await;
+    let leader = [a, b, c, d, new].into_iter().find(|&it| hosts.leads(it)).unwrap();
+    hosts[leader].replica.hand_over(Some(hosts[new].id)).await.unwrap();
+    let part = |peer| (hosts.hide(peer, new), hosts.hide(new, peer));
+
+    part(c);
+    sleep(A_WHILE).await;
+    assert!(hosts.leads(new), "one follower alone has moved the lead");
+    part(d);
+    sleep(SECOND).await;
+    hosts.assert_balance(&[a, b, c, d, new], 5000).await;
+
+    // Nor would anyone do better once the two are gone.
+    let term = hosts[a].replica.status().term;
+    sleep(A_WHILE).await;
+    [c, d].into_iter().for_each(|it| drop(hosts.kill(it)));
+    sleep(A_WHILE).await;
+    assert_eq!(hosts[a].replica.status().term, term);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_predecessors_get_no_quorum_with_any_peer_when_both_are_replaced_at_once() {
+    for one_was_leader in [false, true] {
+        let (mut hosts, mut all) = Hosts::founded().await;
+        all.rotate_left(usize::from(one_was_leader));
+        let [a, b, c, old_d, old_e] = all;
+        hosts.connect(&[old_d, old_e]);
+        let d = hosts.start(old_d, Start { serial: 1, ..Start::default() }).await;
+        let e = hosts.start(old_e, Start { serial: 1, ..Start::default() }).await;
+        hosts.connect(&[a, b, c, d, e]);
+        hosts.assert_balance(&[d, e], 100).await;
+        hosts.connect(&[b, c]);
+        hosts.connect(&[a, d, e]);
+        assert!(hosts.issue(&[d], 5000).await);
+        hosts.connect(&[b, c, old_d, old_e]);
+        hosts.assert_silent(&[b, old_e]).await;
+        hosts.connect(&[a, b, c, d, e]);
+        hosts.assert_balance(&[a, b, c, d, e], 5000).await;
+        (0..=e).for_each(|process| drop(hosts.kill(process)));
+    }
+}
+
+/// A start that only one peer has heard of is forgotten with its disk, and the clock goes back.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "shut out by a dead process")]
+async fn a_replica_is_not_shut_out_by_a_start_that_it_has_forgotten() {
+    let (mut hosts, [a, b, c, away, id]) = Hosts::founded().await;
+    hosts.connect(&[a, b, c]);
+    let brief = hosts.start(id, Start { started_us: 1 << 60, ..hosts.kill(id) }).await;
+    hosts.connect(&[away, brief]);
+    sleep(SECOND).await;
+    hosts.connect(&[away]);
+    let last = hosts.wipe(brief).await;
+    hosts.connect(&[a, b, c, last]);
+    assert!(hosts.issue(&[last], 5000).await);
+    hosts.connect(&[a, b, c, away, last]);
+    sleep(A_WHILE).await;
+    let obstacle = hosts.obstacle(last);
+
+    let restarted = hosts.restart(last).await;
+    hosts.connect(&[a, b, c, away, restarted]);
+    hosts.assert_balance(&[a, b, c, away, restarted], 5000).await;
+    assert!(!obstacle.contains(SHUT_OUT), "shut out by a dead process");
+}
