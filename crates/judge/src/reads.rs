@@ -13,12 +13,12 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tollgate_protocol::{PartyKey, Query, Reply};
 use tollgate_wire::Unavailable;
 
-use crate::ReplicaId;
 use crate::peer::{Peers, ReadIndexes};
 use crate::raft::{self, Leadership, Raft};
 use crate::rejoin::Rejoin;
 use crate::state::Machine;
 use crate::turns::{Owner, Turns};
+use crate::{Position, ReplicaId};
 
 /// A replica that takes longer is cut off or far behind, and another will do better.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -46,7 +46,7 @@ pub(crate) struct Reads {
     id: ReplicaId,
     rejoin: Arc<Rejoin>,
     machine: Arc<Machine>,
-    asking: mpsc::UnboundedSender<oneshot::Sender<u64>>,
+    asking: mpsc::UnboundedSender<oneshot::Sender<Position>>,
     parties: Turns,
     holders: Turns,
     strangers: Arc<Semaphore>,
@@ -62,7 +62,7 @@ impl Reads {
         machine: Arc<Machine>,
         mut leadership: watch::Receiver<Leadership>,
     ) -> (Self, impl Future<Output = ()>) {
-        let (asking, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<u64>>();
+        let (asking, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<Position>>();
         let task = async move {
             let (mut readers, mut call) = (vec![], None);
             while asked.recv_many(&mut readers, usize::MAX).await > 0 {
@@ -89,7 +89,7 @@ impl Reads {
                 for reader in readers.drain(..) {
                     // One that is dropped learns that there is no leader to be had.
                     if let Some(index) = index {
-                        let _ = reader.send(index);
+                        let _ = reader.send(Position { term: now.term, index });
                     }
                 }
                 if !rest.is_zero() {
@@ -166,13 +166,15 @@ impl Reads {
         Unavailable(format!("replica {} {why}; ask another replica", self.id))
     }
 
+    /// The leader's index is never before its own first entry. So a replica that is past it in an
+    /// earlier term holds entries that have been [undone](crate::contradiction), and has yet to notice.
     async fn catch_up(&self) -> Option<()> {
-        let (reader, index) = oneshot::channel();
+        let (reader, position) = oneshot::channel();
         self.asking.send(reader).ok()?;
-        let index = index.await.ok()?;
+        let Position { term, index } = position.await.ok()?;
         self.machine
             .progress()
-            .wait_for(|progress| progress.applied.index >= index)
+            .wait_for(|progress| progress.applied.index >= index && progress.applied.term >= term)
             .await
             .ok()
             .map(drop)

@@ -3,7 +3,7 @@
 use std::io;
 
 use tollgate_judge::{Report, Salvage, Stopped, Vouch};
-use tollgate_protocol::TERMS_PER_EPOCH;
+use tollgate_protocol::{Query, TERMS_PER_EPOCH};
 
 use super::hosts::{A_WHILE, Hosts, Start};
 use super::*;
@@ -193,4 +193,63 @@ async fn three_old_copies_of_disks_undo_nothing_unannounced() {
     hosts.connect(&all);
     let is_undone = hosts.balance(all[0]).await == Some(100);
     assert!(!is_undone || hosts.epoch(all[0]) > 0, "undone in the same epoch");
+}
+
+/// It has applied more entries than the new history has, and nobody can yet bear witness against it.
+#[tokio::test(start_paused = true)]
+async fn a_replica_that_hears_a_leader_answers_no_read_from_entries_that_are_undone() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let copy = Start { log: hosts[c].log.after_power_cut(), ..Start::default() };
+    hosts.connect(&[a, b, c]);
+    hosts.connect(&[d, e]);
+    assert!(hosts.issue(&[a], 5000).await);
+    sleep(A_WHILE).await;
+    hosts.kill(c);
+    hosts.connect(&[a]);
+    hosts.connect(&[b]);
+
+    let c = hosts.start(c, copy).await;
+    hosts.connect(&[c, d, e]);
+    sleep(SECOND).await;
+    // The first entry of the new term is then a while in being committed.
+    [c, d, e].iter().for_each(|&it| *hosts[it].log.flush_time.lock() = MOMENT / 3);
+    hosts.vouch(c, true).await.unwrap();
+    hosts[b].is_mute.store(true, Ordering::Relaxed);
+    hosts.connect(&[b, c, d, e]);
+    let reading = async {
+        loop {
+            // It must not win the election.
+            let has_leader = hosts[b].replica.status().leader.is_some();
+            hosts[b].is_mute.fetch_and(!has_leader, Ordering::Relaxed);
+            if let Ok(reply) = hosts[b].replica.query(Query::Account(identity(9).key())).await {
+                return reply;
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let reply = timeout(A_WHILE, reading).await.ok();
+    hosts.assert_balance(&[c, d, e], 100).await;
+    assert_eq!(reply, None);
+}
+
+/// The source never sees the others catch up, so it still bears the operator's word.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "undone in the same epoch")]
+async fn a_salvage_whose_source_was_down_meanwhile_excuses_no_later_loss() {
+    let (mut hosts, [a, source, c, d, e]) = Hosts::founded().await;
+    let [c, d, e] = [hosts.wipe(c).await, hosts.wipe(d).await, hosts.wipe(e).await];
+    hosts.connect(&[a, source, c, d, e]);
+    sleep(SECOND).await;
+    hosts.salvage(source, &identity(0)).await.unwrap();
+    [c, d, e].into_iter().for_each(|process| hosts.hide(source, process));
+    hosts.assert_balance(&[c, d, e], 100).await;
+    let disk = hosts.kill(source);
+    hosts.connect(&[a]);
+    hosts.connect(&[c, d, e]);
+    assert!(hosts.issue(&[c, d, e], 5000).await);
+
+    let source = hosts.start(source, disk).await;
+    let all = [a, source, hosts.wipe(c).await, hosts.wipe(d).await, hosts.wipe(e).await];
+    hosts.connect(&all);
+    assert_ne!(hosts.balance(a).await, Some(100), "undone in the same epoch");
 }
