@@ -141,3 +141,49 @@ impl Roster {
         serve(admitted.boxed()).chain(refusal).map(move |response| sending.send(response)).boxed()
     }
 }
+
+#[tokio::test]
+async fn calls_that_are_open_end_both_ways_when_the_other_process_is_superseded() {
+    use futures::channel::mpsc::unbounded;
+
+    struct Canned(Mutex<Option<Responses>>);
+
+    impl Network for Canned {
+        fn exchange(&self, _: ReplicaId, _: Link, _: Requests) -> Responses {
+            self.0.lock().take().unwrap()
+        }
+    }
+
+    let directory = tempfile::tempdir().unwrap();
+    let judge = crate::LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
+    judge.ready().await;
+    let [own, old] = [0, 1].map(|id| judge.replica(id).unwrap().roster.clone());
+    let (roster, _) = old.stamp(None).unwrap().unwrap();
+
+    let ((ask, requests), (answer, responses)) = (unbounded(), unbounded());
+    let served = Arc::new(Mutex::new(0));
+    let count = served.clone();
+    let serve = move |_| {
+        *count.lock() += 1;
+        Ok(Response::default())
+    };
+    let mut incoming = own.fence(true, requests.boxed(), |requests| requests.map(serve).boxed());
+    let network = Arc::new(Canned(Some(responses.map(Ok).boxed()).into()));
+    let fenced = Fenced { network, roster: own.clone() };
+    let mut outgoing = fenced.exchange(1, Link::Log, stream::empty().boxed());
+    let mut passes = async |roster: Bytes| {
+        ask.unbounded_send(Request { roster: roster.clone(), kind: None }).unwrap();
+        answer.unbounded_send(Response { roster, kind: None }).unwrap();
+        incoming.next().await;
+        let is_served = std::mem::take(&mut *served.lock()) > 0;
+        (is_served, outgoing.next().await.unwrap().is_ok())
+    };
+    assert_eq!(passes(roster).await, (true, true));
+    assert_eq!(passes(Bytes::new()).await, (true, true));
+
+    let crate::Config { genesis, identity, .. } = &old.config;
+    let successor = Incarnation { number: u64::MAX, ..old.known.borrow().own };
+    let successor = super::Credential::sign(genesis, identity, successor, None);
+    own.merge(&[None, Some(successor), None, None, None]).unwrap();
+    assert_eq!(passes(Bytes::new()).await, (false, false));
+}
