@@ -28,9 +28,10 @@ pub fn describe(id: ReplicaId, gate: &Gate, own: &Report, peers: &[Option<Report
              have; {}",
             match refusal_to_vouch(own, peers) {
                 Some(why) => format!("`tollgate operator vouch` cannot help, since {why}"),
-                None => "if they are gone for good, `tollgate operator vouch --help` says what \
-                         going on without them may lose"
-                    .to_owned(),
+                None =>
+                    "if they are gone for good, `tollgate operator vouch --accept-loss` goes on \
+                         in a new epoch, and undoes whatever was acknowledged that only they held"
+                        .to_owned(),
             }
         ),
     }

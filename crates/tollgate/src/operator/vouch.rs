@@ -14,8 +14,9 @@ use crate::patience::patiently;
 ///
 /// You give your word that none of the replicas which answer runs on an old copy of its disk. If one
 /// does, and the missing replicas held the other copies, acknowledged claims, verdicts and payments
-/// are undone. Unless you are certain, give --accept-loss. Three replicas must answer with whole
-/// disks. Bringing the missing ones back with their disks needs no vouching.
+/// are undone, and without --accept-loss no party is told. So give it unless you are certain. Three
+/// replicas must answer with whole disks. Bringing the missing ones back with their disks needs no
+/// vouching.
 #[derive(clap::Args)]
 pub struct Args {
     /// The waiting replica's number, from 0
