@@ -46,4 +46,17 @@ The model's roster is one bit. Two replacements at once, and the order of incarn
 - `replace` always needs the operator's key, and the newcomer needs the new file. The cluster file writes a relocation's addresses as a list, and reads either form.
 - A moved replica that is put back on a copy of a disk from before the move is shut out, until that copy is moved aside.
 - Of two hosts that the operator has not ranked by `replace`, the last to start holds the place. That loses nothing, since it must rejoin.
-- A start that only a silent peer heard of can outrank the next, if the disk was lost and the clock went back in between. That process is then shut out until it is restarted (reasoned).
+- A start that only a silent peer heard of can outrank the next, if the disk was lost and the clock went back in between. That process is then shut out until it is restarted ([C12](bug-C12-forgotten-start.md)).
+
+## An independent review
+
+**Broke, and mended.** A newcomer that led kept the lead, and the two peers that could not find it answered nobody. A leader that only two followers answer now hands over, if both of those reach everyone.
+One silent or lying replica cannot cause that. It costs a few soundings a second while two replicas are down. One peer that cannot find the leader still answers nobody.
+`a_successor_that_leads_and_that_two_peers_cannot_find_hands_over_once` failed without it. The script then passed three runs of three, and a fourth in which the newcomer was given the lead and passed it on.
+
+**Broke, and open:** [C12](bug-C12-forgotten-start.md).
+
+**Held.** Two replacements at once, with both predecessors alive, which is now a test. So did calls that were already open: `calls_that_are_open_end_both_ways` fails if only messages with a roster are checked.
+
+The script edits every `parties = ` line of a cluster file, and the list form keeps a signed relocation out of its way. The step that shows the bug asks a replica by HTTP, and does not depend on that.
+The script is unchanged, and still read 100 on the release from before the fix.

@@ -11,3 +11,5 @@ The old process elected a leader with two laggards, and a linearizable read gave
 The script that showed the bug now finds no leader while the two holders are paused, and then reads 5,000.
 
 **What it cost.** After a move back, the operator must restart the old process. It says so.
+
+**An independent review** attacked the fence, [as for L1](bug-L1-same-name.md#an-independent-review). It ran this bug's test again, and not its script.

@@ -35,4 +35,18 @@ Of the two scripts that showed the bug, one now finds the judge waiting, and the
 - **A vouched replica first took its floor from blank disks too.** One of the model's long searches then found a judge that could not recover: only a blank disk held that entry, and it could no longer be vouched for. Only whole disks count now.
 - **An old copy of a disk looks whole.** If the three that held an entry come back on old copies, or on a mix of old and empty disks that leaves three looking whole, the judge goes on without it. To the five that is a power cut at the time of the copies.
 - Five empty disks found a new judge.
-- A source that is down from the moment that the others catch up keeps its mark until it is back (reasoned).
+- A source that is down from the moment that the others catch up keeps its mark until it is back ([L11](bug-L11-source-that-was-down.md)).
+
+## An independent review
+
+**Held.**
+
+- Real replicas were killed 1,312 times, at random moments of 14 foundings and of the rejoining after them, often all five at once, and with up to two disks emptied. None needed the operator or lost the balance.
+- The three that alone held a write lost their `state` folder, or got an earlier one: the write survived. When they lost `log`, the judge waited.
+- The long search that had found a judge unable to recover now passes, in 39,012,823 states.
+
+**Broke, and open:** [L11](bug-L11-source-that-was-down.md).
+
+**Changed.** The guide's example was the plain `vouch`, which hides a loss. The guide and the waiting replica now advise `--accept-loss`, and say what it undoes.
+
+`with_three_or_four_disks_lost` keeps all its assertions, and `no-rejoin-gate.patch` plants the same line. The model's check of progress is weaker only as the fix is: it vouches for no disk that is not whole, and founds no judge with a replica missing.

@@ -22,3 +22,9 @@ The message says to move the directory aside and keep it.
 One more call between replicas, made only on a contradiction. A disk from before a restore now needs the operator, even if it is older than the backup.
 
 After a salvage or a false vouch, a returning replica that is further behind than the leader's log reaches takes a snapshot, and does not stop. It then serves the right state, and its copy of what was undone is gone (reasoned).
+
+## An independent review
+
+**Broke, and mended.** A replica with undone entries came back while the new leader's first entry was being committed. Before it had stopped, it learned of that leader, was past the index that the leader gave for a read, and answered 5,000 where the judge had 100.
+A read now also waits until an entry of its leader's term has been applied. A sound replica has done that by the time that it reaches the index, so it costs nothing.
+`a_replica_that_hears_a_leader_answers_no_read_from_entries_that_are_undone` failed without it.
