@@ -38,3 +38,10 @@ Two more faults were found by reading:
 
 The tests are `a_retry_with_no_key_pays_once_though_its_gateway_died_with_the_response_unsent`, `an_entry_that_cannot_be_dealt_with` and `a_slow_judge_is_waited_for`. Each failed without its fix.
 The test of a restart now waits for the file to go before it asks for a second answer. The test of nonces that had become async is as it was. Flushing the files has not been tried.
+
+## A second review
+
+**Two requests could get one answer, with no kill.** A gateway that is told to stop frees its port at once, and finishes what it has begun. The next one read those purchases' files,
+and gave an answer that had since been delivered to the next request with the same body. It now takes up such a purchase only if its file is still there, which costs one look at the disk.
+`a_purchase_that_the_last_gateway_finishes_after_the_next_has_started_is_not_taken_up` failed before that. It was not tried on real processes. A request that comes while the last gateway
+is still at work on the same body shares its answer. By reading, no user can get another's: a fingerprint is keyed by its user's secret, and the order is signed by that user.

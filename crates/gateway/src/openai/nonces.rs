@@ -46,6 +46,8 @@ struct Unfinished {
     fingerprint: Fingerprint,
     nonce: Nonce,
     left_at: Instant,
+    /// Whether it is the last gateway's, which may have gone on to finish it.
+    is_inherited: bool,
 }
 
 impl State {
@@ -62,6 +64,16 @@ impl State {
         if let Some((record, folder)) = self.take(unwanted).zip(self.folder.as_ref()) {
             drop(saved::remove(saved::path(folder, &record)));
         }
+    }
+
+    /// The oldest purchase that this request would be a retry of.
+    fn take_up(&mut self, fingerprint: Fingerprint) -> Option<Nonce> {
+        let folder = self.folder.clone();
+        let is_delivered = |it: &Unfinished| {
+            let record = (it.user, it.fingerprint, it.nonce);
+            it.is_inherited && folder.as_ref().is_some_and(|folder| saved::is_gone(folder, &record))
+        };
+        self.take(|it| it.fingerprint == fingerprint && !is_delivered(it)).map(|(.., nonce)| nonce)
     }
 
     /// Takes out the oldest purchase that is `wanted`.
@@ -100,8 +112,9 @@ impl Nonces {
         let records = saved::read(&folder)?;
         let mut state = self.0.lock();
         state.folder = Some(folder);
+        let left_at = Instant::now();
         for (user, fingerprint, nonce) in records {
-            state.remember(Unfinished { user, fingerprint, nonce, left_at: Instant::now() });
+            state.remember(Unfinished { user, fingerprint, nonce, left_at, is_inherited: true });
         }
         Ok(())
     }
@@ -116,7 +129,7 @@ impl Nonces {
         while state.unfinished.front().is_some_and(|it| it.left_at.elapsed() > RETRIED_WITHIN) {
             state.forget(|_| true);
         }
-        let earlier = state.take(|it| it.fingerprint == fingerprint).map(|(.., nonce)| nonce);
+        let earlier = state.take_up(fingerprint);
         let mut nonce = Nonce::default();
         state.fresh.fill(&mut nonce);
         Ticket {
@@ -157,7 +170,8 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         if let Some((user, fingerprint, state)) = self.unfinished.take() {
             let (nonce, left_at) = (self.nonce, Instant::now());
-            state.lock().remember(Unfinished { user, fingerprint, nonce, left_at });
+            let purchase = Unfinished { user, fingerprint, nonce, left_at, is_inherited: false };
+            state.lock().remember(purchase);
         }
         // A task of its own starts once the present one has written the response out.
         if let Some(path) = self.leftover.take() {
@@ -206,6 +220,25 @@ mod tests {
         (0..=REMEMBERED).for_each(|no| drop(nonces.ticket(&bob, None, &no.to_le_bytes())));
         assert_eq!(nonces.0.lock().unfinished.len(), REMEMBERED);
         assert_eq!(nonces.ticket(&ann, None, b"hi").nonce, abandoned);
+    }
+
+    /// A gateway that is told to stop frees its port at once, and then finishes what it has begun.
+    #[tokio::test]
+    async fn a_purchase_that_the_last_gateway_finishes_after_the_next_has_started_is_not_taken_up()
+    {
+        let (ann, folder) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let [last, next] = [1, 2].map(|seed| Nonces::new([seed; 32]));
+        last.remember_in(folder.path().into()).unwrap();
+        let [mut delivered, cut_short] = [(); 2].map(|()| last.ticket(&ann, None, b"hi"));
+        delivered.save().await;
+        cut_short.save().await;
+        next.remember_in(folder.path().into()).unwrap();
+        delivered.finish();
+        saved::remove(delivered.leftover.take().unwrap()).await;
+
+        let [retry, another] = [(); 2].map(|()| next.ticket(&ann, None, b"hi"));
+        assert!(!another.is_retry, "two requests were given one answer");
+        assert_eq!(retry.nonce, cut_short.nonce);
     }
 
     #[test]

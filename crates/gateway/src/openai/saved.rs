@@ -45,6 +45,11 @@ pub fn read(folder: &Path) -> io::Result<Vec<Record>> {
     Ok(records)
 }
 
+/// If the disk cannot say, it is taken to be there.
+pub fn is_gone(folder: &Path, record: &Record) -> bool {
+    path(folder, record).try_exists().is_ok_and(|exists| !exists)
+}
+
 /// A disk that fails stops no purchase, since memory still serves until a restart.
 pub async fn write(path: PathBuf) {
     if let Ok(Err(error)) = tokio::task::spawn_blocking(|| fs::write(path, [])).await {
