@@ -183,6 +183,29 @@ mod tests {
         }
     }
 
+    /// X7. A party that starts makes several reads in a row, and log time does not wait for them.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a start's reads took")]
+    async fn a_party_that_starts_is_not_held_up_by_flooders_who_started_together() {
+        let turns = Turns::new(1);
+        let flooder = |number: u16| {
+            let turns = turns.clone();
+            async move {
+                loop {
+                    ask(&turns, owner(1 + number / 5), PAGE).await;
+                }
+            }
+        };
+        let _flood: JoinSet<()> = (0..500).map(flooder).collect();
+        sleep(PAGE / 2).await;
+        let mut took = vec![];
+        for _ in 0..5 {
+            took.push(ask(&turns, owner(0), Duration::ZERO).await);
+        }
+        let in_all: Duration = took.iter().sum();
+        assert!(in_all < Duration::from_secs(1), "a start's reads took {took:?}");
+    }
+
     #[tokio::test]
     async fn a_query_that_is_given_up_keeps_no_place_whether_or_not_it_had_been_called() {
         let turns = Turns::new(1);
