@@ -18,3 +18,8 @@ adversary `orders_with_long_steering_keep_to_the_memory_for_sales`. The floods o
 ## An independent review
 
 This was by reading alone. A transcript is dropped only when its answer has no duty and none in hand, and the next duty then fetches it. A move that is put off is queued again before that test.
+
+## A second review
+
+The room that is kept apart for one steering was read, and not attacked. The longest run still fits beside the longest steering when it is alone. Steering that does not fit there takes from
+the room for runs, and is declined as busy if that is full.

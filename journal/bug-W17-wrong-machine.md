@@ -24,3 +24,8 @@ Now only a loss on an answer that this process has accused, or that was claimed 
 `a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more` had used just such a game. It now loses one that begins after the start, and asserts what it did.
 
 By reading, no opponent can make a sound watcher lose on a step. A lying standby could stop its server's sales only by keeping a game open until half of the server's allowance has grown back, which takes 50 allowances.
+
+## A second review
+
+By reading only. No way was found for a faulty process to escape on a game of its own. But a sound one may still be stopped in one case: the earlier process picked wrongly in a game on a true lie,
+and this one accuses that lie too, so that the loss counts as its own. `/readyz` then says so, and a restart cures it. The start also makes one more read before it plays, which adds to [X7](bug-X7-slow-start-in-a-flood.md).

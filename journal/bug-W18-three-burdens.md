@@ -23,3 +23,8 @@ If one key runs a watcher for each of two models, each start takes the other's s
 Now a pick on one's own answer is not in the schedule: `a_cheater_that_challenges_its_own_lies_stalls_no_longer_than_the_outlook`. Two cheaters who challenge each other's lies can still buy time so, as accomplices.
 
 Reading found no way to stay bonded cheaply on audits' prices, since each counts only while its answer's collateral is locked. The random test of the rules passed on 1,400 fresh seeds, before the change above.
+
+## A second review
+
+The random test of the rules passed on seeds 2000 to 2599 after that change, with no assertion fired and no honest party the loser. By reading, only a key that challenges its own answer loses time in the schedule.
+An honest server never does. A watcher under a server's key would, only if the two disagreed.

@@ -34,3 +34,8 @@ window, two, four and so on, and then one a minute. No format or protocol change
 - **Broke: only a plain `Repeated` gave way to the real outcome.** A spare that found the game over, or whose parts were repeated, won the race. Those now wait the same moment.
   Test: `so_does_one_that_finds_the_game_over`. If the real outcome is later still, the caller hears the refusal, as it always could after a batch was sent again.
 - The changes to the client's `Stage` only add faults, which are off unless a test asks for them.
+
+## A second review
+
+Those two changes were read for a hang or a lost outcome, and none was found. A true refusal now also waits that moment if a spare has gone out, and the wait counts as the answer's time.
+The client's tests of detours and epochs passed three times on a busy machine. No new attack was run.

@@ -26,3 +26,9 @@ A party whose very first replica lies about the epoch starts once more, when thr
 - **Broke: a party that reached only one replica never learnt of the restore,** against promise 29. One replica's word is now enough once no other has named a leader in the old epoch for a response window.
   So a lying replica can make a party that is cut off from all the others start again. Test: client `a_client_that_reaches_only_one_replica`.
 - The test's backup is tried again because the command gives up when there is no leader. That comes before the fault, and checks no less.
+
+## A second review
+
+Short elections do not add up to let one lying replica begin an epoch: `short_elections_do_not_add_up`. One that leaves the other four without a leader for a whole response window does,
+though the party reaches them all. That costs the party a restart while the judge has no leader, and another when three replicas contradict the liar. It was left so.
+The change to `verify` was only read.

@@ -18,3 +18,7 @@ cheapest and 256 others, in turn, go again behind all new challenges. Each chall
 Cheap lies could keep a dear one parked after its stake had come free. If they were settled, or past their windows, no acceptance let the next ones out, and the dear lie waited for its turn among them all.
 Now settled ones are skipped, and a refusal as late or settled lets two more out. `cheap_lies_that_are_settled_or_past_their_windows_keep_no_dear_one_parked` failed before that.
 Cheap lies that are still open take free stake first, as decoys always could (W14).
+
+## A second review
+
+By reading only. Each outcome lets out at most two lies, and one that is still unfunded is parked again and lets out none. So refusals cannot make the watcher send without end.

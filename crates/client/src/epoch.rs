@@ -75,3 +75,26 @@ impl Epochs {
         self.named[replica as usize] = None;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::LogTime;
+
+    use super::*;
+
+    fn pulse(epoch: u64, leader: Option<ReplicaId>) -> Pulse {
+        Pulse { term: epoch * TERMS_PER_EPOCH + 1, leader, now: LogTime(0), lag_ms: 0 }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn short_elections_do_not_add_up_to_let_one_replica_begin_an_epoch() {
+        let mut epochs = Epochs::new(5, &Settings::default());
+        for _ in 0..10 {
+            epochs.handle_pulse(0, pulse(0, Some(0)));
+            epochs.handle_pulse(0, pulse(0, None));
+            assert_eq!(epochs.handle_pulse(4, pulse(1, Some(4))), Age::Foreign);
+            tokio::time::sleep(epochs.patience / 2).await;
+            assert_eq!(epochs.handle_pulse(4, pulse(1, Some(4))), Age::Foreign);
+        }
+    }
+}
