@@ -184,6 +184,7 @@ One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X 
 | [X4](bug-X4-guides-and-unit.md) | An ignored variable, the shipped unit, and three false statements | No |
 | [X5](bug-X5-documents-disagree.md) | The documents disagree with each other, and with the code | [Yes](../README.md#known-issues) |
 | [X6](bug-X6-kernels-on-no-gpu.md) | The present kernels have never run on a GPU | [Yes](../README.md#known-issues) |
+| [X7](bug-X7-slow-start-in-a-flood.md) | A start is slow in a flood of queries | [Yes](../README.md#known-issues) |
 | [T1](bug-T1-clock-readings.md) | The rule on clock readings failed sound runs | No |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |
