@@ -4,7 +4,7 @@
 
 **The cause.** The rule took the control's count, which is usually under 5, as exact. And p99.99 of a short process is its longest reading, so one stop of the host failed the run.
 
-**The fix.** [The new rules](../docs/load.md#the-clock), in `load` and in `check`. The default tests heed them. At the 0.37 stops a second that were measured, counts fail a sound run
+**The fix.** [The new rules](../docs/load.md#the-clock), in `load` and in `check`. The default tests heed them [in part](#an-independent-review). At the 0.37 stops a second that were measured, counts fail a sound run
 less than once in 10,000, where they failed up to one in four (calculated, and held by `a_machine_that_stops_checks_and_control_alike`).
 
 | A real stall | Before | Now |

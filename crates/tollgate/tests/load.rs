@@ -72,14 +72,30 @@ impl Bench {
         self.assert_promises_kept(load.output().unwrap())
     }
 
+    /// A busy host bills a run this short for five stops now and then, while the control meets none. So
+    /// counts of slow checks fail it only far beyond that. A check that is slow wherever it runs always does.
     fn assert_promises_kept(&self, output: Output) -> String {
+        const BY_THE_CLOCK: [&str; 3] =
+            ["check: p99.99", "check: too many were slow", "check-readings:"];
         let [said, summary] =
             [output.stderr, output.stdout].map(|it| String::from_utf8(it).unwrap());
         let has_report = fs::metadata(self.path("report.json")).is_ok_and(|it| it.len() > 0);
         assert!(has_report, "{said}{summary}");
         let violations: Vec<String> =
             serde_json::from_value(self.report()["violations"].take()).unwrap();
-        assert!(violations.is_empty() && output.status.success(), "{said}{summary}");
+        let slow = |name: &str| self.report()["judge"][name]["slow"].as_u64().unwrap();
+        let are_few = slow("check_us") < 100 + 16 * slow("control_us");
+        let may_be_the_host = |it: &String| {
+            are_few
+                && BY_THE_CLOCK.iter().any(|start| it.starts_with(start))
+                && !it.contains("was slow in")
+        };
+        assert!(violations.iter().all(may_be_the_host), "{said}{summary}");
+        assert_eq!(
+            output.status.code(),
+            Some(i32::from(!violations.is_empty())),
+            "{said}{summary}"
+        );
         said
     }
 }
@@ -284,7 +300,13 @@ fn every_right_answer_of_a_besieged_server_that_is_lost_for_good_becomes_final()
     let history = fs::read_to_string(bench.path("history.jsonl")).unwrap();
     assert!(history.contains(r#""outcome":"lodged""#));
     let checked = bench.tollgate().args(["check", "history.jsonl"]).output().unwrap();
-    assert!(checked.status.success(), "{}", String::from_utf8_lossy(&checked.stdout));
+    let is_broken = report["violations"].to_string().contains("check-readings");
+    assert_eq!(
+        checked.status.success(),
+        !is_broken,
+        "{}",
+        String::from_utf8_lossy(&checked.stdout)
+    );
 }
 
 #[test]

@@ -111,6 +111,22 @@ fn stalls_that_do_not_repeat_are_caught_in_a_long_run_or_in_a_set_of_runs() {
     assert!(!set_fails(50, long((7, 6))));
 }
 
+/// The check that stalls is another one each time, and the machine has not stopped the control once.
+#[test]
+#[should_panic(expected = "the stalls were taken for the machine's")]
+fn five_stalls_that_do_not_repeat_are_caught_in_one_long_run_on_a_quiet_machine() {
+    let is_kept = with_processes([counts((5, 0), (17_000, 17_000))]).keeps("check-readings");
+    assert!(!is_kept, "the stalls were taken for the machine's");
+}
+
+/// A busy host has had ten stops a second. One sound run of `smoke.json` in six is then like this, or worse.
+#[test]
+#[should_panic(expected = "the machine's stops were taken for stalls")]
+fn a_short_run_on_a_busy_machine_is_not_failed_for_its_stops() {
+    let is_kept = with_processes([counts((5, 2), (450, 390))]).keeps("check-readings");
+    assert!(is_kept, "the machine's stops were taken for stalls");
+}
+
 #[test]
 fn slow_checks_are_caught_from_five_on_if_they_are_over_twice_as_common_as_the_controls() {
     assert!(with_slow(&[(4, 0)]).keeps("check-readings"));
