@@ -26,3 +26,20 @@ With nothing planted, the 11 default tests of `load` passed on 4 cores of a mach
 **What it cost.** A thread-local counter for each check, and a new field in `/v1/status`.
 
 **What is left.** The odds assume that stops come independently. A host that stops in bursts fails more sound runs than they say.
+
+## An independent review
+
+**The fix is partial**, in two ways. Each has an expected failure.
+
+- One run is weaker than before against a stall that does not repeat, and nothing pools runs unless somebody gives them to `check`: `five_stalls_that_do_not_repeat_are_caught_in_one_long_run`.
+- The rule for short runs is the old one, and is safe only at 0.37 stops a second: `a_short_run_on_a_busy_machine_is_not_failed`. Six runs of `smoke.json` and three of `lost-server.json`, on a host
+  at a load of 20 to 70, all passed. But they had 26 slow checks in 10.5 s, and 26 slow controls in 9.9 s. An earlier flood on that host had 419 in 44 s.
+
+| Stops a second | 0.37 | 1 | 2.5 | 4 | 10 |
+|---|--:|--:|--:|--:|--:|
+| Sound runs of `smoke.json` that fail (calculated) | 1 in a million | 1 in 10,000 | 1 in 180 | 1 in 35 | 1 in 6 |
+
+The new p99.99 of all processes together has no control at all. `lost-server.json` fails it at 22 slow checks, and had up to 8.
+
+The default tests make about ten runs, so they would have failed now and then. They now excuse the counts and percentiles while there are fewer than 100 slow checks, and 16 more for each slow control.
+A check that is slow in four processes always fails them. That is stricter than before the fix, when they ignored the clock. The rules of `load` and `check` are unchanged.
