@@ -13,3 +13,8 @@ and writes the right root into the history. It and `check` let the answer stand 
 a lie that becomes final, a right answer that times out or falls, and an `output` lie with a wrong claim or a wrong delivery.
 
 **What it cost.** A new kind of line in the history, which an older `check` skips.
+
+## An independent review
+
+It is stricter than before: a lie whose buyer is still waiting is now held against the plan. The one new excuse needs both the claim and the delivery to have the right root, and the tests refuse each half alone.
+`check` takes that root from the driver, as it takes which answers are lies. This is from reading, and the starved run was not repeated. Nine runs of `smoke.json` and `lost-server.json` raised no alarm.

@@ -14,3 +14,8 @@ With a planted fault, a defence that never sends its moves on every sixteenth an
 **Cost.** More connections and guarantees, so an overloaded judge's clock runs slower in such workloads. A server's garbage waits as a stranger's does.
 
 **What is left.** The ordinary servers of a share still have one connection, and so have its watchers.
+
+## An independent review
+
+No check or limit changed, so a forfeit fails a run as it did. But the workloads ask less in one way: a server's garbage no longer arrives on a bonded party's connection, though a mob's still does.
+This is from reading. The planted fault was not planted again.

@@ -11,3 +11,8 @@ Any overdue batch now counts, and not only the oldest whose turn has come.
 The two older tests assert what they did. The run that showed the fault was not repeated.
 
 **What it cost.** With a history, `load` decodes each batch once more to learn its lane.
+
+## An independent review
+
+A batch that is dropped still reaches the front, and is found 10 s later. One that is passed over in its lane is found as before. The rule is more patient with a batch that is passed over only by
+batches whose acts are all refused: its 10 s start at the front. A history cannot tell that from the false alarm. This is from reading.

@@ -161,3 +161,17 @@ The fourth reader also went through the tests that were changed from `fca4509` t
 | Golden roots, the other transcripts, the legend | A position has two more nodes. The engine is still held to the reference and to the VM |
 
 `sim` makes no steered order.
+
+## The fixes since `b373414`
+
+No test of that commit has gone, been renamed or become ignored. The reviews of [T1](bug-T1-clock-readings.md), [T2](bug-T2-unfinished-purchases.md), [T3](bug-T3-one-connection.md) and
+[T4](bug-T4-overtaken-batches.md) are in their own files. These edits were made by reviewers, and then read by another. The judgements are from reading, unless marked.
+
+| Test | Finding |
+|---|---|
+| Two crowded tests of the door accept `Repeated` (`9745869`) | As strict. It is set-up, and the rules give that refusal only if this party has a game on the answer that it has not lost |
+| One of them dials again at its end (`80d22e6`) | It still fails if the party is told to wait. Any other refusal is now tried again, so a door that stayed shut would hang the test and not fail it |
+| `a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more` (`44e890b`) | The same assertions, on a game that begins while the process runs. The old set-up has the opposite outcome on purpose, and its own test. `up` waits for the watcher, so the answer is always a new one |
+| `a_retry_with_no_key_pays_once_though_its_gateway_has_restarted` (`aff7276`) | Both assertions stand, but it waits for the purchase to be forgotten. A gateway that dies just after a response may give the same request the same answer, at no charge. A new test pins the other side |
+| `stale-read-on-a-follower.patch` (`68a04cc`) | It plants the same fault, one entry early. *Measured:* run 8 breaks Linearizability |
+| `sim` sets a ration of seats, and a watcher has its second key back | The first keeps seats open, as they were. The second adds runs with two keys, on cores for each |
