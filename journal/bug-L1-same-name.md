@@ -60,3 +60,7 @@ One silent or lying replica cannot cause that. It costs a few soundings a second
 
 The script edits every `parties = ` line of a cluster file, and the list form keeps a signed relocation out of its way. The step that shows the bug asks a replica by HTTP, and does not depend on that.
 The script is unchanged, and still read 100 on the release from before the fix.
+
+**A second review broke the hand-over.** An heir that was slow to apply entries gave the lead back, and was given it again: 16 elections in a minute, with log time at half its pace.
+The two followers now take turns as heir, and the leader rests twice as long after each try, up to five minutes. `a_leader_out_of_reach_and_slow_followers_do_not_pass_the_lead_to_and_fro` pins that.
+Before that change, 60 random sets of cut links, each with two at the leader and some one way or only for large packets, all settled within 20 s on one leader and a running clock.

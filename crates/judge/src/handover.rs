@@ -35,6 +35,8 @@ const SLOW: Duration = Duration::from_millis(250);
 const LAPSES: u32 = 6;
 /// How often a leader counts the followers that answer it.
 const HEAD_COUNT: Duration = Duration::from_secs(1);
+/// The longest that it waits after giving way for their sake, before it does so again.
+const LONGEST_REST: Duration = Duration::from_secs(300);
 
 #[derive(Clone)]
 pub(crate) struct Handover {
@@ -100,11 +102,14 @@ impl Handover {
     /// Raft would keep such a leader, and the two that are left out would answer nobody. That befalls
     /// a successor whose name still leads them to its predecessor. No one replica can bring this
     /// about, by its silence or by its word.
+    ///
+    /// An heir that is slow gives the lead back. So the two take turns, ever more seldom.
     pub async fn give_way_if_out_of_reach(self, pings: Arc<Pings>) {
         let reaches_all = async |peer| {
             let survey = timeout(SURVEY_TIMEOUT * 3 / 2, self.peers.survey(peer)).await;
             matches!(survey, Ok(Ok(reached)) if reached.count_ones() as usize == REPLICAS - 1)
         };
+        let (mut turn, mut rest) = (0, HEAD_COUNT);
         loop {
             let followers = pings.answering();
             sleep(HEAD_COUNT).await;
@@ -119,7 +124,9 @@ impl Handover {
                     "two replicas that the others reach are out of this one's reach, so it hands \
                      over; check its firewall, and what its name leads to on their hosts"
                 );
-                let _ = self.hand_over(None).await;
+                let _ = self.hand_over(Some(followers[turn])).await;
+                sleep(rest).await;
+                (turn, rest) = ((turn + 1) % followers.len(), (2 * rest).min(LONGEST_REST));
             }
         }
     }

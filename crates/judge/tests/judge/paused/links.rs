@@ -235,3 +235,24 @@ async fn a_follower_that_takes_half_a_minute_to_install_each_snapshot_catches_up
     sleep(80 * SECOND).await;
     assert!(leader.now().since(slow.now()) < 1000, "it is sent snapshots for ever");
 }
+
+/// The leader hands over to one that reaches everyone, and that one to any that is quicker.
+#[tokio::test(start_paused = true)]
+async fn a_leader_out_of_reach_and_slow_followers_do_not_pass_the_lead_to_and_fro() {
+    // Four minutes would be time for sixty.
+    for (slow, seconds, most_elections) in [(1..2, 40, 3), (1..3, 240, 16)] {
+        let bench = Bench::new().await;
+        bench.roles()[0].replica.hand_over(Some(0)).await.unwrap();
+        bench.lose(|it| it.from.min(it.to) == 0 && it.from.max(it.to) > 2);
+        let term = || bench.nodes[1].replica.status().term;
+        let (slow, first_term) = (&bench.nodes[slow], term());
+        for _ in 0..seconds {
+            slow.iter().for_each(|node| node.cpu.stall(Pool::Rules));
+            sleep(SECOND).await;
+            slow.iter().for_each(|node| node.cpu.resume());
+            sleep(MOMENT / 10).await;
+        }
+        let elections = term() - first_term;
+        assert!((1..=most_elections).contains(&elections), "{elections} elections");
+    }
+}
