@@ -67,3 +67,7 @@ That costs an operator who repeats `hand-over` up to 3 s, and one who repeats `h
 
 **What held.** Followers that had lagged by seconds or been away for a minute held back no sound leader's ticks, with no witnesses to ask (`followers_that_have_lagged_or_been_away`). Links cut one way across a restart were only read, not tried.
 The fix changed no assertion of an existing test.
+
+**A second review broke the pacing of hashes.** Of ten backups at once, one failed: it had its rows, and waited for another turn until every replica had forgotten their hash.
+A backup now goes on as soon as anybody's order gives it rows that are new enough. `backups_that_wait_for_their_turns_to_hash_all_succeed` failed without that.
+The hand-over on SIGTERM is not paced, and the operator's takes at most 8 of the 15 s that the command waits (both read, not run).

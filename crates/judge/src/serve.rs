@@ -224,23 +224,31 @@ impl Replica {
 
     /// The rows at an entry that is committed after this call began, and that every replica hashes.
     async fn hashed_rows(&self) -> io::Result<Export> {
-        let mut first = None;
-        loop {
-            let rows = self.machine.next_hashed_rows();
-            let leader = self.leadership.borrow().leader;
-            let index = match leader.ok_or_else(|| io::Error::other("there is no leader"))? {
-                leader if leader == self.id => {
-                    self.pacing.wait_to_hash(&self.machine).await;
-                    let commands = Commands(encode(&Command::HashState).into());
-                    self.raft.client_write(commands).await.map_err(io::Error::other)?.log_id.index
-                }
-                leader => Peers::new(self.host.network.clone()).hash_state(leader).await?,
+        let rows = self.machine.next_hashed_rows();
+        let index = self.order_hash().await?;
+        let (mut head, mut export) = rows.await.map_err(io::Error::other)?;
+        // They may be those of an earlier entry, which was ahead in the queue or was being written.
+        while head.index < index {
+            // Anybody's order will do. Its hash may be forgotten by the time that this one's turn comes.
+            (head, export) = tokio::select! {
+                biased;
+                rows = self.machine.next_hashed_rows() => rows.map_err(io::Error::other)?,
+                Err(why) = self.order_hash() => return Err(why),
             };
-            let (head, export) = rows.await.map_err(io::Error::other)?;
-            // They may be those of an earlier entry, whose checkpoint was being written.
-            if head.index >= *first.get_or_insert(index) {
-                return Ok(export);
+        }
+        Ok(export)
+    }
+
+    /// Has every replica hash its rows, and says at which index.
+    async fn order_hash(&self) -> io::Result<u64> {
+        let leader = self.leadership.borrow().leader;
+        match leader.ok_or_else(|| io::Error::other("there is no leader"))? {
+            leader if leader == self.id => {
+                self.pacing.wait_to_hash(&self.machine).await;
+                let commands = Commands(encode(&Command::HashState).into());
+                Ok(self.raft.client_write(commands).await.map_err(io::Error::other)?.log_id.index)
             }
+            leader => Peers::new(self.host.network.clone()).hash_state(leader).await,
         }
     }
 

@@ -113,3 +113,11 @@ async fn a_snapshot_whose_head_is_right_and_whose_rows_are_not_a_quorums_is_not_
     let is_installed = empty.reading("snapshots_installed") > 0;
     assert!(has_purchases || !is_installed, "a wrong snapshot was installed");
 }
+
+#[tokio::test(start_paused = true)]
+async fn backups_that_wait_for_their_turns_to_hash_all_succeed() {
+    let bench = settled().await;
+    let peers = operator(&bench);
+    let backups = (0..10).map(|nth| peers.back_up(nth % 5, genesis().cluster, vec![]));
+    timeout(60 * SECOND, futures::future::try_join_all(backups)).await.unwrap().unwrap();
+}
