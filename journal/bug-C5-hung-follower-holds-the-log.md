@@ -30,3 +30,5 @@ The fix broke a slow follower. An install shows no progress, so one that took ov
 The leader now waits longer by twice the time that this follower's last install took. So the first snapshot may be wasted and the second is not, and a follower that never answers gains nothing.
 One that hangs, recovers, and hangs again in its next install holds the log for twice its first hang.
 `a_follower_that_takes_half_a_minute_to_install_each_snapshot_catches_up` failed without that.
+
+A second review read this, and ran no new attack. The grace has no upper limit, so a follower that answers each install only just in time can hold the log twice as long every time.

@@ -45,3 +45,5 @@ It now gets back only the share of its parts that were accepted. `challenges_tha
 
 **What held.** Refused batches from a key with no account, sent without waiting for answers, left the pace at 1.00 and the leader at 661 MiB (one run). By reading: a gateway signs its contradictions with its user's key, which has an account,
 and a batch is charged less than the cost in which the guaranteed rate is counted. A storm was not run. Accepted repeats now have an expected failure, `acts_that_change_nothing_get_a_bounded_share_of_the_log`.
+
+A second review read the refund by parts, and ran nothing. An honest challenge that another watcher has beaten is charged the same share as if it had been sent alone.

@@ -13,3 +13,6 @@ By reading, `a_corrupt_log_stops_its_replica` could have hit a length now and th
 
 **Cost.** Four bytes an entry, in replicas and mirrors. It is part of the data directory's format 3.
 A log whose last sectors have rotted to zeros, or that has been cut short, still cannot be told from a torn one.
+
+**An independent review** let the unwritten sectors begin at each byte of a record's header, also between a length and its complement. Every such log opened with the entries before the tear
+(`a_tear_opens_wherever_in_a_record_the_unwritten_sectors_begin`).

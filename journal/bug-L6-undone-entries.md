@@ -28,3 +28,5 @@ After a salvage or a false vouch, a returning replica that is further behind tha
 **Broke, and mended.** A replica with undone entries came back while the new leader's first entry was being committed. Before it had stopped, it learned of that leader, was past the index that the leader gave for a read, and answered 5,000 where the judge had 100.
 A read now also waits until an entry of its leader's term has been applied. A sound replica has done that by the time that it reaches the index, so it costs nothing.
 `a_replica_that_hears_a_leader_answers_no_read_from_entries_that_are_undone` failed without it.
+
+A second review read at all five replicas just after each of 15 hand-overs, in paused time. No read failed or hung for want of an entry of the new term.

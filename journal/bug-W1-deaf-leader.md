@@ -59,3 +59,6 @@ With real processes, cutting all five off from the parties kept every promise, a
 In one of them the clock gained 620 ms before it stopped, where the check allows 500. Dropping only the parties' large packets [lost right answers](bug-W24-narrow-ways-to-all-five.md).
 
 A follower that lies in its soundings can begin a hold or prevent one, within the same reserve (read, not run). `promtool` accepts the three new alerts and passes their test. The planted patch `wall-clock-deadlines` still plants the same fault (read).
+
+**A second review found a price of counting parties as gone.** If only what the judge sends is lost, honest parties give up on their lines, and their hang-ups get through. One caller that the outage spares then starts the clock, however many are out.
+The judge sees the same when a crowd is killed, so this stays open. `the_clock_waits_for_parties_that_cannot_hear_the_judge_while_one_cheater_can` is an expected failure. It was not run with real processes.

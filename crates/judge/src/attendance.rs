@@ -460,6 +460,18 @@ mod tests {
         assert!(market.held_in(MINUTE).await >= 59, "the clock ran");
     }
 
+    /// A known issue. What the judge sends is lost, so they give up on their lines, and that gets
+    /// through. The judge sees just the same when a crowd has been killed.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the clock ran")]
+    async fn the_clock_waits_for_parties_that_cannot_hear_the_judge_while_one_cheater_can() {
+        let mut market = Market::of(1..=4).await;
+        market.cut(3);
+        assert!(market.held_in(10 * SECOND).await >= 9);
+        market.silent.drain(..).for_each(|line| line.handle_bytes());
+        assert!(market.held_in(MINUTE).await >= 59, "the clock ran");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn nothing_is_held_for_those_who_leave_or_move_or_for_strangers_or_a_minority() {
         let mut market = Market::of(1..=3).await;
