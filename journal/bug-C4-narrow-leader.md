@@ -1,4 +1,4 @@
-# C4, and the judge's side of W2: large packets are lost
+# C4: large packets were lost, and the judge stopped or ran on; with the judge's side of W2
 
 ## How it showed
 
