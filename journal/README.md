@@ -167,7 +167,7 @@ One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X 
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
-| [C4](bug-C4-narrow-leader.md) | # C4, and the judge's side of W2: large packets are lost | No |
+| [C4](bug-C4-narrow-leader.md) | Large packets were lost, and the judge stopped or ran on; with the judge's side of W2 | No |
 | [C5](bug-C5-journals-pile-up.md) | The state's journals piled up after the last dispute | No |
 | [C5](bug-C5-hung-follower-holds-the-log.md) | One hung follower stopped every leader from purging its log | No |
 | [C6](bug-C6-parties-memory.md) | Cheap lies filled a watcher's memory, and steered orders a server's | [Yes](../README.md#known-issues) |
@@ -185,7 +185,7 @@ One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X 
 | [X5](bug-X5-documents-disagree.md) | The documents disagree with each other, and with the code | [Yes](../README.md#known-issues) |
 | [X6](bug-X6-kernels-on-no-gpu.md) | The present kernels have never run on a GPU | [Yes](../README.md#known-issues) |
 | [X7](bug-X7-slow-start-in-a-flood.md) | A start is slow in a flood of queries | [Yes](../README.md#known-issues) |
-| [T1](bug-T1-clock-readings.md) | The rule on clock readings failed sound runs | No |
+| [T1](bug-T1-clock-readings.md) | The rule on clock readings failed sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |
 | [T4](bug-T4-overtaken-batches.md) | `answered` could fail a flooder whose batches waited behind its own | No |

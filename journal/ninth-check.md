@@ -85,3 +85,12 @@ and it had read none since the stall. The record cannot settle it, and the check
 ## The list
 
 A second reading of the brief and the documents at `b373414` added [numbers 50 to 65](../promise-check/promises.md). Some had been only a part of number 49. The new scenarios also check parts of 37, 38, 41 and 42.
+
+## Later runs
+
+Two added scenarios broke a check at `68a04cc`, on four cores of a busy machine. Neither lost data or gave a wrong verdict.
+
+- **`move-back`, seed 164038, load 200:** `pays-once`, in 1 case of 1,136. It looks like the case in `same-name` above: no key, a buyer that hung up, and a recorder that was starved for 3.6 s.
+  That would be the open part of [W22](bug-W22-refused-and-charged.md). The record cannot prove it.
+- **`rotten-replicas`, seed 960419, load 108:** `answered`, in 1 case of 4,896. An accomplice's batch failed at once, on a connection that had been idle for 75 s.
+  The recorder answers no pings while it is idle, and a replica now hangs up on a connection with a ticket after 60 s of that. This cause is inferred.
