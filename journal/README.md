@@ -154,7 +154,7 @@ One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X 
 | [W12](bug-W12-crowd-starves-a-party.md) | Sixty bonded keys held an honest party under its guaranteed rate | No |
 | [W13](bug-W13-two-keys.md) | One key's backlog made another key of the same process late | [Yes](../README.md#known-issues) |
 | [W14](bug-W14-silent-decoys.md) | Silent decoys disarm a watcher | [Yes](../README.md#known-issues) |
-| [W15](bug-W15-skipped-lies.md) | A watcher skipped lies | No |
+| [W15](bug-W15-skipped-lies.md) | A watcher skipped lies | [Yes](../README.md#known-issues) |
 | [W16](bug-W16-open-seats.md) | Open seats pass audited lies under the default terms | No |
 | [W17](bug-W17-wrong-machine.md) | A party whose weights had gone bad went on staking | [Yes](../README.md#known-issues) |
 | [W18](bug-W18-three-burdens.md) | An old seat, a drained stake and a short deadline | No |

@@ -18,3 +18,13 @@ has been caught, and holds 16 MiB more for it.
 
 The seal, the exceptions and the audits were read, and no way past them was found. No new attack was run, but for three restores under a running watcher. The worklist's tests only gained a watcher's
 key and one more assertion, and the bookmark's older test asserts what it did.
+
+## Still open
+
+The [outside check](ninth-check.md#later-runs) showed the second row again after the fix. A lone watcher was wiped, and then restarted five times in 26 s, with pauses. Most of its lives lasted about a second.
+Its backlog never fell, and 80 lies of 735 became final. Of 499 answers that it found wrong after the wipe, it had found 368 before.
+
+Two causes are likely, and neither has had a fix tried.
+
+- The bookmark keeps a frontier, so what a watcher that is behind checks out of order is lost at each restart. The lot adds to that. `a_watcher_that_is_behind_keeps_what_it_has_checked_through_restarts` shows it, and is expected to fail.
+- A watcher that reads old claims cannot see which are overturned already, and replays them too. This one is inferred from its log.

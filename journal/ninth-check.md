@@ -94,3 +94,6 @@ Two added scenarios broke a check at `68a04cc`, on four cores of a busy machine.
   That would be the open part of [W22](bug-W22-refused-and-charged.md). The record cannot prove it.
 - **`rotten-replicas`, seed 960419, load 108:** `answered`, in 1 case of 4,896. An accomplice's batch failed at once, on a connection that had been idle for 75 s.
   The recorder answers no pings while it is idle, and a replica now hangs up on a connection with a ticket after 60 s of that. This cause is inferred.
+
+The whole saved set ran again at `68a04cc`, with seed 406100, on eight cores at a load of 37 to 200. It had 23,454 answers, 18,449 games and 293 faults. **27 scenarios of 28 held.**
+In `watchers`, 80 lies of 735 became final, at a load of 44. That is the system's fault, and [W15](bug-W15-skipped-lies.md#still-open) stays open.

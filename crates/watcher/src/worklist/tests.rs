@@ -243,6 +243,21 @@ fn the_frontier_passes_only_answers_that_were_checked_or_counted_as_missed() {
     assert_eq!((market.worklist.backlog(), market.worklist.is_behind()), (0, false));
 }
 
+/// Known issue W15. A restart takes up at the frontier, and forgets what was checked beyond it.
+#[test]
+#[should_panic(expected = "it checked an answer twice")]
+fn a_watcher_that_is_behind_keeps_what_it_has_checked_through_restarts() {
+    let mut market = Market::new(1, 100);
+    let answers = market.sell(1, 1500);
+    market.pass(WINDOW_S / 2);
+    for _ in 0..WINDOW_S / 2 {
+        market.worklist = worklist(1, market.worklist.frontier().0);
+        market.end_gap();
+        market.pass(1);
+    }
+    assert_eq!(market.checked_of(&answers), answers.len());
+}
+
 #[test]
 fn windows_that_closed_while_a_watcher_was_down_count_as_missed_unless_it_is_new() {
     for (from, missed) in [(30, 70), (0, 0)] {
