@@ -337,13 +337,25 @@ def clock_pace(r):
 
 @check("16")
 def deadlines(r):
-    """A demand gives at least the response window. A challenger's deadline never comes sooner, and it is not timed out before that."""
+    """Each move has at least the response window. A challenger's deadline for a move never comes sooner, and it is not timed out before that.
+
+    An audit is a move of its own, before the pick of round 0."""
     for bulletin in r.of["bulletin"]:
         for deadline in bulletin["deadlines"]:
             yield unless(deadline >= bulletin["since"] + r.settings["response"], lambda: f"a demand after log time {bulletin['since']} had the deadline {deadline}")
     owed = grouped(({"key": r.parties[d["by"]]["key"], "no": no, "round": round, "deadline": deadline} for d in r.of["deadlines"] for no, round, deadline in d["owed"]),
                    lambda o: (o["key"], o["no"]))
+    # A move of round n cannot be owed before the act that leads to it was first sent.
+    latest, first_sent = Best(r.timed, lambda f: f["now"]), {}
+    for batch in sorted(r.of["batch"], key=lambda batch: batch["sent"]):
+        for kind, no, round, *_ in (act for act in batch["acts"] if act[0] in ("challenge", "pick")):
+            first_sent.setdefault((r.parties[batch["by"]]["key"], no, round + 1 if kind == "pick" else 0), batch["sent"])
     for seen in owed.values():
+        for o in seen:
+            cause = latest.before(first_sent.get((o["key"], o["no"], o["round"]), 0))
+            if since := r.by_number.get(o["no"], {}).get("claimed_at") if o["round"] == "audit" else cause and cause["now"]:
+                yield unless(o["deadline"] >= since + r.settings["response"],
+                             lambda: f"move {o['round']} on answer {o['no']} came after log time {since}, and had the deadline {o['deadline']}")
         for a, b in zip(seen, seen[1:]):
             if a["round"] == b["round"]:
                 yield unless(b["deadline"] >= a["deadline"], lambda: f"a deadline on answer {a['no']} went from {a['deadline']} to {b['deadline']}")
@@ -554,14 +566,25 @@ def money(r):
     honest = [name for name, party in r.parties.items() if party["role"] == "server"]
     # A false auditor's seat bonds are theirs too, and the record cannot tell the two apart.
     has_auditor = any(party["role"] == "auditor" for party in r.parties.values())
-    if is_whole and not has_auditor and not any(end["status"] == "overturned" and r.role(end["server"]) == "server" for end in r.ends.values()):
+    if not is_whole or any(end["status"] == "overturned" and r.role(end["server"]) == "server" for end in r.ends.values()):
+        return
+    terms, kept = r.ledger["terms"], 100 - r.ledger["terms"]["burn_percent"]
+    if not has_auditor:
         bonds, games = due["pest"] - gain["pest"] - fees["pest"], sum(lost_games[name] for name in honest)
-        damages, kept = sum(gain[name] - due[name] for name in honest), 100 - r.ledger["terms"]["burn_percent"]
-        yield unless(bonds >= games * r.ledger["terms"]["bond"] and abs(damages - bonds * kept / 100) <= games / 2,
+        damages = sum(gain[name] - due[name] for name in honest)
+        yield unless(bonds >= games * terms["bond"] and abs(damages - bonds * kept / 100) <= games / 2,
                      lambda: f"the pest lost {bonds} in bonds over {games} games, and its opponents got {damages}")
-        damages = sum(gain[name] - due[name] for name, party in r.parties.items() if party["role"] in ("server", "cheater"))
-        burned += damages * (100 - kept) // kept
-        yield unless(abs(r.ledger["burned"] - burned) <= sum(lost_games.values()), lambda: f"{r.ledger['burned']} are burned, and the losses and fees come to {burned}")
+    damages = sum(gain[name] - due[name] for name, party in r.parties.items() if party["role"] in ("server", "cheater"))
+    burned += damages * (100 - kept) // kept
+    # A lost seat's bond is burned whole, but for the damages of at most one game that it backed. Such a game pays no fees.
+    # Its bond is the base and a reserve, and the collateral beyond the price's multiple leaves two reserves after the burn.
+    seats = r.ledger["counts"]["seats_lost"]
+    backed = sorted((terms["bond"] + (end["collateral"] - terms["collateral_multiple"] * end["price"]) * kept // 200
+                     for end in r.ends.values() for game in end["games"] if seats and game["winner"] == "server" and not game["fees"]), reverse=True)
+    most = burned + (seats and seats * r.setup["seat_bond"])
+    least, rounding = most - sum(backed[:seats]), sum(lost_games.values())
+    yield unless(least - rounding <= r.ledger["burned"] <= most + rounding,
+                 lambda: f"{r.ledger['burned']} are burned, and the losses and fees come to {least} at least and {most} at most")
 
 
 @check("29")

@@ -10,7 +10,6 @@ import re
 import socket
 import threading
 import time
-import traceback
 
 import wire
 from market import get, now, until
@@ -52,6 +51,9 @@ def draw_purchase(seed, n, sellers, honest, shape):
     }[steering]
     if r.random() < 0.15:
         body |= {"logprobs": True, "top_logprobs": 2} if "messages" in body else {"logprobs": 2, "echo": r.random() < 0.5}
+    if shape.get("bare"):
+        prompt, steering = f"#{n}#", "plain"
+        body = {"model": "tiny", "prompt": prompt, "max_tokens": 1, "temperature": 0}
     body |= {"stream": True} if r.random() < shape.get("streamed", 0.35) else {}
     body |= {"audit": True} if r.random() < shape.get("audited", 0.15) else {}
     only = shape.get("from") or [r.choice(r.choice([sellers, honest]))]
@@ -126,12 +128,7 @@ class Clients:
         self.unsettled, self.give_up_at = set(), float("inf")
 
     def spawn(self, job, *args):
-        def guarded():
-            try:
-                job(*args)
-            except Exception:
-                self.note("recorder-error", trace=traceback.format_exc())
-        thread = threading.Thread(target=guarded, daemon=True)
+        thread = threading.Thread(target=job, args=args, daemon=True)
         thread.start()
         return thread
 
@@ -482,7 +479,7 @@ class Challenger:
             accusations, picks, proofs, deadlines = [], [], [], []
             party = field(1, self.signer.public)
             for duty in list(self.judge.pages("duties", lambda start: field(8, party + field(2, field(1, start))))):
-                turn = duty["no"], duty["round"]
+                turn = duty["no"], duty["round"] if duty["audit"] is None else "audit"
                 if duty["deadline"] and (turn, duty["deadline"]) not in self.seen:
                     self.seen.add((turn, duty["deadline"]))
                     deadlines.append([*turn, duty["deadline"]])

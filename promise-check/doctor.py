@@ -64,6 +64,8 @@ spoils("clock-waits", "the clock runs while nobody is served")(lambda r, events:
 spoils("clock-pace", "the clock jumps a second")(lambda r, events: r.of["clock"][-1].update(now=r.of["clock"][-1]["now"] + 1000))
 spoils("deadlines", "a demand is short")(lambda r, events: (b := next(b for b in r.of["bulletin"] if b["deadlines"])).update(deadlines=[b["since"] + 1]))
 spoils("deadlines", "timeouts come early")(lambda r, events: [b.update(now=0) for b in r.of["bulletin"] if b["dismissed"]])
+spoils("deadlines", "a pick has too little time")(lambda r, events: next(o for d in r.of["deadlines"] for o in d["owed"] if o[1] == 1).__setitem__(2, 1))
+spoils("deadlines", "a deadline comes sooner")(lambda r, events: events.insert(0, {**(d := r.of["deadlines"][0]), "owed": [[*o[:2], o[2] + 1] for o in d["owed"]]}))
 spoils("challenge-window", "a late challenge is taken")(lambda r, events: our_act(r, "challenge", "done")[0].update(sent=r.of["census"][-1]["back"]))
 edit("games-end", "an answer is never settled", lambda r: r.of["census"][0], status="pending")
 edit("games-end", "too many rounds", lambda r: end_of(r, "cheater", "overturned", lambda e: e["games"])["games"][0], rounds=12)
@@ -100,6 +102,21 @@ def _(r, events):
 def _(r, events):
     funds(r, "server-0")["stake"] -= 1
     funds(r, "server-0")["locked"] += 1
+
+
+@spoils("money", "a watcher's credits are burned")
+def _(r, events):
+    if any(end["pruned"] for end in r.ends.values()):
+        raise StopIteration
+    funds(r, "watcher-0")["balance"] -= 10_000
+    r.ledger["burned"] += 10_000
+
+
+@spoils("money", "a lost seat's bond is kept")
+def _(r, events):
+    name = next(name for name, account in r.ledger["accounts"].items() if (account["record"] or {}).get("seats_lost"))
+    funds(r, name)["balance"] += r.setup["seat_bond"] // 2
+    r.ledger["burned"] -= r.setup["seat_bond"] // 2
 
 
 @spoils("challenge-window", "a challenge in time is refused")

@@ -153,15 +153,16 @@ class Market:
         self.parties[name] = {"key": key, "role": role, **more}
         return key
 
-    def add(self, role, *flags, **more):
+    def add(self, role, *flags, stake=None, **more):
         node = self.host(f"{role}-{len(self.of(role))}", role)
         node.argv = [role, "--cluster", self.cluster_file(node), "--http", f"{node.host}:8412", *flags]
         if role in ("server", "cheater", "watcher", "standby"):
             node.key = self.account(node.name, role, **more)
             node.argv += ["--key", self.dir / f"keys/{node.name}.key", "--threads", 2, "--cache-mib", 256]
         if role in ("server", "cheater"):
-            node.argv += ["--name", node.name, "--listen", f"{node.host}:8420", "--stake", CREDITS // 2]
+            node.argv += ["--name", node.name, "--listen", f"{node.host}:8420", "--stake", stake or CREDITS // 2]
         if role == "watcher":
+            node.argv += ["--stake", stake] if stake else []
             self.cli("operator", "permit", node.key)
         if role == "gateway":
             node.argv += ["--api-keys", self.dir / "keys/api-keys.json", "--listen", f"{node.host}:8400", "--allow-network", "10.0.0.0/8"]
@@ -185,7 +186,8 @@ class Market:
     # Looking
 
     def of(self, *roles):
-        return [node for node in self.nodes.values() if node.role in roles]
+        # A copy, since the scenario's thread may add a host meanwhile.
+        return [node for node in list(self.nodes.values()) if node.role in roles]
 
     def live(self, nodes):
         return [node for node in nodes if not node.is_lost]

@@ -57,7 +57,8 @@ def record(name, seed, directory):
         script, setup = {**SCENARIOS, **LIMITS, **OPEN_BUGS}[name]
         stage, judge = Stage(market, seed, note, **setup), Judge(market)
         note("setup", scenario=name, seed=seed, parties=market.parties, credits=CREDITS, cores=len(os.sched_getaffinity(0)),
-             graph=judge.ask(field(2))["models"]["models"][0]["graph"], **judge.overview())
+             graph=judge.ask(field(2))["models"]["models"][0]["graph"], seat_bond=judge.ask(field(10))["staffing"]["models"][0]["seat_bond"],
+             **judge.overview())
         try:
             script(stage)
         except Stuck as stuck:
@@ -80,9 +81,13 @@ def record(name, seed, directory):
             play()
         except Stuck as stuck:
             note("stuck", what=str(stuck), at=now())
-        except Exception:
-            note("recorder-error", trace=traceback.format_exc())
 
+    def thread_died(death):
+        """Whichever thread it was, the record lacks something from now on."""
+        note("recorder-error", at=now(), trace="".join(traceback.format_exception(death.exc_value)))
+        print(f"== {directory.name}: a thread of the recorder has died: {death.exc_value!r}", flush=True)
+
+    threading.excepthook = thread_died
     sys.setswitchinterval(0.001)
     market, thread = Market(directory, note), threading.Thread(target=guarded, daemon=True)
     thread.start()
@@ -119,7 +124,8 @@ def judge_record(path, more=""):
     results, record = checks.run(events), checks.Record(events)
     errors = [e["trace"] for e in record.of["recorder-error"]] + ["   The record has no end."] * (not record.ledger or not record.of["reference"])
     broken = {name: failures for name, (_, failures) in results.items() if failures}
-    lines = [f"== {Path(path).parent.name}: {'BROKEN' if broken else 'RECORDER FAILED' if errors else 'held'}{more}", "   " + record.totals(),
+    verdict = " and ".join(["RECORDER FAILED"] * bool(errors) + ["BROKEN"] * bool(broken)) or "held"
+    lines = [f"== {Path(path).parent.name}: {verdict}{more}", "   " + record.totals(),
              "   cases: " + ", ".join(f"{name} {cases}" for name, (cases, _) in results.items())]
     for name, failures in broken.items():
         lines += [f"   BROKEN {name} (promise {checks.PROMISES[name]}), {len(failures)} of {results[name][0]} cases:"]

@@ -27,7 +27,7 @@ class Stage:
 
     def __init__(self, market, seed, note, servers=2, cheaters=2, watchers=2, rate=25, window=WINDOW, response=RESPONSE, allowance=ALLOWANCE,
                  audits=0.1, pests=0.2, plays=None, terms={}, judge_flags=(), via_mirror=False, standby=False, accomplices=1, shape={},
-                 hosts={}, users=4, relayed=False):
+                 hosts={}, users=4, relayed=False, flags={}, stakes={}):
         self.m, self.r, self.note = m, r, _ = market, random.Random(f"{seed} faults"), note
         m.found({"challenge-window": f"{window}s", "response-window": f"{response}s", "allowance": f"{allowance}s",
                  "audit-share": audits, **terms}, judge_flags, **hosts)
@@ -36,8 +36,10 @@ class Stage:
         self.servers = [m.add("server") for _ in range(servers)]
         lies = LIES if cheaters >= len(LIES) else ["anywhere", *r.sample(LIES[1:], cheaters - 1)]
         plays = plays or ["prompt", *r.sample(PLAYS[1:], 4)] * 2
-        self.cheaters = [m.add("cheater", "--lie", lie, "--play", play, lie=lie, play=play) for lie, play in zip(lies, plays)]
-        self.watchers = [m.add("watcher", *["--mirror", f"http://{self.mirror.host}:8470"] * via_mirror) for _ in range(watchers)]
+        self.cheaters = [m.add("cheater", "--lie", lie, "--play", play, *flags.get("cheater", ()), stake=stakes.get("cheater"), lie=lie, play=play)
+                         for lie, play in zip(lies, plays)]
+        self.watchers = [m.add("watcher", *["--mirror", f"http://{self.mirror.host}:8470"] * via_mirror, *flags.get("watcher", ()), stake=stakes.get("watcher"))
+                         for _ in range(watchers)]
         if standby:
             self.standby = m.add("standby", "--server", self.servers[0].key)
             self.servers[0].argv += ["--standby", self.standby.key]
@@ -776,6 +778,29 @@ def query_flood(s):
         sleep(25)
     for judge in m.judges:
         m.note_memory(judge, 1024)
+    s.recover()
+
+
+@scenario(OPEN_BUGS, **BRIEF)
+def narrow_all(s):
+    """Large packets from everyone to all five replicas are lost, as behind one router with a wrong MTU. It is the judge's fault, and excuses no party."""
+    m = s.m
+    s.c.buy_steadily(3, words=300)
+    s.in_game()
+    for server in s.servers:
+        s.pest.besiege(server)
+    s.hold(25, m.cut([node for node in m.nodes.values() if node not in m.judges], m.judges, "large", leaves_a_way=True))
+
+
+@scenario(OPEN_BUGS, watchers=1, cheaters=1, accomplices=0, window=15, plays=["silent"], audits=0, pests=0, rate=10,
+          shape={"audited": 0, "from": ["server-0", "server-1"]}, stakes={"watcher": 200_000, "cheater": 190_000},
+          flags={"watcher": ["--no-seat"], "cheater": ["--prompt-price", 1, "--output-price", 1]})
+def decoys(s):
+    """A cheater with less stake than the only watcher sells 220 of the cheapest lies, and sits on their games for longer than a window.
+
+    `tollgate cheater` gives nothing away, so these cost it far more than free ones would."""
+    s.c.buy_at_once(220, threads=20, bare=True, **{"from": [s.cheaters[0].name]})
+    sleep(10)
     s.recover()
 
 

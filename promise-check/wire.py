@@ -1,18 +1,23 @@
 """The judge's wire, written from docs/protocol.md and the .proto files: gRPC over TLS, and signed batches."""
+import contextlib
 import hashlib
 import os
 import socket
 import ssl
 import struct
+import threading
 import time
+import weakref
 
 # Only the fields that are used. A star marks a repeated field, and a question mark one that may be absent.
 SCHEMA = {
     "Reply": "1 overview Overview, 2 models Models, 3 account AccountReply, 5 answer AnswerReply, 6 story StoryReply,"
-             "7 transcripts TranscriptPage, 8 duties DutyPage",
+             "7 transcripts TranscriptPage, 8 duties DutyPage, 10 staffing StaffingReply",
+    "StaffingReply": "1 models *Staffing",
+    "Staffing": "4 seat_bond int",
     "Overview": "1 now int, 2 settings Settings, 3 terms Terms, 5 counts Counts, 7 issued int, 8 burned int, 15 pruned_before int",
     "Settings": "1 arity int, 2 window int, 3 response int, 4 allowance int, 5 max_tick int",
-    "Terms": "2 bond int, 5 burn_percent int",
+    "Terms": "2 bond int, 3 collateral_multiple int, 5 burn_percent int",
     "Counts": "1 claimed int, 2 paid int, 3 overturned int, 4 games int, 5 open_games int, 9 seats_lost int",
     "Models": "1 models *Manifest",
     "Manifest": "2 image Image, 3 graph Graph",
@@ -129,18 +134,49 @@ class Unavailable(OSError):
 
 
 class Line:
-    """One HTTP/2 connection to one replica, with one call at a time. Any failure closes it."""
+    """One HTTP/2 connection to one replica, with one call at a time. Any failure closes it.
+
+    It answers pings between calls too, as the protocol asks. If the replica hangs up meanwhile, the next call fails."""
 
     def __init__(self, address, replica, authority):
         self.address, self.name, self.sock = address, f"replica-{replica}.tollgate.internal", None
         self.tls = ssl.create_default_context(cadata=authority)
         self.tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
         self.tls.set_alpn_protocols(["h2"])
+        self.lock = threading.RLock()  # A call holds it from start to end.
+        threading.Thread(target=Line._keep, args=[weakref.ref(self)], daemon=True).start()
 
     def close(self):
-        if self.sock:
-            self.sock.close()
-        self.sock = None
+        with self.lock:
+            if self.sock:
+                self.sock.close()
+            self.sock = None
+
+    @staticmethod
+    def _keep(reference):
+        while not time.sleep(0.25) and (line := reference()):
+            if line.lock.acquire(blocking=False):
+                try:
+                    line._answer_idle()
+                finally:
+                    line.lock.release()
+            del line
+
+    def _answer_idle(self):
+        if not self.sock or self.is_dropped:
+            return
+        timeout = self.sock.gettimeout()
+        try:
+            self.sock.settimeout(0)
+            with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                while more := self.sock.recv(1 << 16):
+                    self.buffer += more
+                raise ConnectionResetError
+            self.sock.settimeout(timeout)
+            while len(self.buffer) >= 9 + int.from_bytes(self.buffer[:3], "big"):
+                self._next_frame(0)
+        except OSError:
+            self.is_dropped = True
 
     def _send(self, *frames):
         self.sock.sendall(b"".join(len(body).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + body
@@ -155,18 +191,31 @@ class Line:
         data, self.buffer = self.buffer[:size], self.buffer[size:]
         return data
 
+    def _next_frame(self, until):
+        head = self._read(9, until)
+        kind, flags, stream = struct.unpack(">BBI", head[3:])
+        body = self._read(int.from_bytes(head[:3], "big"), until)
+        if kind in (4, 6) and not flags & 1:
+            self._send((kind, 1, 0, body if kind == 6 else b""))
+        if kind == 7:
+            raise ConnectionResetError
+        return kind, flags, stream, body
+
     def _connect(self, timeout):
         plain = socket.create_connection(self.address, min(timeout, 2))
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self.sock, self.buffer, self.stream = self.tls.wrap_socket(plain, server_hostname=self.name), b"", -1
+        self.sock, self.buffer, self.stream, self.is_dropped = self.tls.wrap_socket(plain, server_hostname=self.name), b"", -1, False
         self.sock.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
         self._send((4, 0, 0, struct.pack(">HI", 4, 1 << 30)), (8, 0, 0, struct.pack(">I", 1 << 30)))
 
     def messages(self, method, request, timeout, last=True):
         """Yields the replies of one call. `timeout` is for each of them."""
+        self.lock.acquire()
         try:
             if not self.sock:
                 self._connect(timeout)
+            if self.is_dropped:
+                raise ConnectionResetError
             self.stream += 2
             headers = {":method": "POST", ":scheme": "https", ":path": f"/tollgate.v1.Judge/{method}",
                        ":authority": self.name, "content-type": "application/grpc", "te": "trailers"}
@@ -174,13 +223,7 @@ class Line:
             self._send((1, 4, self.stream, block), (0, int(last), self.stream, struct.pack(">BI", 0, len(request)) + request))
             data, until = b"", time.monotonic() + timeout
             while True:
-                head = self._read(9, until)
-                kind, flags, stream = struct.unpack(">BBI", head[3:])
-                body = self._read(int.from_bytes(head[:3], "big"), until)
-                if kind in (4, 6) and not flags & 1:
-                    self._send((kind, 1, 0, body if kind == 6 else b""))
-                if kind == 7:
-                    raise ConnectionResetError
+                kind, flags, stream, body = self._next_frame(until)
                 if stream != self.stream:
                     continue
                 data += body if kind == 0 else b""
@@ -193,6 +236,8 @@ class Line:
         except OSError:
             self.close()
             raise
+        finally:
+            self.lock.release()
 
     def ask(self, query, timeout=2):
         if replies := list(self.messages("Ask", query, timeout)):
