@@ -4,7 +4,7 @@
 They had cores of their own on a shared 32-core machine. *Load* is that machine's load average as a scenario's faults ended. `b373414` was a release build, and the others optimised debug builds.
 
 **The 28 scenarios that the check had before all held. Ten new ones each break `b373414`. After the fixes eight of those held, one broke a check through what is probably the recorder's fault, and one shows that a flood still delays a party's restart.
-No run of a fixed build lost anything acknowledged, or gave a wrong verdict.**
+None of those runs of a fixed build lost anything acknowledged, or gave a wrong verdict. In [later runs](#later-runs), lies became final.**
 
 ## The whole set, unchanged
 
@@ -97,3 +97,31 @@ Two added scenarios broke a check at `68a04cc`, on four cores of a busy machine.
 
 The whole saved set ran again at `68a04cc`, with seed 406100, on eight cores at a load of 37 to 200. It had 23,454 answers, 18,449 games and 293 faults. **27 scenarios of 28 held.**
 In `watchers`, 80 lies of 735 became final, at a load of 44. That is the system's fault, and [W15](bug-W15-skipped-lies.md#still-open) stays open.
+
+## The last runs
+
+The whole saved set ran at `a97be1a`, an optimised debug build, with seed 612748, six at a time on 12 cores at a load of 44 to 235. It had 20,177 answers, of which 5,982 were wrong, 17,819 games and 287 faults.
+**24 scenarios of 28 held.** Nothing acknowledged was lost. 43 purchases with no key were paid twice, which the check counts and does not fail.
+
+| Scenario | Load | What broke | Cause |
+|---|--:|---|---|
+| `watchers` | 99 | 42 lies of 751 became final | [W15](bug-W15-skipped-lies.md), again |
+| `storm` | 114 | Watchers lost 65 games by timeout, and one lie became final | They were paused for longer than their allowance: [W25](bug-W25-away-past-the-allowance.md) |
+| | | More was burned than the check expected | The check's sum: [T7](bug-T7-false-alarms-of-the-outside-check.md) |
+| `crowd` | 100 | The only watcher lost a game by timeout, and that lie never settled | W25. Its audit then had no seat to go to |
+| `replace` | 117 | Purchases stopped | The recorder's buying thread died: T7. The run has no result for verdicts or money |
+
+Six more scenarios ran there with seed 29051, at a load of 43 to 52. `restore`, `standby-restarts`, `unfinished-calls`, `dripping-server` and `unreachable` held.
+`false-auditor` broke `deadlines`, which was the check's error: T7.
+
+**Why the pauses were so long.** `storm` pauses its watchers for 1,200 purchases, which took 46 s. That was the load. Alone on four cores, at a load of 33 to 43, the same purchases took, in the order of the runs:
+
+| Build | Seconds | The five replicas' processor seconds |
+|---|--:|--:|
+| `b373414`, release | 7.2 | 12.6 |
+| `f3b3316`, release | 8.1 | 15.8 |
+| `a97be1a`, the same file as above | 8.5 | 17.5 |
+| `f3b3316`, release | 8.6 | 16.5 |
+| `b373414`, release | 7.9 | 13.7 |
+
+So in these few runs the fixes cost about a tenth more time, and the replicas about a quarter more work. Which fix does was not traced.
