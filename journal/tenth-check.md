@@ -1,0 +1,68 @@
+# The tenth check
+
+[The outside check](../promise-check/README.md), run on a release build of `f3b3316` by someone who wrote none of the system. All runs are listed.
+They had cores of their own on a shared 32-core machine. *Load* is that machine's load average as a scenario's faults ended.
+
+**The 28 scenarios that the check had at `b373414` all held. Two new ones broke, each on a bug that was known to be open.**
+
+## The whole set, unchanged
+
+It ran once, on the fresh seed 508456, four at a time on 8 cores, in 848 s. It had 29,149 answers, of which 7,474 were wrong, 22,745 games and 347 faults.
+The three limits were not run, nor were the scenarios that [the ninth check](ninth-check.md) added, except `false-auditor`.
+
+- `watchers` held, though nothing had been done about [W15](bug-W15-skipped-lies.md) since it broke twice. That does not undo those results.
+- 54 purchases with no key were paid twice. The check counts those and does not fail them. They are [W22](bug-W22-refused-and-charged.md).
+
+| Scenario | Answers | Games | Faults | Load | |
+|---|--:|--:|--:|--:|---|
+| `calm` | 576 | 391 | 0 | 38 | Held |
+| `rolling` | 1,278 | 681 | 45 | 35 | Held |
+| `amnesia` | 1,068 | 548 | 22 | 39 | Held |
+| `replicas` | 1,415 | 741 | 10 | 34 | Held |
+| `nemesis` | 1,464 | 1,169 | 55 | 44 | Held |
+| `replace` | 730 | 694 | 13 | 44 | Held |
+| `lose-two` | 826 | 538 | 8 | 43 | Held |
+| `partitions` | 1,248 | 505 | 13 | 34 | Held |
+| `deaf-leader` | 718 | 481 | 2 | 49 | Held |
+| `minority` | 1,158 | 375 | 4 | 53 | Held |
+| `narrow-in` | 917 | 506 | 1 | 56 | Held |
+| `one-way` | 1,608 | 526 | 6 | 55 | Held |
+| `narrow-out` | 561 | 322 | 1 | 52 | Held |
+| `rot` | 625 | 221 | 6 | 65 | Held |
+| `narrow-links` | 1,471 | 766 | 6 | 67 | Held |
+| `relapse` | 1,091 | 1,159 | 2 | 86 | Held |
+| `crowd` | 955 | 1,981 | 21 | 80 | Held |
+| `servers` | 974 | 851 | 13 | 76 | Held |
+| `watchers` | 1,499 | 1,008 | 22 | 103 | Held |
+| `gateways` | 1,322 | 704 | 15 | 116 | Held |
+| `brink` | 380 | 277 | 4 | 118 | Held |
+| `storm` | 1,844 | 5,042 | 5 | 118 | Held |
+| `slow-start` | 713 | 312 | 4 | 156 | Held |
+| `long-pauses` | 506 | 242 | 5 | 174 | Held |
+| `standby` | 645 | 563 | 4 | 224 | Held |
+| `mirror` | 1,325 | 462 | 11 | 220 | Held |
+| `throttled` | 1,161 | 808 | 4 | 204 | Held |
+| `chaos` | 1,071 | 872 | 45 | 210 | Held |
+
+## New scenarios
+
+Each ran once on 4 cores, with seed 29051.
+
+| Scenario | Load | What broke |
+|---|--:|---|
+| `narrow-all` | 45 | `allowance-kept`. Large packets to all five replicas were lost for 25 s, and log time gained 12.7 s. Both servers spent 9.5 s of their 10 s, and no answer fell. This is [W24](bug-W24-narrow-ways-to-all-five.md) |
+| `decoys` | 70 | `wrong-falls`. A cheater with a stake of 190,000 tied up a watcher's 200,000 with 192 lies, which cost it 122,660. The other 28 became final. This is [W14](bug-W14-silent-decoys.md) |
+
+Two drafts of `decoys` did not start. One asked for a price of 0, which `tollgate cheater` refuses, and one gave a flag that does not exist.
+
+## After the check's own repairs
+
+[T7](bug-T7-false-alarms-of-the-outside-check.md) changed the recorder and two checks. These runs were to try that change.
+
+| Scenario | Seed | Load | |
+|---|--:|--:|---|
+| `false-auditor` | 29051 | 45 | Held. In 7 of 105 games the first pick's deadline was before the audit's, which the old check would have failed |
+| `replace` | 612748 | 85 | Held |
+| `replicas` | 612748 | 97 | Held |
+
+`--doctor` caught 61 of 61 spoiled records. A run whose recorder was made to lose a thread said so at once, and ended with no result.
