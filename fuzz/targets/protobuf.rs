@@ -41,6 +41,7 @@ fn seeds() -> Vec<Vec<u8>> {
         Query::Answer { answer: AnswerRef::Id(room.answer(answer).receipt.id), games_from: 0 },
         Query::Story { answer, challenger: party },
         Query::Transcripts(Scope::From(answer)),
+        Query::Overturned(answer),
         Query::Duties { party, scope: Scope::Only(vec![answer.next()]) },
     ];
     let (now, events) = (room.rules.now(), room.rules.events());

@@ -12,7 +12,9 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use tollgate_client::{Client, Listener, News, Party};
 use tollgate_player::{Arrival, Docket, PartyNo, Request};
-use tollgate_protocol::{Act, AnswerRef, Event, LogTime, Outcome, PartyKey, Scope, Status};
+use tollgate_protocol::{
+    Act, AnswerRef, Duty, Event, LogTime, Outcome, PartyKey, Scope, Status, Turn,
+};
 
 use crate::inboxes::{Inbox, Inboxes, Message};
 use crate::scheduler::Scheduler;
@@ -64,6 +66,8 @@ pub(crate) struct Shard<D> {
     planned_at: LogTime,
     /// Its part of the shared count.
     open_answers: usize,
+    /// Whether the judge has said what was owed at the start.
+    has_looked: bool,
 }
 
 impl<D: Docket + 'static> Shard<D> {
@@ -71,8 +75,8 @@ impl<D: Docket + 'static> Shard<D> {
         let inbox = shared.inboxes.of_shard(number);
         let listener = |party| Arc::new(Forwarder { party, inbox: inbox.clone() }) as _;
         let listeners = (0..shared.parties.len() as u32).map(PartyNo).map(listener).collect();
-        let (queries, planned_at, open_answers) = Default::default();
-        Self { shared, number, docket, listeners, queries, planned_at, open_answers }
+        let (queries, planned_at, open_answers, has_looked) = Default::default();
+        Self { shared, number, docket, listeners, queries, planned_at, open_answers, has_looked }
     }
 
     pub async fn run(mut self, mut messages: mpsc::UnboundedReceiver<Message<D>>) {
@@ -140,12 +144,23 @@ impl<D: Docket + 'static> Shard<D> {
                 {
                     self.shared.solver.plan(Scheduler::fall_behind);
                 }
+                if matches!(scope, Scope::From(_)) && !mem::replace(&mut self.has_looked, true) {
+                    self.inherit(&duties);
+                }
                 self.docket.handle_duties(party, &scope, duties);
             }
             Message::Status(_, Status::Pending) => {}
             Message::Status(answer, status) => {
                 self.notify(Notice::Settled(answer, status));
             }
+        }
+    }
+
+    /// A crowd's other parties may still have to challenge what one of them has.
+    fn inherit(&self, duties: &[Duty]) {
+        let is_game = |duty: &&Duty| !matches!(duty.turn, Turn::Dissect | Turn::Audit);
+        if self.shared.parties.len() == 1 {
+            duties.iter().filter(is_game).for_each(|duty| self.shared.solver.inherit(duty.answer));
         }
     }
 

@@ -8,6 +8,7 @@
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use rustc_hash::FxHashSet;
 use tokio::sync::watch;
 use tollgate_player::{Line, Preparation, Strategy, Trace};
 use tollgate_protocol::{Act, AnswerNo, Course, Interval, Manifest, Settings, Transcript, Turn};
@@ -38,6 +39,8 @@ pub(crate) struct Solver {
 struct State {
     scheduler: Scheduler,
     spare: SpareQueue,
+    /// The answers on which a lone challenger had games at the start.
+    inherited: FxHashSet<AnswerNo>,
     /// Workers that have been spawned and have not yet run out of jobs.
     at_work: usize,
     /// Whether one of them has yet to start.
@@ -76,6 +79,7 @@ impl Solver {
             state: Mutex::new(State {
                 scheduler,
                 spare: SpareQueue::default(),
+                inherited: FxHashSet::default(),
                 at_work: 0,
                 is_one_coming: false,
                 is_busy: false,
@@ -110,6 +114,11 @@ impl Solver {
         });
     }
 
+    pub fn inherit(&self, answer: AnswerNo) {
+        self.lock().inherited.insert(answer);
+        (self.notify)(Notice::Inherited(answer));
+    }
+
     pub fn keep(&self, transcript: Arc<Transcript>, trace: Box<dyn Trace>) {
         self.lock().scheduler.keep(transcript, trace);
     }
@@ -122,6 +131,9 @@ impl Solver {
         trace: Option<Box<dyn Trace>>,
         gives_way: bool,
     ) -> Check {
+        if self.lock().inherited.contains(&transcript.answer) {
+            return Check::Challenged;
+        }
         if gives_way && !self.lock().scheduler.begin_check(transcript.answer) {
             return Check::Audited;
         }

@@ -16,6 +16,8 @@ pub enum Check {
     Right,
     /// The claim is wrong. The advocate keeps the trace for the game.
     Wrong,
+    /// The advocate's party had a game on it when the advocate started, and can have no second one.
+    Challenged,
     /// The advocate's party is the answer's auditor, so the advocate sees to it, unless the
     /// [audit](crate::Advocate::audit_of) is taken away first.
     Audited,

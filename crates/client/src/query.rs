@@ -123,6 +123,11 @@ impl Client {
         all_pages(Scope::Only(answers), |scope| self.transcripts(scope)).await
     }
 
+    /// One page of the answers that have been overturned, `from` one on.
+    pub async fn overturned(&self, from: AnswerNo) -> Page<AnswerNo> {
+        ask!(self, Query::Overturned(from) => Overturned)
+    }
+
     /// Where all of a party's open games in `scope` stand.
     pub async fn duties(&self, party: PartyKey, scope: Scope) -> Vec<Duty> {
         all_pages(scope, |scope| self.duty_page(party, scope)).await

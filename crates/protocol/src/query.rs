@@ -50,6 +50,9 @@ pub enum Query {
     },
     /// The transcripts that have not been pruned, in log order.
     Transcripts(Scope),
+    /// Which answers have been overturned, from this one on. A page goes at least as far as one of
+    /// transcripts that starts there, and its `next` is the number to go on from.
+    Overturned(AnswerNo),
     /// Where a party's open games stand, on either side, and the audits that it owes.
     Duties {
         /// The party.
@@ -72,6 +75,7 @@ pub enum Reply {
     Purchase(PurchaseView),
     Story(Option<Story>),
     Transcripts(Page<Transcript>),
+    Overturned(Page<AnswerNo>),
     Duties(Page<Duty>),
 }
 
@@ -90,6 +94,7 @@ impl Query {
             | Self::Answer { .. }
             | Self::Story { .. }
             | Self::Transcripts(_)
+            | Self::Overturned(_)
             | Self::Duties { .. } => Self::PAGE_WEIGHT,
         }
     }

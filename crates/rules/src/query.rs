@@ -17,6 +17,9 @@ use crate::{Rules, Store};
 /// What one page may cost, in units of about one row read or 100 bytes sent.
 const PAGE_UNITS: usize = 2048;
 
+/// The least that a transcript costs.
+const TRANSCRIPT_UNITS: usize = 4;
+
 impl<S: Store> Rules<S> {
     /// Answers a question about the state as it is now.
     pub fn query(&self, query: &Query) -> Reply {
@@ -43,6 +46,7 @@ impl<S: Store> Rules<S> {
             }),
             Query::Story { answer, challenger } => Reply::Story(self.story(*answer, *challenger)),
             Query::Transcripts(scope) => Reply::Transcripts(self.transcripts(scope)),
+            Query::Overturned(from) => Reply::Overturned(self.overturned(*from)),
             Query::Duties { party, scope } => Reply::Duties(self.duties(*party, scope)),
         }
     }
@@ -173,7 +177,7 @@ impl<S: Store> Rules<S> {
             let answer = || self.read(&(), || court.answer(no));
             let found = tokens.and_then(|tokens| Some(court.transcript(&answer()?, tokens)));
             let tokens = found.as_ref().map_or(0, |found| found.prompt.len() + found.output.len());
-            (4 + tokens / 32, found)
+            (TRANSCRIPT_UNITS + tokens / 32, found)
         };
         match scope {
             Scope::Only(answers) => page((0..).zip(answers.iter().copied()), read),
@@ -185,6 +189,18 @@ impl<S: Store> Rules<S> {
                 page(numbers.map(|no| (no, AnswerNo(no))), read)
             }
         }
+    }
+
+    /// Answers whose tokens have been pruned are left out, since nobody can be about to check them.
+    fn overturned(&self, from: AnswerNo) -> Page<AnswerNo> {
+        let court = &self.court;
+        let numbers = court.head.pruning_cursor.max(from).0..court.head.counts.claimed;
+        page(numbers.map(|no| (no, AnswerNo(no))), |no| {
+            let status = self.unpruned(no, |dispute| dispute.status(self.now()));
+            let of_row = || Some(self.read(&(), || court.answer(no))?.settled);
+            let is_overturned = matches!(status.or_else(of_row), Some(Status::Overturned(_)));
+            (TRANSCRIPT_UNITS, is_overturned.then_some(no))
+        })
     }
 
     fn duties(&self, party: PartyKey, scope: &Scope) -> Page<Duty> {

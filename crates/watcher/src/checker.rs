@@ -62,7 +62,14 @@ impl Checker {
         let (model, select) = (advocate.setup().manifest.root(), config.select.clone());
         let select = Box::new(move |it: &Transcript| it.model == model && select(it));
         let settings = client.genesis().settings;
-        let worklist = Worklist::new(settings, &config.identity, config.from, select, ROOM_TOKENS);
+        let worklist = Worklist::new(
+            settings,
+            &config.identity,
+            config.from,
+            &config.checked,
+            select,
+            ROOM_TOKENS,
+        );
         let (in_hand, in_audit, unaudited, progress, was_behind) = Default::default();
         Self {
             client,
@@ -125,6 +132,8 @@ impl Checker {
             }
             self.update_progress();
             reporter.send_replace(self.progress);
+            // Only now, so that whoever reads the set and then the frontier misses nothing.
+            self.config.checked.forget_before(self.progress.frontier);
         }
     }
 
@@ -182,7 +191,7 @@ impl Checker {
         let first = handful.iter().map(|it| it.answer).min().expect("a handful is not empty");
         let positions = handful.iter().map(|it| u64::from(it.lengths().positions())).sum();
         let answers = handful.len() as u64;
-        let mut handful = Handful::new(handful, self.advocate.clone(), self.config.accuse.clone());
+        let mut handful = Handful::new(handful, self.advocate.clone(), &self.config);
         let work = self.advocate.spare(move || {
             let is_unfinished = handful.advance();
             if !is_unfinished {
@@ -235,8 +244,17 @@ async fn ask_judge(client: Client, read: Read, claimed: AnswerNo) -> Update {
             Box::new(move |worklist| worklist.handle_overview(overview.first_open, claimed))
         }
         Read::Sweep(from) | Read::Search(from) => {
-            let page = client.transcripts(Scope::From(from)).await;
-            Box::new(move |worklist| worklist.handle_page(read, claimed, page))
+            // The feed did not tell of these claims, so it may not have told of their ends either.
+            let (page, overturned) =
+                tokio::join!(client.transcripts(Scope::From(from)), client.overturned(from));
+            Box::new(move |worklist| {
+                for transcript in &page.items {
+                    if overturned.items.binary_search(&transcript.answer).is_ok() {
+                        worklist.handle_overturned(transcript.answer, transcript.server);
+                    }
+                }
+                worklist.handle_page(read, claimed, page);
+            })
         }
     }
 }

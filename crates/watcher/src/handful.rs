@@ -7,9 +7,12 @@ use tollgate_advocate::{Advocate, Check, Prosecution};
 use tollgate_player::Trace;
 use tollgate_protocol::{AnswerNo, PartyKey, Transcript};
 
+use crate::{Checked, Config};
+
 pub(crate) struct Handful {
     advocate: Advocate<Prosecution>,
     accuse: Arc<dyn Fn(Arc<Transcript>) + Send + Sync>,
+    checked: Checked,
     unchecked: VecDeque<Arc<Transcript>>,
     /// That of the first of them, as far as it has got.
     trace: Option<Box<dyn Trace>>,
@@ -23,10 +26,11 @@ impl Handful {
     pub fn new(
         answers: Vec<Arc<Transcript>>,
         advocate: Advocate<Prosecution>,
-        accuse: Arc<dyn Fn(Arc<Transcript>) + Send + Sync>,
+        config: &Config,
     ) -> Self {
+        let Config { accuse, checked, .. } = config.clone();
         let (trace, liars, audited) = Default::default();
-        Self { advocate, accuse, unchecked: answers.into(), trace, liars, audited }
+        Self { advocate, accuse, checked, unchecked: answers.into(), trace, liars, audited }
     }
 
     /// Does one batch, and says whether more is left.
@@ -42,7 +46,7 @@ impl Handful {
                 (self.accuse)(transcript);
             }
             Check::Audited => self.audited.push(transcript.answer),
-            Check::Right => {}
+            Check::Right | Check::Challenged => self.checked.insert(transcript.answer),
         }
         !self.unchecked.is_empty()
     }

@@ -8,6 +8,7 @@
 //! The `checker` does all the I/O, and replays what the `worklist` gives it. That keeps the answers in
 //! log order in a `sweep`, and leaves the choice to the `triage` when there is not time for all.
 
+mod checked;
 mod checker;
 mod handful;
 mod shortlist;
@@ -23,6 +24,7 @@ use tollgate_advocate::{Advocate, Prosecution};
 use tollgate_client::{Client, Relay};
 use tollgate_protocol::{AnswerId, AnswerNo, Identity, Transcript};
 
+pub use crate::checked::{Checked, Words};
 use crate::checker::Checker;
 
 /// What a watcher checks, and what it does with what it finds.
@@ -32,6 +34,8 @@ pub struct Config {
     pub identity: Identity,
     /// Answers before this one are passed over, as are all whose windows have closed.
     pub from: AnswerNo,
+    /// Later answers to pass over. The watcher adds those that it finds right, for the next to start with.
+    pub checked: Checked,
     /// A mirror to take the claims from, which spares the judge. It need not be honest.
     pub mirror: Option<Arc<Relay>>,
     /// Whether to check an answer. It may be asked again about one that it has said yes to.

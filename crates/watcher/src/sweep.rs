@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tollgate_protocol::{AnswerNo, Transcript};
 
+use crate::checked::{Words, bit_of};
 use crate::shortlist::weight;
 
 pub(crate) struct Sweep {
@@ -14,14 +15,19 @@ pub(crate) struct Sweep {
     room_tokens: usize,
     next: AnswerNo,
     /// A bit for each answer from `next` on that has been dealt with, in words of 64.
-    ahead: BTreeMap<u64, u64>,
+    ahead: Words,
     ahead_count: u64,
 }
 
 impl Sweep {
-    pub fn new(next: AnswerNo, room_tokens: usize) -> Self {
-        let (queue, ahead) = Default::default();
-        Self { queue, tokens: 0, room_tokens, next, ahead, ahead_count: 0 }
+    /// It starts at `next`, and the answers in `ahead` have been dealt with.
+    pub fn new(next: AnswerNo, ahead: Words, room_tokens: usize) -> Self {
+        let ahead_count = ahead.values().map(|bits| u64::from(bits.count_ones())).sum();
+        let queue = BTreeMap::new();
+        let mut sweep =
+            Self { queue, tokens: 0, room_tokens, next: AnswerNo(0), ahead, ahead_count };
+        sweep.skip_to(next);
+        sweep
     }
 
     /// The first answer that it has not reached.
@@ -94,9 +100,4 @@ impl Sweep {
         (self.next, self.ahead_count) = (self.next.max(next), self.ahead_count - struck);
         passed - struck
     }
-}
-
-/// Its word in `ahead`, and its bit in that word.
-fn bit_of(answer: AnswerNo) -> (u64, u64) {
-    (answer.0 / 64, 1 << (answer.0 % 64))
 }

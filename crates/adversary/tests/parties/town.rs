@@ -16,7 +16,7 @@ use tollgate_protocol::{
     Task, Terms, Transcript,
 };
 use tollgate_vm::tokens_root;
-use tollgate_watcher::{Config, Watcher};
+use tollgate_watcher::{Checked, Config, Watcher};
 
 pub static TINY: LazyLock<Arc<Model>> = LazyLock::new(|| Arc::new(Model::tiny()));
 
@@ -97,12 +97,22 @@ impl Town {
     /// A watcher that checks every answer, and has all of `parties` challenge the wrong ones.
     pub fn watch(&self, parties: &[Party], setup: Setup) -> (Watcher, Advocate<Prosecution>) {
         let advocate = Advocate::prosecute(&self.client, parties.to_vec(), setup);
+        (self.resume(parties, &advocate, Checked::default()), advocate)
+    }
+
+    /// The same on a running `advocate`, after a life that has `checked` some answers.
+    pub fn resume(
+        &self,
+        parties: &[Party],
+        advocate: &Advocate<Prosecution>,
+        checked: Checked,
+    ) -> Watcher {
         let (accuser, everyone) = (advocate.clone(), everyone(parties));
         let accuse = Arc::new(move |transcript| accuser.challenge(transcript, everyone.clone()));
         let (from, select) = (AnswerNo(0), Arc::new(|_: &Transcript| true));
         let identity = parties[0].identity().clone();
-        let config = Config { identity, from, mirror: None, select, accuse };
-        (Watcher::start(&self.client, advocate.clone(), config), advocate)
+        let config = Config { identity, from, checked, mirror: None, select, accuse };
+        Watcher::start(&self.client, advocate.clone(), config)
     }
 
     pub async fn view(&self, transcript: &Transcript) -> AnswerView {

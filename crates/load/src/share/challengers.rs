@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 use tollgate_adversary::Mob;
 use tollgate_advocate::{Advocate, PartyNo, Prosecution, Speeds};
 use tollgate_protocol::{Side, Transcript};
-use tollgate_watcher::{Config, Watcher, secret_share};
+use tollgate_watcher::{Checked, Config, Watcher, secret_share};
 
 use super::targets::Targets;
 use super::{Stage, Troupe};
@@ -55,7 +55,7 @@ pub fn honest_targets(stage: &Arc<Stage>) -> Arc<Targets> {
 
 /// `config`, but it checks all `targets`, and accuses only those, each when it falls due.
 pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
-    let Config { identity, mirror, select, accuse, .. } = config;
+    let Config { identity, checked, mirror, select, accuse, .. } = config;
     let from = targets.stage.briefing.first_answer;
     let select = {
         let targets = targets.clone();
@@ -72,7 +72,7 @@ pub fn on_schedule(targets: &Arc<Targets>, config: Config) -> Config {
             });
         }
     };
-    Config { identity, from, mirror, select: Arc::new(select), accuse: Arc::new(accuse) }
+    Config { identity, from, checked, mirror, select: Arc::new(select), accuse: Arc::new(accuse) }
 }
 
 pub async fn start_mob(stage: &Arc<Stage>, storm: u32) -> Troupe {
@@ -110,6 +110,7 @@ fn config(
     Config {
         identity: stage.briefing.cast.identity(stage.members[0]),
         from: stage.briefing.first_answer,
+        checked: Checked::default(),
         mirror: None,
         select: Arc::new(select),
         accuse: Arc::new(accuse),

@@ -111,7 +111,7 @@ impl Targets {
                 open.ids.insert(transcript.answer, transcript.id);
                 open.dismissed.entry(transcript.id).or_default();
             }
-            Notice::Refused(..) | Notice::Audited { .. } => {}
+            Notice::Refused(..) | Notice::Audited { .. } | Notice::Inherited(_) => {}
         }
     }
 

@@ -69,6 +69,7 @@ fn attempt(room: &mut Courtroom, party: Party, kind: u8, [a, b, c, d]: [u64; 4])
         Query::Offers { from: a },
         Query::Answer { answer: AnswerRef::No(answer), games_from: b },
         Query::Transcripts(Scope::From(answer)),
+        Query::Overturned(answer),
         Query::Duties { party: party.key(), scope: Scope::From(answer) },
         Query::Account(party.key()),
     ] {

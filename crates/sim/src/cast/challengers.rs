@@ -8,7 +8,7 @@ use tollgate_adversary::Mob;
 use tollgate_advocate::{Advocate, PartyNo};
 use tollgate_client::{News, Party};
 use tollgate_protocol::{AnswerNo, Batch, Event, Side, Speed, Topics, Transcript, encode};
-use tollgate_watcher::{Config, Watcher};
+use tollgate_watcher::{Checked, Config, Watcher};
 use tollgate_wire::{MIN_CREDIT, Submission};
 
 use super::{Actor, sleep_ms};
@@ -46,6 +46,7 @@ impl Actor {
         let config = Config {
             identity,
             from: AnswerNo(0),
+            checked: Checked::default(),
             mirror: None,
             select: Arc::new(move |_| is_volunteer),
             accuse: Arc::new(accuse),

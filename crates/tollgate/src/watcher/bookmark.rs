@@ -6,16 +6,20 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
 use tokio::sync::watch;
+use tollgate_advocate::thread_time;
 use tollgate_protocol::{AnswerNo, ClusterId, PartyKey, Root};
-use tollgate_watcher::Progress;
+use tollgate_watcher::{Checked, Progress, Words};
 
 /// A watcher that is restarted every second still gets on.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
+/// A watcher that is millions of answers behind has megabytes to save. That takes at most one part in so
+/// many of the time.
+const REST_RATIO: u32 = 20;
 /// With more wrong answers than this in play, the bookmark waits at the first that it has no room for.
 const MOST_EXCEPTIONS: usize = 4096;
 
@@ -31,11 +35,12 @@ pub struct Watch {
     pub share: f64,
 }
 
-/// Every answer before `frontier` has been dealt with, but for the `exceptions`.
+/// Every answer before `frontier` has been dealt with, but for the `exceptions`. So has every one in `checked`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct Mark {
     frontier: AnswerNo,
     exceptions: BTreeSet<AnswerNo>,
+    checked: Words,
 }
 
 pub struct Bookmark {
@@ -43,6 +48,8 @@ pub struct Bookmark {
     watch: Watch,
     /// What the last life left.
     found: Mark,
+    /// What has been dealt with out of order, in this life or an earlier one.
+    checked: Checked,
     /// Wrong answers that still stand. The judge may not have heard of their challenges yet.
     accused: Mutex<BTreeSet<AnswerNo>>,
 }
@@ -61,7 +68,14 @@ impl Bookmark {
                  checking every open answer again"
             );
         }
-        Ok(Self { file, watch, found: found.unwrap_or_default(), accused: Mutex::default() })
+        let found = found.unwrap_or_default();
+        let checked = Checked::from_words(found.checked.clone());
+        Ok(Self { file, watch, found, checked, accused: Mutex::default() })
+    }
+
+    /// Whatever is put in this is saved.
+    pub fn checked(&self) -> &Checked {
+        &self.checked
     }
 
     /// The first answer that may not have been dealt with.
@@ -85,22 +99,39 @@ impl Bookmark {
 
     /// Lets it pass. Says whether it was held.
     pub fn release(&self, answer: AnswerNo) -> bool {
-        self.accused().remove(&answer)
+        let was_held = self.accused().remove(&answer);
+        if was_held {
+            self.checked.insert(answer);
+        }
+        was_held
     }
 
     /// Moves the bookmark along behind `progress`, for ever.
-    pub async fn follow(&self, progress: watch::Receiver<Progress>) -> anyhow::Result<()> {
+    pub async fn follow(
+        self: Arc<Self>,
+        progress: watch::Receiver<Progress>,
+    ) -> anyhow::Result<()> {
         let (mut saved, mut has_warned) = (self.found.clone(), false);
+        let mut took = Duration::ZERO;
         loop {
-            tokio::time::sleep(SAVE_EVERY).await;
+            tokio::time::sleep(SAVE_EVERY.max(took * REST_RATIO)).await;
+            // In this order, since the watcher drops from the set what its frontier has passed.
+            let checked = self.checked.words();
             let frontier = progress.borrow().frontier;
-            let mark = self.mark(frontier);
+            let mark = Mark { checked, ..self.mark(frontier) };
             if mark == saved {
                 continue;
             }
+            let bookmark = self.clone();
+            let save = move || {
+                let start = thread_time();
+                (bookmark.save(&mark).map(|()| mark), thread_time() - start)
+            };
+            let result;
+            (result, took) = tokio::task::spawn_blocking(save).await?;
             // A watcher that stopped for a full disk would forfeit its games.
-            match self.save(&mark) {
-                Ok(()) => (saved, has_warned) = (mark, false),
+            match result {
+                Ok(mark) => (saved, has_warned) = (mark, false),
                 Err(error) if !std::mem::replace(&mut has_warned, true) => {
                     tracing::warn!(%error, "cannot write its bookmark");
                 }
@@ -109,7 +140,7 @@ impl Bookmark {
         }
     }
 
-    /// What this life, which has come to `frontier`, and the earlier ones have dealt with.
+    /// What this life, which has come to `frontier`, and the earlier ones have dealt with in order.
     fn mark(&self, frontier: AnswerNo) -> Mark {
         let furthest = frontier.max(self.found.frontier);
         let mut exceptions = BTreeSet::from_iter(
@@ -118,7 +149,7 @@ impl Bookmark {
         exceptions.extend(self.found.exceptions.range(frontier..));
         let frontier = exceptions.iter().nth(MOST_EXCEPTIONS).copied().unwrap_or(furthest);
         exceptions.retain(|&answer| answer < frontier);
-        Mark { frontier, exceptions }
+        Mark { frontier, exceptions, checked: Words::new() }
     }
 
     /// A write that is torn or lost leaves an older bookmark or none, so it need not be synced.
@@ -135,19 +166,29 @@ impl Bookmark {
 }
 
 impl Watch {
-    /// A line with the frontier and the exceptions, and a line with the hash.
+    /// A line with the frontier and the exceptions, one for each word of checked answers, and one with the hash.
     fn seal(&self, mark: &Mark) -> String {
         let numbers = [&mark.frontier].into_iter().chain(&mark.exceptions);
-        let line = Vec::from_iter(numbers.map(|answer| answer.0.to_string())).join(" ");
+        let mut lines = Vec::from_iter(numbers.map(|answer| answer.0.to_string())).join(" ");
+        lines.extend(mark.checked.iter().map(|(word, bits)| format!("\n{word} {bits:x}")));
         let Self { cluster, epoch, model, key, share } = self;
-        let covered = format!("{cluster} {epoch} {model} {key} {share} {line}");
-        format!("{line}\n{}\n", blake3::hash(covered.as_bytes()))
+        let covered = format!("{cluster} {epoch} {model} {key} {share} {lines}");
+        format!("{lines}\n{}\n", blake3::hash(covered.as_bytes()))
     }
 
     fn unseal(&self, bytes: &[u8]) -> Option<Mark> {
         let text = str::from_utf8(bytes).ok()?;
-        let mut numbers = text.lines().next()?.split(' ').map(|it| it.parse().ok().map(AnswerNo));
-        let mark = Mark { frontier: numbers.next()??, exceptions: numbers.collect::<Option<_>>()? };
+        let mut lines = text.lines();
+        let mut numbers = lines.next()?.split(' ').map(|it| it.parse().ok().map(AnswerNo));
+        let word = |line: &str| {
+            let (word, bits) = line.split_once(' ')?;
+            Some((word.parse().ok()?, u64::from_str_radix(bits, 16).ok()?))
+        };
+        let mark = Mark {
+            frontier: numbers.next()??,
+            exceptions: numbers.collect::<Option<_>>()?,
+            checked: lines.map_while(word).collect(),
+        };
         (self.seal(&mark) == text).then_some(mark)
     }
 }
@@ -199,6 +240,38 @@ mod tests {
         second.release(AnswerNo(2));
         save(&second, 3);
         assert_eq!(left_of(&open(), 11), [5, 9, 10]);
+    }
+
+    #[tokio::test]
+    async fn what_was_checked_beyond_the_frontier_is_kept_through_restarts_and_under_the_seal() {
+        let data = tempfile::tempdir().unwrap();
+        let open = || Arc::new(Bookmark::open(Some(data.path()), watch(1)).unwrap());
+        let (_reporter, progress) = watch::channel(Progress::default());
+        let expected = Checked::default();
+        for life in 0..2 {
+            let bookmark = open();
+            let [right, fallen, standing] = [7, 70, 700].map(|it| AnswerNo(it + life));
+            bookmark.checked().insert(right);
+            [fallen, standing].into_iter().for_each(|lie| bookmark.hold(lie));
+            bookmark.release(fallen);
+            [right, fallen].into_iter().for_each(|answer| expected.insert(answer));
+            let is_saved = async {
+                while open().checked().words() != expected.words() {
+                    tokio::time::sleep(SAVE_EVERY / 10).await;
+                }
+            };
+            tokio::select! {
+                result = bookmark.follow(progress.clone()) => panic!("it ended with {result:?}"),
+                saved = tokio::time::timeout(Duration::from_secs(60), is_saved) => saved.unwrap(),
+            }
+        }
+        let file = open().file.clone().unwrap();
+        let bytes = fs::read(&file).unwrap();
+        for bit in 0..8 * bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(watch(1).unseal(&flipped), None);
+        }
     }
 
     #[test]

@@ -3,10 +3,11 @@
 mod bookmark;
 mod seat;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -169,7 +170,8 @@ async fn start(
     let from = bookmark.start();
     let mirror = link::relay(probes, args.mirror);
     let identity = party.identity().clone();
-    let config = Config { identity, from, mirror, select, accuse: Arc::new(accuse) };
+    let checked = bookmark.checked().clone();
+    let config = Config { identity, from, checked, mirror, select, accuse: Arc::new(accuse) };
     let watcher = Watcher::start(&client, advocate.clone(), hooks.adapt_checks(&advocate, config));
     publish(probes, account, &watcher, &advocate, soundness.clone());
     tracing::info!(key = %party.key(), "watching, at {} times the floor speed", speeds.measured);
@@ -213,8 +215,8 @@ async fn adjust(party: &Party, advocate: &Advocate<Prosecution>, seat: &Seat, sp
     seat.review(&AccountView { speed, ..account }, speeds.measured).await;
 }
 
-/// A game on an answer before `first_new` that this process has not accused is an earlier process's, whose
-/// weights may have been bad. To lose it says nothing of this one.
+/// A game on an answer before `first_new` is an earlier process's, if it was open at the start or this process
+/// has not accused the answer. That one's weights may have been bad, so to lose it says nothing of this one.
 fn listener(
     bookmark: Arc<Bookmark>,
     first_new: AnswerNo,
@@ -234,44 +236,54 @@ fn listener(
     let held = seat.clone();
     probes
         .gauge("watcher_seated", "1 while it has a seat", move || u8::from(held.is_taken()).into());
-    move |notice| match notice {
-        Notice::Audited { is_right: true, .. } => _ = passed.fetch_add(1, Ordering::Relaxed),
-        Notice::Audited { transcript, is_right: false } => {
-            tracing::info!(id = %transcript.id, answer = %transcript.answer, "fails its audit");
-            failed.fetch_add(1, Ordering::Relaxed);
-            bookmark.hold(transcript.answer);
-        }
-        Notice::Settled(answer, status) => {
-            if bookmark.release(answer) {
-                won.fetch_add(u64::from(status != Status::Final), Ordering::Relaxed);
-                tracing::info!(%answer, "{status}");
+    let inherited = Mutex::new(BTreeSet::new());
+    move |notice| {
+        let mut inherited = inherited.lock().expect("no holder panics");
+        let is_own = |answer| {
+            answer >= first_new || (bookmark.holds(answer) && !inherited.contains(&answer))
+        };
+        match notice {
+            Notice::Inherited(answer) => _ = inherited.insert(answer),
+            Notice::Audited { transcript, is_right: true } => {
+                passed.fetch_add(1, Ordering::Relaxed);
+                bookmark.checked().insert(transcript.answer);
             }
-        }
-        Notice::Dismissed(answer, _, by) => {
-            let is_own = bookmark.release(answer) || answer >= first_new;
-            if by == By::Step {
-                seat.handle_lost_step();
-                if is_own {
+            Notice::Audited { transcript, is_right: false } => {
+                tracing::info!(id = %transcript.id, answer = %transcript.answer, "fails its audit");
+                failed.fetch_add(1, Ordering::Relaxed);
+                bookmark.hold(transcript.answer);
+            }
+            Notice::Settled(answer, status) => {
+                if bookmark.release(answer) | inherited.remove(&answer) {
+                    won.fetch_add(u64::from(status != Status::Final), Ordering::Relaxed);
+                    tracing::info!(%answer, "{status}");
+                }
+            }
+            Notice::Dismissed(answer, _, by) => {
+                if by == By::Step && is_own(answer) {
+                    seat.handle_lost_step();
                     soundness.condemn("it has lost a game on a step");
                 }
-            }
-            soundness.doubt();
-            tracing::error!(%answer, "lost a game by {by}; check this machine and its model file");
-        }
-        Notice::Refused(answer, _, refusal) => {
-            if refusal == Refusal::Late {
                 bookmark.release(answer);
-            }
-            if refusal == Refusal::BadProof {
-                seat.handle_lost_step();
+                inherited.remove(&answer);
                 soundness.doubt();
-                if bookmark.holds(answer) || answer >= first_new {
-                    soundness.condemn("the judge has refused its proof of a step");
-                }
+                tracing::error!(%answer, "lost a game by {by}; check this machine and its model file");
             }
-            // A watcher that is short of stake is refused again and again.
-            if (refused.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two() {
-                tracing::warn!(%answer, "refused: {refusal}");
+            Notice::Refused(answer, _, refusal) => {
+                if refusal == Refusal::Late {
+                    bookmark.release(answer);
+                }
+                if refusal == Refusal::BadProof {
+                    soundness.doubt();
+                    if is_own(answer) {
+                        seat.handle_lost_step();
+                        soundness.condemn("the judge has refused its proof of a step");
+                    }
+                }
+                // A watcher that is short of stake is refused again and again.
+                if (refused.fetch_add(1, Ordering::Relaxed) + 1).is_power_of_two() {
+                    tracing::warn!(%answer, "refused: {refusal}");
+                }
             }
         }
     }

@@ -79,3 +79,31 @@ fn a_watcher_that_loses_a_game_from_before_its_start_goes_on_challenging() {
     let lie = Hand::join(&local).cheat(&local).id;
     eventually("it has challenged the lie", || view(lie).games.items.first().copied());
 }
+
+#[test]
+fn a_watcher_that_loses_a_game_on_a_true_lie_that_its_last_process_spoiled_goes_on_challenging() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), "--challenge-window 1h --response-window 5m");
+    local.kill("watcher-0");
+    let mut cheat = Hand::join(&local).cheat(&local);
+    let mut spoiled = hand_of(&local, "watcher-0").challenge(&cheat.id.to_string());
+    cheat.make_move(&cheat.wait_for_turn());
+    spoiled.make_move(&spoiled.wait_for_turn());
+    local.restart("watcher-0", &[]);
+    let url = format!("{}/metrics", local.node("watcher-0").http);
+    eventually("it has come to the lie", || {
+        get(&url).filter(|(_, metrics)| metrics.contains("tollgate_watcher_checked_total 1"))
+    });
+    cheat.play_out();
+    eventually("it has heard of the loss", || {
+        let log = std::fs::read_to_string(local.dir.join("logs/watcher-0.log")).unwrap();
+        log.contains("lost a game by").then_some(())
+    });
+    let (_, said) = get(&format!("{}/readyz", local.node("watcher-0").http)).unwrap();
+    assert!(!said.contains("not challenging"), "{said}");
+
+    let Hand { party, runtime, .. } = Hand::join(&local);
+    let lie = AnswerRef::Id(Hand::join(&local).cheat(&local).id);
+    let view = || runtime.block_on(party.client().answer(lie)).unwrap();
+    eventually("it has challenged the next lie", || view().games.items.first().copied());
+}

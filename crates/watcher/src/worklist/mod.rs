@@ -13,6 +13,7 @@ use tollgate_protocol::{
     AnswerNo, Event, Identity, LogTime, Page, PartyKey, Settings, Status, Transcript,
 };
 
+use crate::Checked;
 use crate::sweep::Sweep;
 use crate::triage::Triage;
 
@@ -48,13 +49,14 @@ impl Worklist {
         settings: Settings,
         watcher: &Identity,
         from: AnswerNo,
+        checked: &Checked,
         select: Select,
         room_tokens: usize,
     ) -> Self {
         Self {
             settings,
             select,
-            sweep: Sweep::new(from, room_tokens),
+            sweep: Sweep::new(from, checked.words(), room_tokens),
             triage: Triage::new(watcher, room_tokens),
             claimed: from,
             unsearched: from..from,
@@ -84,11 +86,15 @@ impl Worklist {
                 }
             }
             Event::Settled { answer, server, status: Status::Overturned(_), .. } => {
-                self.strike(answer, server);
-                self.suspect(server);
+                self.handle_overturned(answer, server);
             }
             _ => {}
         }
+    }
+
+    pub fn handle_overturned(&mut self, answer: AnswerNo, server: PartyKey) {
+        self.strike(answer, server);
+        self.suspect(server);
     }
 
     pub fn suspect(&mut self, server: PartyKey) {

@@ -17,14 +17,17 @@ struct Market {
     log: Vec<Arc<Transcript>>,
     lies: BTreeSet<AnswerNo>,
     checked: Vec<AnswerNo>,
+    /// What a restart is given besides the frontier.
+    kept: Checked,
     checks_a_second: usize,
     is_feed_up: bool,
 }
 
 impl Market {
     fn new(watcher: u8, checks_a_second: usize) -> Self {
-        let (worklist, (now, log, lies, checked)) = (worklist(watcher, 0), Default::default());
-        Self { worklist, now, log, lies, checked, checks_a_second, is_feed_up: true }
+        let (now, log, lies, checked, kept) = Default::default();
+        let worklist = worklist(watcher, 0, &kept);
+        Self { worklist, now, log, lies, checked, kept, checks_a_second, is_feed_up: true }
     }
 
     fn sell(&mut self, server: u8, count: usize) -> Vec<AnswerNo> {
@@ -95,7 +98,10 @@ impl Market {
         self.checked.push(transcript.answer);
         if self.lies.contains(&transcript.answer) {
             self.worklist.suspect(transcript.server);
+        } else {
+            self.kept.insert(transcript.answer);
         }
+        self.kept.forget_before(self.worklist.frontier());
     }
 
     fn checked_of(&self, answers: &[AnswerNo]) -> usize {
@@ -105,12 +111,12 @@ impl Market {
     }
 }
 
-fn worklist(watcher: u8, from: u64) -> Worklist {
+fn worklist(watcher: u8, from: u64, checked: &Checked) -> Worklist {
     let settings = Settings { challenge_window_ms: WINDOW_S * 1000, ..Settings::default() };
     let room_tokens =
         ROOM_ANSWERS * crate::shortlist::weight(&transcript(AnswerNo(0), 0, LogTime(0)));
     let watcher = Identity::from_secret([watcher; 32]);
-    Worklist::new(settings, &watcher, AnswerNo(from), Box::new(|_| true), room_tokens)
+    Worklist::new(settings, &watcher, AnswerNo(from), checked, Box::new(|_| true), room_tokens)
 }
 
 fn transcript(answer: AnswerNo, server: u8, now: LogTime) -> Transcript {
@@ -243,15 +249,13 @@ fn the_frontier_passes_only_answers_that_were_checked_or_counted_as_missed() {
     assert_eq!((market.worklist.backlog(), market.worklist.is_behind()), (0, false));
 }
 
-/// Known issue W15. A restart takes up at the frontier, and forgets what was checked beyond it.
 #[test]
-#[should_panic(expected = "it checked an answer twice")]
 fn a_watcher_that_is_behind_keeps_what_it_has_checked_through_restarts() {
     let mut market = Market::new(1, 100);
     let answers = market.sell(1, 1500);
     market.pass(WINDOW_S / 2);
     for _ in 0..WINDOW_S / 2 {
-        market.worklist = worklist(1, market.worklist.frontier().0);
+        market.worklist = worklist(1, market.worklist.frontier().0, &market.kept);
         market.end_gap();
         market.pass(1);
     }
@@ -261,7 +265,7 @@ fn a_watcher_that_is_behind_keeps_what_it_has_checked_through_restarts() {
 #[test]
 fn windows_that_closed_while_a_watcher_was_down_count_as_missed_unless_it_is_new() {
     for (from, missed) in [(30, 70), (0, 0)] {
-        let mut worklist = worklist(1, from);
+        let mut worklist = worklist(1, from, &Checked::default());
         worklist.handle_overview(AnswerNo(100), AnswerNo(200));
         assert_eq!((worklist.missed(), worklist.frontier()), (missed, AnswerNo(100)));
     }

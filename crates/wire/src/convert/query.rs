@@ -1,10 +1,10 @@
 //! Queries and replies.
 
 use tollgate_protocol::{
-    AccountView, AnswerRef, AnswerView, AuditView, Counts, Duty, FloorSpeed, Funds, GameView,
-    Lengths, Manifest, Obligation, Offer, Overview, Page, Permit, PurchaseView, Query, Receipt,
-    RecentSales, Record, Reply, Scope, SeatView, Settings, Staffing, Story, StoryRound, Tariff,
-    Terms, Transcript, Turn, Verdict,
+    AccountView, AnswerNo, AnswerRef, AnswerView, AuditView, Counts, Duty, FloorSpeed, Funds,
+    GameView, Lengths, Manifest, Obligation, Offer, Overview, Page, Permit, PurchaseView, Query,
+    Receipt, RecentSales, Record, Reply, Scope, SeatView, Settings, Staffing, Story, StoryRound,
+    Tariff, Terms, Transcript, Turn, Verdict,
 };
 use tollgate_vm::{Depths, Graph, Image, Stage, StepBound};
 
@@ -72,6 +72,7 @@ messages! {
 
     Page<AccountView> => OfferPage { items, next }
     Page<Transcript> => TranscriptPage { items, next }
+    Page<AnswerNo> => AnswerPage { items, next }
     Page<Duty> => DutyPage { items, next }
     Page<GameView> => GamePage { items, next }
 }
@@ -96,6 +97,7 @@ impl Convert<proto::Query> for Query {
                 challenger: challenger.to_proto(),
             }),
             Self::Transcripts(scope) => Kind::Transcripts(scope.to_proto()),
+            Self::Overturned(from) => Kind::Overturned(from.0),
             Self::Duties { party, scope } => Kind::Duties(proto::DutiesQuery {
                 party: party.to_proto(),
                 scope: scope.to_proto(),
@@ -122,6 +124,7 @@ impl Convert<proto::Query> for Query {
                 Self::Story { answer: get(answer)?, challenger: get(challenger)? }
             }
             Kind::Transcripts(scope) => Self::Transcripts(get(scope)?),
+            Kind::Overturned(from) => Self::Overturned(get(from)?),
             Kind::Duties(proto::DutiesQuery { party, scope }) => {
                 Self::Duties { party: get(party)?, scope: get(scope)? }
             }
@@ -144,6 +147,7 @@ impl Convert<proto::Reply> for Reply {
             Self::Purchase(view) => Kind::Purchase(view.to_proto()),
             Self::Story(story) => Kind::Story(proto::StoryReply { story: story.to_proto() }),
             Self::Transcripts(page) => Kind::Transcripts(page.to_proto()),
+            Self::Overturned(page) => Kind::Overturned(page.to_proto()),
             Self::Duties(page) => Kind::Duties(page.to_proto()),
         };
         proto::Reply { kind: Some(kind) }
@@ -161,6 +165,7 @@ impl Convert<proto::Reply> for Reply {
             Kind::Purchase(view) => Self::Purchase(get(view)?),
             Kind::Story(reply) => Self::Story(get(reply.story)?),
             Kind::Transcripts(page) => Self::Transcripts(get(page)?),
+            Kind::Overturned(page) => Self::Overturned(get(page)?),
             Kind::Duties(page) => Self::Duties(get(page)?),
         })
     }

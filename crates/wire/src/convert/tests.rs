@@ -84,6 +84,8 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     survives::<proto::Query, _>(Query::Transcripts(Scope::Only(vec![])));
     survives::<proto::Query, _>(Query::Duties { party: KEY, scope: Scope::From(AnswerNo(0)) });
     survives::<proto::Query, _>(Query::Offers { from: 0 });
+    survives::<proto::Query, _>(Query::Overturned(AnswerNo(0)));
+    survives::<proto::Reply, _>(Reply::Overturned(Page { items: vec![AnswerNo(0)], next: None }));
     survives::<proto::Reply, _>(Reply::Answer(None));
     let turn = Turn::Pick([Root::from([0; 32]); 2].into());
     let deadline = Some(LogTime(0));
