@@ -71,3 +71,19 @@ The fix changed no assertion of an existing test.
 **A second review broke the pacing of hashes.** Of ten backups at once, one failed: it had its rows, and waited for another turn until every replica had forgotten their hash.
 A backup now goes on as soon as anybody's order gives it rows that are new enough. `backups_that_wait_for_their_turns_to_hash_all_succeed` failed without that.
 The hand-over on SIGTERM is not paced, and the operator's takes at most 8 of the 15 s that the command waits (both read, not run).
+
+## Receipts
+
+**How it showed.** A server with any one replica's key file, even a retired one, streamed what it liked, signed a receipt for it, and claimed nothing. The gateway delivered the answer, and no watcher could see it.
+
+**The fix.** A buyer believes a claim only on the word of two distinct replicas (`Client::bears_out`). The receipt's signer is one, and the buyer reads the claim from another. An answer that is read from the judge, with no signed receipt,
+is read from two. TLS names each replica, so one key cannot pass for both. If the claim is not there, the server has failed, and the purchase goes on to the next.
+
+Three signatures on each receipt would also make a saved receipt hold by itself. That needs a round between replicas for every claim, and a change to the parties' wire.
+
+**Tests.** gateway `an_answer_that_was_never_claimed_is_not_delivered_on_any_one_replicas_receipt`, and `a_true_receipt_is_borne_out_with_two_replicas_down`.
+judge `one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed` was an expected failure, which asked that the signature be refused. It now asks that no client believe the receipt,
+though the thief also answers at its replica's address.
+
+**What it cost.** Each purchase makes one more linearizable read, which takes a round trip to a follower and one from there to the leader. The read asks for no games, and so weighs as little as any.
+A gateway keeps a second connection while it buys. If it reaches only the signer, or the judge stops just after the receipt, the purchase waits, and after 30 s fails as it does when the judge is away. It is paid for, and a retry gets it.

@@ -3,11 +3,12 @@
 use tokio::time::sleep;
 use tollgate_protocol::{
     AccountView, AnswerId, AnswerNo, AnswerRef, AnswerView, Duty, Manifest, Overview, Page,
-    PartyKey, PurchaseView, Query, Reply, Scope, Staffing, Story, Transcript,
+    PartyKey, PurchaseView, Query, Receipt, Reply, Scope, Staffing, Story, Transcript,
 };
+use tollgate_wire::ReplicaId;
 
 use crate::detours::Work;
-use crate::routes::{Prefer, Route};
+use crate::routes::Route;
 use crate::{Client, RETRY_PAUSE};
 
 /// The most answers that one query names, so that a long list is not sent again with every page.
@@ -30,12 +31,48 @@ impl Client {
     /// Asks one replica after another. A query that is late is not given up, since it would only go to
     /// the back of the line. Others are asked as well.
     pub async fn query(&self, query: Query) -> Reply {
+        self.query_apart_from(None, query).await.1
+    }
+
+    /// Whether a second replica agrees that `server` has made the claim with this `receipt`. The first is
+    /// its `signer`, if there is one, or else is asked too. So one stolen key proves nothing.
+    pub async fn bears_out(
+        &self,
+        receipt: &Receipt,
+        server: PartyKey,
+        signer: Option<ReplicaId>,
+    ) -> bool {
+        let witness_apart_from = async |barred| {
+            let (answer, games_from) = (AnswerRef::Id(receipt.id), Query::NO_GAMES);
+            match self.query_apart_from(barred, Query::Answer { answer, games_from }).await {
+                (replica, Reply::Answer(Some(view))) => {
+                    (view.receipt == *receipt && view.server == server).then_some(replica)
+                }
+                _ => None,
+            }
+        };
+        let first = match signer {
+            Some(signer) => Some(signer),
+            None => witness_apart_from(None).await,
+        };
+        first.is_some() && witness_apart_from(first).await.is_some()
+    }
+
+    /// The reply of any replica but `barred`, and whose it is.
+    async fn query_apart_from(
+        &self,
+        barred: Option<ReplicaId>,
+        query: Query,
+    ) -> (ReplicaId, Reply) {
         let _turn = self.0.queries.acquire().await;
         let (router, query) = (&self.0.router, &query);
         loop {
-            let route = router.route(Prefer::Follower).await;
+            let route = router.route_apart_from(barred).await;
             let first = self.ask_once(&route, query);
-            let spare = |route| async move { self.ask_once(&route, query).await };
+            let spare = |route: Route| async move {
+                let route = Some(route).filter(|it| Some(it.line.replica) != barred)?;
+                self.ask_once(&route, query).await
+            };
             let (way, term) = (route.line.replica, route.term);
             if let Some(reply) = router.with_spares(Work::Query, way, term, first, spare).await {
                 return reply;
@@ -43,7 +80,7 @@ impl Client {
         }
     }
 
-    async fn ask_once(&self, route: &Route, query: &Query) -> Option<Reply> {
+    async fn ask_once(&self, route: &Route, query: &Query) -> Option<(ReplicaId, Reply)> {
         let mut asking = route.line.judge.query(query.clone());
         let reply = match self.0.router.while_good(route, &mut asking).await {
             Some(reply) => reply,
@@ -53,7 +90,7 @@ impl Client {
             tracing::debug!(replica = route.line.replica, %why, "a query was turned away");
             sleep(RETRY_PAUSE).await;
         }
-        reply.ok()
+        Some((route.line.replica, reply.ok()?))
     }
 
     /// The clock, the settings and the totals.

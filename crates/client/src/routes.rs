@@ -362,6 +362,29 @@ impl Router {
         .await
     }
 
+    /// As [`route`](Self::route) for a follower's work, which the replica `barred` must not do.
+    pub(crate) async fn route_apart_from(&self, barred: Option<ReplicaId>) -> Route {
+        let route = self.route(Prefer::Follower).await;
+        if Some(route.line.replica) != barred {
+            return route;
+        }
+        drop(route);
+        // That keeps a second line for the next time.
+        self.want_witness();
+        let find = |routes: &Routes| {
+            let mut lines = routes.lines().chain(&routes.shunned);
+            let line = lines.find(|it| Some(it.replica) != barred)?;
+            let _awaited = Awaited::new(line);
+            Some(Route { _awaited, line: line.clone(), term: routes.term, is_spare: true })
+        };
+        if let Some(route) = find(&self.routes.borrow()) {
+            return route;
+        }
+        // Any two may be down.
+        let _wanted = Vec::from_iter(self.order.iter().map(|&replica| self.want(replica)));
+        self.wait_for(find).await
+    }
+
     pub(crate) async fn term_ends(&self, term: u64) {
         self.wait_for(|routes| (routes.term != term).then_some(())).await;
     }

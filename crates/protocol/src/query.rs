@@ -82,11 +82,15 @@ pub enum Reply {
 impl Query {
     /// What a query that may fill a page weighs.
     pub const PAGE_WEIGHT: u32 = 32;
+    /// A `games_from` that is past every game, for whoever wants only the claim.
+    pub const NO_GAMES: u64 = u64::MAX;
 
     /// How much it can cost to answer, where one lookup with a small reply is 1.
     pub fn weight(&self) -> u32 {
         match self {
-            Self::Overview | Self::Purchase { .. } => 1,
+            Self::Overview
+            | Self::Purchase { .. }
+            | Self::Answer { games_from: Self::NO_GAMES, .. } => 1,
             Self::Models
             | Self::Staffing
             | Self::Account(_)

@@ -9,6 +9,7 @@ use tollgate_protocol::{
     AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, Credits, Decline, Delivery, Fund, Lengths,
     LogTime, Logprob, Order, PlacedOrder, Receipt, Refusal, Side, Signed, Task, Token,
 };
+use tollgate_vm::tokens_root;
 
 use super::evidence::Evidence;
 use super::received::Received;
@@ -35,8 +36,6 @@ pub struct Buying<'a, R> {
     last_expiry: LogTime,
     /// Whether some server may be running an earlier order still.
     is_in_doubt: bool,
-    /// Whether an order has gone out before the present one, or may have.
-    has_ordered: bool,
 }
 
 /// How an order to one server ended.
@@ -56,21 +55,11 @@ impl<'a, R: Route> Buying<'a, R> {
         let (client, user) = (buyer.client.clone(), purchase.user.clone());
         let evidence = Evidence { client, user, id: buyer.id(purchase), excerpts: vec![] };
         let (streamed, last_expiry) = (vec![], LogTime(0));
-        Ok(Self {
-            buyer,
-            purchase,
-            task,
-            evidence,
-            streamed,
-            last_expiry,
-            is_in_doubt: false,
-            has_ordered: false,
-        })
+        Ok(Self { buyer, purchase, task, evidence, streamed, last_expiry, is_in_doubt: false })
     }
 
     /// If it `is_retry`, the judge may have the answer already.
     pub async fn run(mut self, is_retry: bool) -> Result<Bought, Failure> {
-        self.has_ordered = is_retry;
         if is_retry && let Some(bought) = self.ask_judge().await? {
             return Ok(bought);
         }
@@ -125,7 +114,6 @@ impl<'a, R: Route> Buying<'a, R> {
         let started = Instant::now();
         let excerpts_before = self.evidence.excerpts.len();
         let result = self.order_and_verify(listing).await;
-        self.has_ordered = true;
         let has_streamed = self.evidence.excerpts.len() > excerpts_before;
         let service = service(&result, has_streamed);
         self.purchase.servers.ended(listing.server, service, started.elapsed());
@@ -145,11 +133,11 @@ impl<'a, R: Route> Buying<'a, R> {
         Err(match self.order_from(listing).await? {
             Attempt::Confirmed(signed, output, logprobs) if output.starts_with(&self.streamed) => {
                 let (server, receipt) = (listing.server, signed.body.clone());
-                // A receipt names no server, so this one could be passing on another's.
-                if self.has_ordered {
-                    let view =
-                        patiently(self.buyer.client.answer(AnswerRef::Id(receipt.id))).await?;
-                    view.filter(|view| view.server == server).ok_or(Failure::Unserved)?;
+                // It may be made with a stolen key. And it names no server, so it may be another's.
+                let client = &self.buyer.client;
+                let signer = (0..).zip(client.genesis().replicas).find(|it| it.1 == signed.signer);
+                if !patiently(client.bears_out(&receipt, server, signer.map(|it| it.0))).await? {
+                    return Err(Failure::Unserved);
                 }
                 return Ok(Bought {
                     server,
@@ -202,6 +190,11 @@ impl<'a, R: Route> Buying<'a, R> {
         let Some((view, output)) = patiently(self.evidence.examine()).await?? else {
             return Ok(None);
         };
+        if tokens_root(&output) != view.receipt.output_root
+            || !patiently(self.buyer.client.bears_out(&view.receipt, view.server, None)).await?
+        {
+            return Ok(None);
+        }
         if !output.starts_with(&self.streamed) {
             return Err(Failure::Diverged);
         }

@@ -221,6 +221,10 @@ impl History {
                 );
                 self.present.claimed = self.present.claimed.max(claimed);
             }
+            (Query::Answer { games_from: Query::NO_GAMES, .. }, Reply::Answer(Some(view))) => {
+                self.check_time(asked, replica, view.now);
+                self.learn_receipt(&view.receipt);
+            }
             (_, Reply::Answer(Some(view))) => {
                 self.check_time(asked, replica, view.now);
                 self.check_answer(scenario, asked.moment, view);

@@ -1,12 +1,16 @@
 //! What one replica's key can do to the other four, even in the hands of a thief who has taken that
 //! replica's place.
 
+use futures::TryFutureExt;
 use tollgate_judge::host::{Caller, LogDisk, LogEntry, StateDisk};
 use tollgate_judge::proto::request::Kind;
 use tollgate_judge::proto::{self, Append, Campaign, Forward, Nothing, Succession, Vote};
 use tollgate_judge::{Position, Request, Stopped};
-use tollgate_protocol::{Credits, LoggedBatch, SignedBatch};
+use tollgate_protocol::{
+    AnswerId, AnswerRef, Credits, LoggedBatch, Query, Receipt, Reply, SignedBatch, Topics,
+};
 use tollgate_rules::Entry;
+use tollgate_wire::{Bulletin, Cursor, LogPart, LogRequest, Pace, Pulse};
 
 use super::*;
 
@@ -278,14 +282,82 @@ async fn a_follower_applies_nothing_that_no_quorum_holds() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one key made a receipt")]
 async fn one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed() {
     let bench = Bench::new().await;
     let claim = bench.booth.claim(bench.server.key(), 0);
-    let mut receipt = bench.server.claim(&claim, &PROMPT, &OUTPUT).await.unwrap().body;
-    receipt.id = bench.booth.claim(bench.server.key(), 1).order.id(genesis().cluster);
-    let forged = replica_identity(4).sign(genesis().cluster, receipt);
-    assert!(genesis().replica_that_signed(&forged).is_none(), "one key made a receipt");
+    let (server, receipt) = (bench.server.key(), bench.server.claim(&claim, &PROMPT, &OUTPUT));
+    let receipt = receipt.await.unwrap().body;
+    let id = bench.booth.claim(server, 1).order.id(genesis().cluster);
+    let forged = Receipt { id, ..receipt.clone() };
+    for thief in 0..5 {
+        // The thief has its replica's address too, and confirms the receipt to whoever asks there.
+        let dialer = || Diverted { dialer: Dialer(bench.switch.clone()), thief, lie: id };
+        for (seed, signer) in (0..5).flat_map(|seed| [(seed, Some(thief)), (seed, None)]) {
+            let client = Client::new(genesis(), dialer(), seed);
+            assert!(!client.bears_out(&forged, server, signer).await, "one key made a receipt");
+            assert!(client.bears_out(&receipt, server, signer).await);
+        }
+    }
+}
+
+/// Leads to a `thief` in place of one replica.
+struct Diverted {
+    dialer: Dialer,
+    thief: ReplicaId,
+    lie: AnswerId,
+}
+
+impl Dial for Diverted {
+    fn replicas(&self) -> u64 {
+        self.dialer.replicas()
+    }
+
+    fn dial(&self, id: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        let (judge, lie) = (self.dialer.dial(id), self.lie);
+        match id == self.thief {
+            true => judge.map_ok(move |judge| Arc::new(Liar { judge, lie }) as _).boxed(),
+            false => judge,
+        }
+    }
+}
+
+/// Says that the first answer has the id `lie` as well.
+struct Liar {
+    judge: Arc<dyn Judge>,
+    lie: AnswerId,
+}
+
+impl Judge for Liar {
+    fn pulses(&self, pace: Pace) -> BoxStream<'static, Pulse> {
+        self.judge.pulses(pace)
+    }
+
+    fn submit(&self, submissions: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        self.judge.submit(submissions)
+    }
+
+    fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        let lie = self.lie;
+        if !matches!(query, Query::Answer { answer, .. } if answer == AnswerRef::Id(lie)) {
+            return self.judge.query(query);
+        }
+        let first = Query::Answer { answer: AnswerRef::No(AnswerNo(0)), games_from: 0 };
+        let forge = move |mut reply| {
+            if let Reply::Answer(Some(view)) = &mut reply {
+                view.receipt.id = lie;
+            }
+            reply
+        };
+        self.judge.query(first).map_ok(forge).boxed()
+    }
+
+    fn feed(&self, after: Option<Cursor>, topics: Topics) -> BoxStream<'static, Bulletin> {
+        self.judge.feed(after, topics)
+    }
+
+    fn log(&self, request: LogRequest) -> BoxStream<'static, LogPart> {
+        self.judge.log(request)
+    }
 }
 
 #[tokio::test(start_paused = true)]
