@@ -36,14 +36,32 @@ Run once each, the first script now puts under 0.5 MiB a second into the log, an
 - A batch on a stranger's connection costs one look at its signer's account.
 - No format or protocol changes.
 
-Acts that are accepted have no quota, so a key with an account can still fill the log with repeats of its own claims.
-
 ## An independent review
 
 **What broke.** A challenge of many is accepted as a whole even if each of its parts is refused, and so got all of its charge back. Any key with an account could send those with no quota.
 It now gets back only the share of its parts that were accepted. `challenges_that_are_refused_one_by_one_count_as_refused` failed without that.
 
 **What held.** Refused batches from a key with no account, sent without waiting for answers, left the pace at 1.00 and the leader at 661 MiB (one run). By reading: a gateway signs its contradictions with its user's key, which has an account,
-and a batch is charged less than the cost in which the guaranteed rate is counted. A storm was not run. Accepted repeats now have an expected failure, `acts_that_change_nothing_get_a_bounded_share_of_the_log`.
+and a batch is charged less than the cost in which the guaranteed rate is counted. A storm was not run. Accepted repeats had no quota, and are dealt with below.
 
 A second review read the refund by parts, and ran nothing. An honest challenge that another watcher has beaten is charged the same share as if it had been sent alone.
+
+## Accepted acts that cost nothing
+
+A key with an account could still fill the log, with acts that the rules accept. There were four kinds.
+
+| Act | Why it was free | Now |
+|---|---|---|
+| A claim, again | A retry must get its receipt | Only the first receipt that a replica gives for an answer is refunded there |
+| A piece of an unfinished claim, again | It was `Partial` each time | The rules refuse it as `Repeated`. They already bound the new pieces |
+| A stake, offer, speed, seat or standby | A higher version, or one more credit, always changes something | The signer pays for it, at 128 KiB a second with 8 MiB in hand. The operator does not |
+| A standby's dissection | Each standby that a server names may lodge all of them again | It is not refunded, so lodging keeps to the guaranteed rate |
+
+An honest retry follows a try that got no outcome, so its receipt is the first at that replica, and it pays nothing. A replica remembers receipts in 65,536 slots, and forgets them when it restarts.
+So each true claim can be repeated for free once at each replica and each start. The third kind is charged to the signer and not to the connection, since `load` stakes thousands of keys on one.
+
+**Tests.** `acts_that_change_nothing_get_a_bounded_share_of_the_log` is no longer an expected failure. `a_piece_of_a_claim_that_is_never_finished` and `changes_that_cost_nothing` cover the next two kinds, and the fourth has no test.
+`claims_that_are_all_retried_at_a_new_leader_are_held_to_no_quota` holds the other side. Two tests had pinned the bug. `accepted_acts_are_held_to_no_quota` sent repeats, and now sends as many new claims.
+rules `a_long_claim_counts_only_once_its_last_piece_is_in` now expects `Repeated` for a piece that comes twice.
+
+**What it cost.** 512 KiB at each replica. The rules' format changes. A long claim's pieces that are sent twice count as refused, as repeated moves always have.

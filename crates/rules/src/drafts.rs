@@ -58,6 +58,9 @@ impl Drafts {
             self.start(key, now, whole as u64 * u64::from(CHUNK_TOKENS))?;
         }
         let chunks = &mut self.drafts.get_mut(&key).expect("it was just started").chunks;
+        if piece.chunks.iter().all(|it| chunks.contains_key(&(it.stream, it.index))) {
+            return Err(Refusal::Repeated);
+        }
         chunks.extend(arrived);
         if chunks.len() < whole {
             return Ok(None);

@@ -1,9 +1,13 @@
-//! How much of the log goes to acts that are refused.
+//! How much of the log goes to acts that cost their sender nothing.
 //!
 //! Only the rules can say that an act is refused, and by then it is in the log: on five disks, and
 //! checked by every replica and every mirror. So each batch is charged to a [`Payer`] before the log,
 //! and what its accepted acts took is given back. A payer's debt runs off at a fixed rate, and while
 //! it is over a limit, that payer's batches wait. Nothing is refused here.
+//!
+//! Some accepted acts can be sent for ever as well, so they too stay on the books: a claim whose receipt
+//! has been given here before, a standby's dissection, and a party's changes to its own account.
+//! Every other accepted act locks stake, or is one of a bounded number of moves in a game.
 //!
 //! Each replica keeps its own books, for the batches that are sent to it. Were the wait at the
 //! leader, it would fill the stream on which a follower forwards everybody's batches.
@@ -15,7 +19,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
-use tollgate_protocol::{Act, Batch, Done, Lane, Outcome, PartyKey};
+use tollgate_protocol::{Act, AnswerNo, Batch, Done, Lane, Outcome, PartyKey};
 
 /// What a signature counts for, in bytes.
 const SIGNATURE_BYTES: u64 = 1024;
@@ -24,6 +28,8 @@ const BYTES_PER_SECOND: u64 = 128 << 10;
 /// What a party may owe. It must be more than one has in flight, or accepted acts would wait too.
 const PARTYS_LIMIT_BYTES: u64 = 8 << 20;
 const NOBODYS_LIMIT_BYTES: u64 = 1 << 20;
+/// A receipt that comes after one of an answer this much later may be taken for a repeat.
+const REMEMBERED_RECEIPTS: u64 = 1 << 16;
 
 /// Who is charged for a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +40,9 @@ pub enum Payer {
     Account(PartyKey),
     /// All other signers together, since keys cost nothing. Nothing is given back to them.
     Nobody,
+    /// A signer, for its stakes, offers and the like, on any connection. It pays besides one of the above,
+    /// since thousands of honest signers may share a connection. Nothing is given back.
+    Upkeep(PartyKey),
 }
 
 /// What each act of a batch counts for, in bytes.
@@ -42,8 +51,13 @@ pub struct Sizes(Vec<u64>);
 impl Sizes {
     /// Their sum, with the batch's own signature, is less than its [cost](Batch::cost).
     pub fn of(batch: &Batch) -> Self {
-        let size = |act: &Act| Batch::room_of(act) as u64 + act.signatures() * SIGNATURE_BYTES;
         Self(batch.acts.iter().map(size).collect())
+    }
+
+    /// Those of its acts that are [upkeep](Payer::Upkeep), if it has any.
+    pub fn of_upkeep(batch: &Batch) -> Option<Self> {
+        let upkeep = batch.acts.iter().filter(|act| act.lane() == Lane::Other);
+        Some(Self(upkeep.map(size).collect())).filter(|sizes| !sizes.0.is_empty())
     }
 
     fn total(&self) -> u64 {
@@ -51,10 +65,28 @@ impl Sizes {
     }
 }
 
+fn size(act: &Act) -> u64 {
+    Batch::room_of(act) as u64 + act.signatures() * SIGNATURE_BYTES
+}
+
+/// The answers whose receipts this replica has given. Answers share a slot, which holds one more than the latest.
+struct Receipts(Vec<u64>);
+
+impl Receipts {
+    /// Notes a receipt. A retry after a change of leader gets the first, since its earlier try got none.
+    fn is_first(&mut self, AnswerNo(answer): AnswerNo) -> bool {
+        let slot = &mut self.0[(answer % REMEMBERED_RECEIPTS) as usize];
+        let is_first = *slot <= answer;
+        *slot = answer.saturating_add(1).max(*slot);
+        is_first
+    }
+}
+
 pub struct Quotas {
     /// The guaranteed rate, so that no wait here keeps a party under it.
     timed_bytes_per_second: u64,
     debts: Mutex<BTreeMap<Payer, Arc<Debt>>>,
+    receipts: Mutex<Receipts>,
 }
 
 struct Debt {
@@ -77,7 +109,11 @@ pub struct Charge {
 impl Quotas {
     pub fn new(max_tick_ms: u64) -> Self {
         let guaranteed = Batch::GUARANTEED_COST * 1000 / max_tick_ms;
-        Self { timed_bytes_per_second: guaranteed.max(BYTES_PER_SECOND), debts: Mutex::default() }
+        Self {
+            timed_bytes_per_second: guaranteed.max(BYTES_PER_SECOND),
+            debts: Mutex::default(),
+            receipts: Receipts(vec![0; REMEMBERED_RECEIPTS as usize]).into(),
+        }
     }
 
     /// Waits until `payer` is within its limit.
@@ -97,6 +133,24 @@ impl Quotas {
         Charge { debt, payer, bytes: sizes.total() }
     }
 
+    /// Gives back what the accepted acts took, but for those that can be repeated for nothing.
+    pub fn settle(&self, charge: Charge, sizes: &Sizes, outcomes: &[Outcome]) {
+        let earned = |(&size, outcome): (&u64, &Outcome)| match outcome {
+            // It is accepted as a whole, even if each of its parts is refused.
+            Ok(Done::Each(parts)) => {
+                size * parts.iter().flatten().count() as u64 / parts.len().max(1) as u64
+            }
+            Ok(Done::Claimed(it)) if !self.receipts.lock().is_first(it.body.answer) => 0,
+            // Each standby that a server names may lodge them all again.
+            Ok(Done::Lodged) | Err(_) => 0,
+            Ok(_) => size,
+        };
+        let bytes: u64 = sizes.0.iter().zip(outcomes).map(earned).sum();
+        if bytes > 0 && charge.payer != Payer::Nobody {
+            charge.debt.refund(SIGNATURE_BYTES + bytes);
+        }
+    }
+
     fn debt(&self, payer: Payer) -> Arc<Debt> {
         let mut debts = self.debts.lock();
         if debts.len().is_power_of_two() && !debts.contains_key(&payer) {
@@ -107,7 +161,9 @@ impl Quotas {
             Payer::Bonded(_, lane) if lane.is_timed() => {
                 (self.timed_bytes_per_second, PARTYS_LIMIT_BYTES)
             }
-            Payer::Bonded(..) | Payer::Account(_) => (BYTES_PER_SECOND, PARTYS_LIMIT_BYTES),
+            Payer::Bonded(..) | Payer::Account(_) | Payer::Upkeep(_) => {
+                (BYTES_PER_SECOND, PARTYS_LIMIT_BYTES)
+            }
             Payer::Nobody => (BYTES_PER_SECOND, NOBODYS_LIMIT_BYTES),
         };
         let new = || {
@@ -119,22 +175,6 @@ impl Quotas {
 }
 
 impl Charge {
-    /// Gives back what the accepted acts took.
-    pub fn settle(self, sizes: &Sizes, outcomes: &[Outcome]) {
-        let accepted = |(&size, outcome): (&u64, &Outcome)| match outcome {
-            // It is accepted as a whole, even if each of its parts is refused.
-            Ok(Done::Each(parts)) => {
-                size * parts.iter().flatten().count() as u64 / parts.len().max(1) as u64
-            }
-            Ok(_) => size,
-            Err(_) => 0,
-        };
-        let bytes: u64 = sizes.0.iter().zip(outcomes).map(accepted).sum();
-        if bytes > 0 && self.payer != Payer::Nobody {
-            self.debt.refund(SIGNATURE_BYTES + bytes);
-        }
-    }
-
     /// Gives back all of it, since it was refused before the log, or the leader has changed.
     pub fn cancel(self) {
         self.debt.refund(self.bytes);

@@ -136,6 +136,8 @@ impl Intake {
             return Some(Ok((refusals.among(vec![]), Duration::ZERO)));
         }
         let sizes = Sizes::of(&batch.body);
+        let upkeep =
+            Sizes::of_upkeep(&batch.body).filter(|_| signer != self.machine.genesis.operator);
         // A connection's owner pays at once. A signer pays only for what it is known to have signed.
         let paid = match flow {
             Flow::Bonded(owner, _) => {
@@ -154,12 +156,15 @@ impl Intake {
             Some(charge) => charge,
             None => self.quotas.charge(self.payer(signer).await?, &sizes).await,
         };
+        if let Some(upkeep) = upkeep {
+            self.quotas.charge(Payer::Upkeep(signer), &upkeep).await;
+        }
         let Some(Applied { effects, trip_us }) = self.commit_batch(rest, term, hold).await else {
             charge.cancel();
             return None;
         };
         let outcomes = refusals.among(self.seal(flow, effects).await?);
-        charge.settle(&sizes, &outcomes);
+        self.quotas.settle(charge, &sizes, &outcomes);
         Some(Ok((outcomes, Duration::from_micros(trip_us))))
     }
 

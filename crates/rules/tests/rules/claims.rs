@@ -49,8 +49,11 @@ fn a_long_claim_counts_only_once_its_last_piece_is_in() {
     let (prompt, mut pieces) = long_claim(&mut room);
     assert!(pieces.len() > 4 && pieces.iter().all(|piece| encoded_len(piece) <= 4096));
     let withheld = pieces.remove(2);
-    for piece in pieces.iter().rev().chain(&pieces) {
+    for piece in pieces.iter().rev() {
         assert_eq!(room.act(SERVER, piece), Ok(Done::Partial));
+    }
+    for piece in &pieces {
+        assert_eq!(room.act(SERVER, piece), Err(Refusal::Repeated));
     }
     room.restart();
     room.wait(5000);

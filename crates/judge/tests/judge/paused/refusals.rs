@@ -1,6 +1,6 @@
-//! How much of the log goes to acts that the rules refuse.
+//! How much of the log goes to acts that the rules refuse, or that cost their sender nothing.
 
-use tollgate_protocol::{Answers, NodeIndex, StepIndex};
+use tollgate_protocol::{Answers, Chunk, Done, NodeIndex, Piece, Speed, StepIndex, Stream};
 
 use super::*;
 use crate::booth::FORTUNE;
@@ -67,10 +67,72 @@ async fn hanging_up_before_the_refusal_saves_nothing() {
 async fn accepted_acts_are_held_to_no_quota() {
     let bench = Bench::new().await;
     let [leader, ..] = bench.roles();
-    // Each is accepted, as a repeat, and together they count for twice what a party may owe.
-    let claims = vec![bench.claim(0).remove(0); 30];
-    let acks = leader.submit(bench.server.identity(), claims, 300);
-    assert_eq!(timeout(5 * SECOND, acks.count()).await, Ok(300));
+    let acks = submit_each(leader, bench.server.identity(), new_claims(&bench).await);
+    assert_eq!(timeout(5 * SECOND, acks.filter(has_receipts).count()).await, Ok(300));
+}
+
+/// 300 batches, which together count for twice what a party may owe.
+async fn new_claims(bench: &Bench) -> Vec<Vec<Act>> {
+    bench.server.act(Act::Declare { version: 1, speed: Speed::new(1 << 20) }).await.unwrap();
+    let batch = |at: u64| (0..30).flat_map(|nonce| bench.claim(30 * at + nonce)).collect();
+    (0..300).map(batch).collect()
+}
+
+fn has_receipts(ack: &Ack) -> impl Future<Output = bool> + use<> {
+    let is_receipt = |outcome: &_| matches!(outcome, Ok(Done::Claimed(_)));
+    ready(matches!(&ack.response, Response::Outcomes(it) if it.iter().all(is_receipt)))
+}
+
+/// Sends the `batches` on one session.
+fn submit_each(node: &Node, signer: &Identity, batches: Vec<Vec<Act>>) -> BoxStream<'static, Ack> {
+    let submission = |(id, acts)| {
+        let batch = encode(&signer.sign_batch(genesis().cluster, Batch { acts })).into();
+        Submission { id, term: None, batch }
+    };
+    let submissions = Vec::from_iter((0..).zip(batches).map(submission));
+    node.replica.as_party(signer.key()).submit(stream::iter(submissions).boxed())
+}
+
+#[tokio::test(start_paused = true)]
+async fn claims_that_are_all_retried_at_a_new_leader_are_held_to_no_quota() {
+    let bench = Bench::new().await;
+    let ([old, new, ..], server) = (bench.roles(), bench.server.identity());
+    let claims = new_claims(&bench).await;
+    submit_each(old, server, claims.clone()).count().await;
+    old.replica.hand_over(Some(new.id)).await.unwrap();
+    sleep(SECOND).await;
+    let acks = submit_each(new, server, claims);
+    assert_eq!(timeout(5 * SECOND, acks.filter(has_receipts).count()).await, Ok(300));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_piece_of_a_claim_that_is_never_finished_gets_a_bounded_share_of_the_log() {
+    let bench = Bench::new().await;
+    let [leader, ..] = bench.roles();
+    let claim = bench.booth.claim(bench.server.key(), 0);
+    let piece = Act::Claim(Box::new(Piece { claim, chunks: Chunk::cut(Stream::Prompt, &PROMPT) }));
+    assert_eq!(bench.server.act(piece.clone()).await, Ok(Done::Partial));
+    let acks = leader.submit(bench.server.identity(), vec![piece; 30], 300);
+    assert!(acks.take_until(sleep(5 * SECOND)).count().await < 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_that_cost_nothing_get_a_bounded_share_of_the_log_and_hold_up_no_other_signer() {
+    let bench = Bench::new().await;
+    let ([leader, ..], server) = (bench.roles(), bench.server.identity());
+    let declare = |version| Act::Declare { version, speed: Speed::new(1 << 20) };
+    let batches = (0..600).map(|at| (1..=500).map(|it| declare(500 * at + it)).collect()).collect();
+    let acks = submit_each(leader, server, batches).take_until(sleep(5 * SECOND));
+    let answered = acks.count().await;
+    assert!((200..300).contains(&answered), "{answered}");
+
+    let other = identity(7);
+    bench.booth.fund(other.key()).await;
+    let batch = Batch { acts: vec![declare(1)] };
+    let batch = encode(&other.sign_batch(genesis().cluster, batch)).into();
+    let submissions = stream::iter([Submission { id: 0, term: None, batch }]).boxed();
+    let mut acks = leader.replica.as_party(server.key()).submit(submissions);
+    assert!(timeout(MOMENT, acks.next()).await.is_ok());
 }
 
 #[tokio::test(start_paused = true)]
@@ -88,7 +150,6 @@ async fn challenges_that_are_refused_one_by_one_count_as_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "repeats filled the log")]
 async fn acts_that_change_nothing_get_a_bounded_share_of_the_log() {
     let bench = Bench::new().await;
     let [leader, ..] = bench.roles();
