@@ -13,11 +13,25 @@ The wait lets a restore that can be proved get its evidence first. A new epoch w
 **Tests.** `tests::damage` in the mirror. Its random damages are to the state, the journal, the log and the base. Of 1,000, 512 kept it from starting. After the other 488 it made the signed hash of the rows, and accused nobody. That state is small and has never been compacted, and that test also passes without these fixes; the store's own test covers a compacted one.
 
 **Cost.** A start reads the state and the base, and so does each accusation. The format of `base` has changed. A mirror that is away for a new epoch, until the entries are gone, stops even if nothing that it had was undone.
-Flipped bits inside the archive's rows are still not found, since SQLite has no checksums. They change what the explorer shows, and never what the mirror verifies.
 
 ## An independent review
 
 The first case was run again, after 260,000 claims: the mirror refused to start, and named the wrong list.
 
 One flipped bit in `deviation.json` was still believed: a mirror that had caught replica 0 started with replica 1 as its deviant. That file now has a checksum. `a_mirror_does_not_start_on_a_finding_that_names_another_replica` failed without it.
-The archive's rows stay open, and `a_flipped_bit_in_a_row_is_refused` is the expected failure. The changes to the tests' `Running` only pass errors on, and weaken nothing.
+The changes to the tests' `Running` only pass errors on, and weaken nothing.
+
+## The archive's rows
+
+SQLite has no checksums, so one flipped bit made the explorer show another id, amount or verdict.
+
+**Fix.** Every table has a column that SQLite computes from all the others (`archive::checksums`). Each query is given a check for every table that it reads, so none can forget one.
+A trigger checks a row before it is changed, or the new checksum would cover the damage.
+
+**Tests.** `a_flipped_bit_in_a_row_is_refused`, `a_wrong_amount_verdict_name` and `a_damaged_row_gets_no_new_checksum`.
+
+**Cost.** Nine bytes a row, and the archive's format is 4. An older one is refused. `sqlite3 -readonly` still reads it, and checks nothing.
+
+**What is left.** A damaged index, or a damaged value that a query selects by, can hide a row: the query never comes to it. `a_flipped_bit_in_an_index` is the expected failure.
+Checksums of pages would find that, and need a layer under SQLite in unsafe code. SQLite's `integrity_check` would too, but it looks up every row in every index, and a mirror that is away for minutes loses the log.
+Neither was built.

@@ -10,6 +10,7 @@
 //!
 //! An [`Archive`] reads the file, from any process. Each of its methods does bounded work.
 
+mod checksums;
 mod read;
 mod records;
 mod schema;

@@ -9,11 +9,12 @@ use rusqlite::types::Type;
 use rusqlite::{Connection, OpenFlags, OptionalExtension};
 use tollgate_protocol::{AuditStatus, By, Genesis, Status, Token, encode};
 
+use crate::checksums::{self, SCHEMA, checked};
 use crate::{Error, Head, Result};
 
 const FILE: &str = "archive.sqlite";
 /// Changes whenever the tables, or the encoding of a value in them, change.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// How long a reader waits for the recovery after a kill, and the writer for readers.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -22,6 +23,7 @@ pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<Connection> 
     std::fs::create_dir_all(directory)?;
     let mut db = Connection::open(directory.join(FILE))?;
     db.busy_timeout(BUSY_TIMEOUT)?;
+    checksums::define(&db)?;
     db.set_prepared_statement_cache_capacity(32);
     // The files beside it must stay: a reader that cannot write in the directory cannot make them.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
@@ -32,7 +34,7 @@ pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<Connection> 
     )?;
     if format(&db)? == 0 {
         let first = db.transaction()?;
-        first.execute_batch(include_str!("schema.sql"))?;
+        first.execute_batch(SCHEMA)?;
         first.execute(
             "INSERT INTO singles VALUES ('genesis', ?), ('head', ?)",
             (encode(genesis), encode(&Head::default())),
@@ -40,9 +42,10 @@ pub fn open_to_write(directory: &Path, genesis: &Genesis) -> Result<Connection> 
         first.pragma_update(None, "user_version", FORMAT)?;
         first.commit()?;
     }
-    if format(&db)? != FORMAT || single(&db, "genesis").ok().as_ref() != Some(genesis) {
+    if format(&db)? != FORMAT || single::<Genesis>(&db, "genesis")? != *genesis {
         return Err(Error::Foreign);
     }
+    checksums::guard_updates(&db)?;
     Ok(db)
 }
 
@@ -55,6 +58,7 @@ pub fn open_to_read(directory: &Path) -> Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let db = Connection::open_with_flags(path, flags)?;
     db.busy_timeout(BUSY_TIMEOUT)?;
+    checksums::define(&db)?;
     db.execute_batch("BEGIN")?;
     match format(&db)? {
         0 => Err(Error::Absent),
@@ -68,8 +72,8 @@ fn format(db: &Connection) -> Result<u32> {
 }
 
 pub fn single<T: BorshDeserialize>(db: &Connection, name: &str) -> Result<T> {
-    let select = "SELECT value FROM singles WHERE name = ?";
-    db.query_row(select, [name], |row| decoded(row, 0)).optional()?.ok_or(Error::Foreign)
+    let select = checked("SELECT value FROM singles WHERE name = ?");
+    db.query_row(&select, [name], |row| decoded(row, 0)).optional()?.ok_or(Error::Foreign)
 }
 
 /// A column that holds a value in Borsh.

@@ -1,23 +1,41 @@
 -- Times that end in `_at` are log times, in milliseconds. Intervals, tasks and other compound values
--- are in Borsh. A party is a row of `accounts`.
+-- are in Borsh. A party is a row of `accounts`. Only the mirror and the explorer have the function
+-- `checksum`, and nobody needs it to read.
 
 -- The genesis, and the head: how far the archive has come.
-CREATE TABLE singles (name TEXT PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID;
+CREATE TABLE singles (
+    name TEXT PRIMARY KEY,
+    value BLOB NOT NULL,
+    checksum INTEGER AS (checksum(name, value)) STORED
+) WITHOUT ROWID;
 
-CREATE TABLE models (id INTEGER PRIMARY KEY, manifest BLOB NOT NULL);
+CREATE TABLE models (
+    id INTEGER PRIMARY KEY,
+    manifest BLOB NOT NULL,
+    checksum INTEGER AS (checksum(id, manifest)) STORED
+);
 
 -- A row for each time that the judge's wall clock has moved against log time.
-CREATE TABLE clock (at INTEGER PRIMARY KEY, unix_ms INTEGER NOT NULL);
+CREATE TABLE clock (
+    at INTEGER PRIMARY KEY,
+    unix_ms INTEGER NOT NULL,
+    checksum INTEGER AS (checksum(at, unix_ms)) STORED
+);
 
 -- The market's running totals, a few times a second while they change.
-CREATE TABLE totals (unix_ms INTEGER PRIMARY KEY, counts BLOB NOT NULL);
+CREATE TABLE totals (
+    unix_ms INTEGER PRIMARY KEY,
+    counts BLOB NOT NULL,
+    checksum INTEGER AS (checksum(unix_ms, counts)) STORED
+);
 
 -- Stretches of the log that the mirror did not see, because it took a snapshot.
 CREATE TABLE gaps (
     last_entry INTEGER PRIMARY KEY,
     first_entry INTEGER NOT NULL,
     began_at INTEGER NOT NULL,
-    ended_at INTEGER NOT NULL
+    ended_at INTEGER NOT NULL,
+    checksum INTEGER AS (checksum(last_entry, first_entry, began_at, ended_at)) STORED
 );
 
 -- `sales` is null unless it is a server, and `wins` unless it is a watcher.
@@ -28,7 +46,8 @@ CREATE TABLE accounts (
     folded_name BLOB,
     sales INTEGER,
     wins INTEGER,
-    account BLOB
+    account BLOB,
+    checksum INTEGER AS (checksum(id, key, name, folded_name, sales, wins, account)) STORED
 );
 CREATE INDEX accounts_by_name ON accounts (folded_name) WHERE folded_name NOT NULL;
 CREATE INDEX servers ON accounts (sales) WHERE sales NOT NULL;
@@ -62,7 +81,12 @@ CREATE TABLE answers (
     games INTEGER NOT NULL DEFAULT 0,
     lost_games INTEGER NOT NULL DEFAULT 0,
     -- Whether the judge had pruned its games when it was copied from a snapshot.
-    was_pruned INTEGER NOT NULL DEFAULT 0
+    was_pruned INTEGER NOT NULL DEFAULT 0,
+    checksum INTEGER AS (checksum(
+        number, id, server, user, model, prompt_tokens, output_tokens, root, output_root, price,
+        collateral, claimed_at, window_closes_at, status, decided_by, settled_at, refunded_by,
+        audit, audit_is_ordered, audit_price, auditor, games, lost_games, was_pruned
+    )) STORED
 );
 -- The judge accepts one answer for each first 8 bytes of an id.
 CREATE INDEX answers_by_id ON answers (substr(id, 1, 8));
@@ -75,7 +99,13 @@ CREATE INDEX open_audits ON answers (number) WHERE audit < 4;
 CREATE INDEX answers_by_audit ON answers (audit) WHERE audit NOT NULL;
 CREATE INDEX answers_by_auditor ON answers (auditor) WHERE auditor NOT NULL;
 
-CREATE TABLE tokens (answer INTEGER PRIMARY KEY, task BLOB NOT NULL, prompt BLOB NOT NULL, output BLOB NOT NULL);
+CREATE TABLE tokens (
+    answer INTEGER PRIMARY KEY,
+    task BLOB NOT NULL,
+    prompt BLOB NOT NULL,
+    output BLOB NOT NULL,
+    checksum INTEGER AS (checksum(answer, task, prompt, output)) STORED
+);
 
 -- `lost_by` is as `decided_by`, and null unless the challenger has lost.
 CREATE TABLE games (
@@ -84,6 +114,7 @@ CREATE TABLE games (
     started_at INTEGER,
     rounds INTEGER NOT NULL DEFAULT 0,
     lost_by INTEGER,
+    checksum INTEGER AS (checksum(answer, challenger, started_at, rounds, lost_by)) STORED,
     PRIMARY KEY (answer, challenger)
 ) WITHOUT ROWID;
 CREATE INDEX games_by_challenger ON games (challenger, answer);
@@ -95,6 +126,7 @@ CREATE TABLE picks (
     round INTEGER NOT NULL,
     segment INTEGER NOT NULL,
     at INTEGER,
+    checksum INTEGER AS (checksum(answer, challenger, round, segment, at)) STORED,
     PRIMARY KEY (answer, challenger, round)
 ) WITHOUT ROWID;
 
@@ -108,5 +140,6 @@ CREATE TABLE intervals (
     ends BLOB,
     roots BLOB,
     proof BLOB,
+    checksum INTEGER AS (checksum(answer, interval, at, ends, roots, proof)) STORED,
     UNIQUE (answer, interval)
 );

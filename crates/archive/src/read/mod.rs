@@ -14,6 +14,7 @@ use tollgate_protocol::{Counts, Genesis, LogTime, Manifest};
 pub use self::accounts::Parties;
 pub use self::answers::Answers;
 pub use self::search::Found;
+use crate::checksums::checked;
 use crate::schema::{self, decoded, integer, number};
 use crate::{Gap, Head, Party, Result};
 
@@ -83,7 +84,7 @@ impl Archive {
         values: impl Params,
         read: impl FnOnce(&Row) -> rusqlite::Result<T>,
     ) -> Result<Option<T>> {
-        Ok(self.db.prepare_cached(select)?.query_row(values, read).optional()?)
+        Ok(self.db.prepare_cached(&checked(select))?.query_row(values, read).optional()?)
     }
 
     fn all<T>(
@@ -92,7 +93,7 @@ impl Archive {
         values: impl Params,
         read: impl FnMut(&Row) -> rusqlite::Result<T>,
     ) -> Result<Vec<T>> {
-        let mut select = self.db.prepare_cached(select)?;
+        let mut select = self.db.prepare_cached(&checked(select))?;
         Ok(select.query_map(values, read)?.collect::<rusqlite::Result<_>>()?)
     }
 }

@@ -9,6 +9,7 @@ use tollgate_protocol::{
 };
 
 use super::changes::{Changes, Fact};
+use crate::checksums::checked;
 use crate::schema::{self, AUDIT_STATUSES, by_code, decoded, fold, integer, pack, status_codes};
 use crate::{Account, Deviation, Head, Result};
 
@@ -22,7 +23,7 @@ pub struct Tables<'a> {
 
 impl<'a> Tables<'a> {
     pub fn open(db: &'a Connection) -> Result<Self> {
-        let mut select = db.prepare("SELECT key, id FROM accounts")?;
+        let mut select = db.prepare(&checked("SELECT key, id FROM accounts"))?;
         let accounts = select.query_map([], |row| Ok((decoded(row, 0)?, row.get(1)?)))?;
         let accounts = accounts.collect::<rusqlite::Result<_>>()?;
         Ok(Self { db, accounts, models: Vec::new(), tallies: BTreeMap::new() })

@@ -142,6 +142,7 @@ fn a_write_that_finds_no_room_says_so() {
     let genesis = borsh::BorshDeserialize::deserialize(&mut &[0; 1024][..]).unwrap();
     drop(crate::Recorder::open(directory.path(), &genesis).unwrap());
     let db = Connection::open(directory.path().join("archive.sqlite")).unwrap();
+    crate::checksums::define(&db).unwrap();
     // No more pages than it has.
     db.query_row("PRAGMA max_page_count = 1", [], |_| Ok(())).unwrap();
     let large = Deviation { finding: "x".repeat(1 << 20), has_stopped: false };

@@ -1,5 +1,9 @@
 //! Kills and snapshots, at every point of the log.
 
+use std::path::{Path, PathBuf};
+
+use rusqlite::Connection;
+use tempfile::TempDir;
 use tollgate_archive::Archive;
 use tollgate_protocol::{AnswerRef, LogTime, Status, encode};
 
@@ -76,7 +80,6 @@ fn a_writer_that_stops_leaves_the_files_that_a_reader_could_not_make() {
 }
 
 #[test]
-#[should_panic(expected = "a damaged row is shown")]
 fn a_flipped_bit_in_a_row_is_refused_or_does_no_harm() {
     let script = Script::new();
     let mut mirror = Mirror::new(&script);
@@ -98,4 +101,100 @@ fn a_flipped_bit_in_a_row_is_refused_or_does_no_harm() {
     if let Ok(shown) = Archive::open(directory.path()).and_then(read) {
         assert_eq!(shown.receipt.id, whole.receipt.id, "a damaged row is shown");
     }
+}
+
+/// The file of `mirror`'s archive, once nothing is left in the files beside it.
+fn close(Mirror { recorder, directory, .. }: Mirror) -> (TempDir, PathBuf) {
+    drop(recorder);
+    let file = directory.path().join("archive.sqlite");
+    Connection::open(&file).unwrap().execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    (directory, file)
+}
+
+/// Changes values and leaves their checksums, as rot would.
+fn spoil(file: &Path, table: &str, change: &str) {
+    let run = |statement: &str| Connection::open(file).unwrap().execute_batch(statement).unwrap();
+    let edit = |from: &str, to: &str| {
+        run(&format!(
+            "PRAGMA writable_schema = ON;
+             UPDATE sqlite_schema SET sql = replace(replace(sql, '{from}', '{to}'), {})",
+            if from.contains("/*") { "'STORED*/', 'STORED'" } else { "'STORED', 'STORED*/'" }
+        ));
+    };
+    edit("AS (checksum", "/*AS (checksum");
+    run(&format!("UPDATE {table} SET {change}"));
+    edit("/*AS (checksum", "AS (checksum");
+}
+
+#[test]
+fn a_wrong_amount_verdict_name_token_pick_or_proof_is_refused() {
+    let script = Script::new();
+    for (table, change) in [
+        ("answers", "price = price + 1"),
+        ("answers", "status = (status + 1) % 3"),
+        ("accounts", "name = 'other'"),
+        ("tokens", "output = prompt"),
+        ("games", "lost_by = 1"),
+        ("picks", "at = at + 1"),
+        ("intervals", "proof = x'00'"),
+    ] {
+        let mut mirror = Mirror::new(&script);
+        mirror.finish();
+        let (directory, file) = close(mirror);
+        spoil(&file, table, change);
+        let archive = Archive::open(directory.path()).unwrap();
+        let read = || {
+            let answer = archive.answer(AnswerRef::No(CAUGHT))?.unwrap();
+            archive.tokens(CAUGHT)?;
+            archive.story(&answer, &TOY.manifest, WATCHER.key())
+        };
+        let refusal = read().expect_err(change).to_string();
+        assert!(refusal.contains("a row is not as it was written"), "{change}: {refusal}");
+    }
+}
+
+#[test]
+fn a_damaged_row_gets_no_new_checksum_when_its_answer_is_settled() {
+    let script = Script::new();
+    let mut mirror = Mirror::new(&script);
+    while mirror.archive().answer(AnswerRef::No(CAUGHT)).unwrap().is_none() {
+        mirror.run_to(mirror.applied + 1);
+    }
+    let applied = mirror.applied;
+    let (directory, file) = close(mirror);
+    spoil(&file, "answers", "price = price + 1");
+    let mut mirror = Mirror::open(&script, directory, applied);
+    let going_on = std::panic::AssertUnwindSafe(|| drop(mirror.finish()));
+    assert!(std::panic::catch_unwind(going_on).is_err(), "it writes over a damaged row");
+    assert!(Archive::open(mirror.directory.path()).unwrap().answer(AnswerRef::No(CAUGHT)).is_err());
+}
+
+#[test]
+fn a_program_without_the_checksums_function_can_read_the_archive() {
+    let script = Script::new();
+    let mut mirror = Mirror::new(&script);
+    let claimed = mirror.finish().head.counts.claimed;
+    let (_directory, file) = close(mirror);
+    let db = Connection::open(file).unwrap();
+    let mut select = db.prepare("SELECT * FROM answers").unwrap();
+    assert_eq!(select.query_map([], |_| Ok(())).unwrap().flatten().count() as u64, claimed);
+}
+
+/// L8, what is left of it: the checksums are of rows, and a search never comes to this one.
+#[test]
+#[should_panic(expected = "a damaged index hides a row")]
+fn a_flipped_bit_in_an_index_is_refused_or_does_no_harm() {
+    let script = Script::new();
+    let mut mirror = Mirror::new(&script);
+    let id = mirror.finish().answer(AnswerRef::No(CAUGHT)).unwrap().unwrap().receipt.id;
+    let (directory, file) = close(mirror);
+    let mut bytes = std::fs::read(&file).unwrap();
+    for at in 0..bytes.len() {
+        if bytes[at..].starts_with(&id.0[..8]) && !bytes[at..].starts_with(&id.0) {
+            bytes[at + 7] ^= 1;
+        }
+    }
+    std::fs::write(file, bytes).unwrap();
+    let found = Archive::open(directory.path()).and_then(|it| it.answer(AnswerRef::Id(id)));
+    assert!(!matches!(found, Ok(None)), "a damaged index hides a row");
 }
