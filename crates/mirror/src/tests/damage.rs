@@ -5,12 +5,15 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tempfile::TempDir;
+use tokio::time::timeout;
 use tollgate_protocol::{RowHasher, TERMS_PER_EPOCH, encode};
 
 use super::judge::{Scripted, issue};
 use super::{Running, copy_of};
+use crate::Status;
 
 /// A mirror that has a base, and entries after it.
 async fn based() -> (Scripted, Running) {
@@ -112,13 +115,18 @@ fn files_under(directory: &Path) -> Vec<PathBuf> {
 
 /// Damages a file of `part` as `seed` decides, and says how.
 fn damage(data: &TempDir, part: &str, seed: u64) -> String {
+    damage_any(data, |path| path.starts_with(part), seed)
+}
+
+/// The same for a file whose path within `data` is `chosen`.
+fn damage_any(data: &TempDir, chosen: impl Fn(&str) -> bool, seed: u64) -> String {
     let draw = |nth: u8, below: usize| {
         let mut hasher = RowHasher::default();
         hasher.add(nth, &[], &encode(&seed));
         u32::from_le_bytes(encode(&hasher.finish())[..4].try_into().unwrap()) as usize % below
     };
     let mut files = files_under(data.path());
-    files.retain(|file| file.strip_prefix(data).unwrap().to_str().unwrap().starts_with(part));
+    files.retain(|file| chosen(file.strip_prefix(data).unwrap().to_str().unwrap()));
     files.sort();
     let file = &files[draw(0, files.len())];
     let mut bytes = fs::read(file).unwrap();
@@ -160,4 +168,61 @@ async fn random_damage_stops_a_mirror_or_does_no_harm_and_never_makes_it_accuse(
         mirror.kill().await;
     }
     println!("whether it started: {outcomes:?}");
+}
+
+/// Every file in a mirror's directory is of one of these kinds: the first whose text its path has.
+const KINDS: [&str; 9] =
+    [".jnl", "/keyspaces/0/", "/tables/", "/current", "/keyspaces/", "log/", "base", "archive", ""];
+
+/// A state that came as a snapshot has its rows in tables' files, and those since in its journal.
+#[tokio::test]
+async fn random_damage_to_any_file_of_a_mirror_that_began_from_a_snapshot_makes_no_accusation() {
+    let mut judge = Scripted::after(3).await;
+    let first = judge.snapshot().await.head.index;
+    judge.edit(|script| script.compacted = first);
+    judge.second(issue(50)).await;
+    let mirror = Running::start(&judge).await;
+    assert_eq!(mirror.until_level_with(&judge).await.skipped, first);
+    let second = judge.snapshot().await.head.index;
+    mirror.until_base_is_at(second).await;
+    judge.second(issue(100)).await;
+    mirror.until_level_with(&judge).await;
+    let data = mirror.kill().await;
+    judge.edit(|script| script.compacted = 0);
+    let signed = judge.snapshot().await;
+    judge.second(issue(200)).await;
+
+    let mut outcomes = BTreeMap::<_, usize>::new();
+    let count = std::env::var("DAMAGES").map_or(90, |count| count.parse().unwrap());
+    for (seed, kind) in (0..count).zip(KINDS.iter().cycle()) {
+        let copy = copy_of(&data);
+        let what = damage_any(
+            &copy,
+            |path| KINDS.iter().find(|it| path.contains(*it)) == Some(kind),
+            seed,
+        );
+        let Ok(mut mirror) = Running::try_in(copy, &judge, None).await else {
+            *outcomes.entry((kind, "did not start")).or_default() += 1;
+            continue;
+        };
+        let mut status = mirror.mirror.status();
+        let has_ended =
+            |it: &Status| it.deviation.is_some() || it.stopped || it.verified == judge.last_index();
+        let has_failed = tokio::select! {
+            biased;
+            _ = &mut mirror.task => true,
+            ended = timeout(Duration::from_secs(120), status.wait_for(has_ended)) => {
+                ended.map(|_| false).expect(&what)
+            }
+        };
+        let Status { deviation, stopped, .. } = status.borrow().clone();
+        assert_eq!((deviation, stopped), (None, false), "{what}");
+        *outcomes.entry((kind, if has_failed { "failed" } else { "unharmed" })).or_default() += 1;
+        if !has_failed {
+            let own = mirror.mirror.parts.learner.finished_snapshot(signed.head.index).await;
+            assert_eq!(own, Some(signed), "{what}");
+            mirror.kill().await;
+        }
+    }
+    println!("{outcomes:?}");
 }
