@@ -3,7 +3,7 @@
 Both were found by reading and with `strace`. Neither was seen to lose anything.
 
 **Names.** The data directory, `log/`, `state/` and each table's folder were not flushed in their parents. `os::directory::create_directory` now flushes the first three, and choosing a generation flushes `keyspaces/`.
-No test in CI can see a flush of a directory, so this has none.
+They all go through one function, which in tests notes the names that each flush covers. `every_name_on_the_way_to_the_log` requires that of every name down to the log's files and the tables' folders.
 
 **The backup.** `operator backup` had the replicas hash their states, and then exported whichever checkpoint one of them had. After a restart on an old disk that could be an earlier one.
 Now one call commits the entry and exports the rows at it, and [three replicas must have their hash](bug-L4-journal-rot.md). The test is `a_backup_is_made_only_of_rows_whose_hash_three_replicas_have`.
@@ -12,5 +12,5 @@ Now one call commits the entry and exports the rows at it, and [three replicas m
 
 ## An independent review
 
-Under `strace`, a first start in a path with two missing folders flushed the parent of each, of `state/`, of `log/` and of the tables' folders. There is still no test of that in CI.
+Under `strace`, a first start in a path with two missing folders flushed the parent of each, of `state/`, of `log/` and of the tables' folders.
 Of 47 backups among [kills](bug-L4-journal-rot.md#an-independent-review), 36 were made. The others ended in an error, two of them for want of three hashes.

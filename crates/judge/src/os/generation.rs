@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
 
 use super::digest::{Digest, Digests, FILLER, Kept, Keys, damaged, loses_rows};
+use super::directory::flush_directory;
 use super::inspection::inspect;
 use super::tuning::{open_database, options};
 use super::warming::warm;
@@ -293,9 +294,9 @@ impl Generation {
         // If what follows fails, the marker may be durable even so, and then the files must stay.
         self.directory.chosen.store(true, Ordering::Relaxed);
         // `fjall` does not flush the names of its keyspaces' folders.
-        File::open(path.join("keyspaces"))?.sync_all()?;
+        flush_directory(&path.join("keyspaces"))?;
         File::create(path.join(CHOSEN))?.sync_all()?;
-        path.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())
+        path.ancestors().take(2).try_for_each(flush_directory)
     }
 }
 
