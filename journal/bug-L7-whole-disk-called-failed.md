@@ -10,7 +10,6 @@ The message for a failed disk now says to move the directory aside and keep it. 
 | A mirror's disk was full | SQLite's error became a string | The archive's errors keep their kind | `a_write_that_finds_no_room_says_so` |
 | A second process deleted the snapshot that the first was receiving | It cleaned up before it took any lock | `state/` is locked first, and nothing is deleted until the state has been checked | `a_second_process_on_the_directory` |
 
-**Not covered.** Zeros in the log that whole records follow still stop the replica. A file system that writes unflushed pages out of order could leave those, but so can rot, and to cut there might destroy the last copy of an entry.
 The full disks were not run again on a real file system.
 
 **Cost.** Each journal is read once more at a start.
@@ -18,5 +17,22 @@ The full disks were not run again on a real file system.
 ## An independent review
 
 Cutting the zeros held, by reading, at the turn of a file too: an empty successor is dropped before the last file is chosen. The converse did not hold: a flipped bit could pass for a tear. That is [L10](bug-L10-log-length-taken-for-a-tear.md), and is fixed.
-A hole in the last flush, with whole records after it, stays open. `a_log_whose_last_flush_has_a_hole` is its expected failure. To tell it from rot, the log would have to record how far it had been flushed. That has not been tried.
 `a_damaged_log_keeps_its_replica_from_starting` and `a_corrupt_log_stops_its_replica` changed only in the advice that they expect, and are as strict as before.
+
+## A hole in the last flush
+
+A power cut may keep later sectors of an unfinished write and lose earlier ones. That stopped the replica, since rot in acknowledged entries looks the same.
+
+**Fix.** The file `log/flushed` says how far the log has been flushed (`os::watermark`). It is written after each flush and before anything is acknowledged, and is itself flushed within a second.
+A log that does not open is cut at its first bad record only if that lies beyond the watermark, and a sector from there on is all zeros. What is cut is kept in `log/torn`.
+Any other bad record is damage, as is any hole if the watermark is missing or damaged.
+
+**What cannot be told apart.** After a power cut the watermark may be a second behind. If rot has also zeroed a sector of that second, acknowledged entries are cut.
+The replica then has an old disk, which the rejoin rule supposes at every start, and it counts as one of the two that may be lost. A second flush for each commit would close that second, and double the wait.
+A log that merely ends before its watermark is still taken for an old disk too.
+
+**Tests.** `a_log_whose_last_flush_has_a_hole`, which now has the watermark that the power cut would leave; `whichever_sectors_of_an_unfinished_flush`, for every set of lost sectors;
+`a_hole_in_what_was_flushed`; and `a_hole_at_the_start_of_a_new_file`. No real power cut was made.
+
+**Cost.** A write of 16 bytes to the system's cache for each flush, one more flush a second on a thread of its own, and three at a start. The format is the same: a log without the file gets one.
+The log's library warns of every file that is not its own, so that module's warnings are now off by default.

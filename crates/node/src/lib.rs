@@ -19,7 +19,7 @@ use tollgate_listener::Listener;
 pub use tollgate_listener::http::serve;
 
 /// Raft logs every retry as an error. The judge reports what matters of that itself.
-const DEFAULT_LOG: &str = "warn,openraft=off,tollgate=info";
+const DEFAULT_LOG: &str = "warn,openraft=off,chunked_wal::wal::chunked_wal=error,tollgate=info";
 /// How long a role that is asked to stop may go on with the work under way.
 const DRAIN: Duration = Duration::from_secs(30);
 /// What the connections to a server's, a gateway's or an explorer's main port may hold together.

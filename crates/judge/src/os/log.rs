@@ -1,7 +1,8 @@
 //! Raft's log in append-only files, by way of the `raft-log` crate.
 //!
 //! An entry is written once and a purge deletes whole files, which a key-value store cannot match.
-//! Every record has a checksum. A torn last record is dropped, and any other damage is an error.
+//! Every record has a checksum. What a power cut has left of an unfinished flush is dropped, and any
+//! other damage is an error.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -15,10 +16,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use raft_log::api::raft_log_writer::RaftLogWriter;
-use raft_log::{Config, RaftLog, codeq};
+use raft_log::codeq::Span;
+use raft_log::{ChunkId, Config, Dump, DumpApi, RaftLog, codeq};
 
 use super::directory::create_directory;
 use super::footprint::files_under;
+use super::watermark::Watermark;
 use crate::Position;
 use crate::host::{Flushed, LogDisk, LogEntry, LogState, Vote};
 
@@ -26,9 +29,12 @@ use crate::host::{Flushed, LogDisk, LogEntry, LogState, Vote};
 const FILES_AHEAD: usize = 8;
 /// The least that a disk writes at once.
 const SECTOR_BYTES: usize = 512;
+/// The file that has what was last cut off at a hole. Nothing reads it.
+const TORN: &str = "torn";
 
 pub struct FileLog {
     log: RwLock<RaftLog<Types>>,
+    watermark: Watermark,
     /// The files that were last read ahead.
     ahead: Mutex<VecDeque<String>>,
 }
@@ -44,19 +50,69 @@ impl FileLog {
         config.wal.flush_batch_wait = Some(Duration::from_micros(3));
         // More than a chunk: entries of the open chunk can be read from nowhere else.
         config.log_cache_capacity = Some(32 << 20);
-        let log =
-            Self { log: open_whole(directory, Arc::new(config))?.into(), ahead: Mutex::default() };
+        let mut log = open_whole(directory, Arc::new(config))?;
+        // After a kill, its end may be only in the system's cache.
+        log.flush(true, None)?;
+        log.wait_worker_idle()?;
+        let watermark = Watermark::reset(directory, end_offset(&mut log)?)?;
+        let log = Self { log: log.into(), watermark, ahead: Mutex::default() };
         log.purge(Position::default()).map(|()| log)
     }
 }
 
+/// Counts from the first byte that the log ever had. Appending nothing says where its last record is.
+fn end_offset(log: &mut RaftLog<Types>) -> io::Result<u64> {
+    log.append([]).map(|last| last.end().0)
+}
+
 /// A power cut can leave a file longer than what has reached it, so that it ends in sectors of zeros.
 /// `raft-log` forgives those only if they begin with a record. Without them, the record is merely torn.
+/// It can also leave such sectors between others, which `raft-log` never forgives.
 fn open_whole(directory: &Path, config: Arc<Config>) -> io::Result<RaftLog<Types>> {
     RaftLog::open(config.clone()).or_else(|error| {
-        let is_torn = error.kind() == io::ErrorKind::InvalidData && cut_zeros(directory)?;
+        let is_torn = error.kind() == io::ErrorKind::InvalidData
+            && (cut_at_hole(directory, &config)? || cut_zeros(directory)?);
         if is_torn { RaftLog::open(config) } else { Err(error) }
     })
+}
+
+/// Says whether the first bad record lay beyond the watermark, with an unwritten sector from there on.
+///
+/// The watermark may be behind, and rot may have zeroed what was acknowledged since. The replica
+/// then has an old disk, as the rejoin rule supposes at every start. What is cut is kept in a file.
+fn cut_at_hole(directory: &Path, config: &Arc<Config>) -> io::Result<bool> {
+    let (mut bad, mut whole_bytes, mut last_file) = (None, 0, None);
+    let dump = Dump::<Types>::new(config.clone())?;
+    dump.write_with(|file: ChunkId, nth, record| {
+        whole_bytes = if nth == 0 { 0 } else { whole_bytes };
+        match record {
+            Ok((place, _)) => whole_bytes = place.end().0,
+            Err(_) => bad = bad.or(Some((file, whole_bytes))),
+        }
+        last_file = Some(file);
+        Ok(())
+    })?;
+    // No file is written to until the one before it has been flushed.
+    let Some((file, at)) = bad.filter(|&(file, _)| Some(file) == last_file) else {
+        return Ok(false);
+    };
+    if Watermark::read(directory).is_none_or(|flushed| file.offset() + at < flushed) {
+        return Ok(false);
+    }
+    let path = config.wal.chunk_path(file);
+    let rest = &std::fs::read(&path)?[at as usize..];
+    // The first sector may hold the end of the flush before.
+    let (first, later) = rest.split_at(rest.len().min(SECTOR_BYTES - at as usize % SECTOR_BYTES));
+    let mut sectors = std::iter::once(first).chain(later.chunks_exact(SECTOR_BYTES));
+    if !sectors.any(|sector| sector.iter().all(|&byte| byte == 0)) {
+        return Ok(false);
+    }
+    let kept = directory.join(TORN);
+    tracing::warn!("the log's last write has a hole; moving what is left of it to {kept:?}");
+    std::fs::write(kept, rest)?;
+    let file = File::options().write(true).open(path)?;
+    file.set_len(at)?;
+    file.sync_all().map(|()| true)
 }
 
 /// Says whether the last file ended in any.
@@ -152,7 +208,11 @@ impl LogDisk for FileLog {
     }
 
     fn flush(&self, flushed: Flushed) -> io::Result<()> {
-        self.log.write().flush(true, Some(Callback(flushed)))
+        let mut log = self.log.write();
+        let (watermark, end) = (self.watermark.clone(), end_offset(&mut log)?);
+        let flushed =
+            move |result: io::Result<()>| flushed(result.and_then(|()| watermark.advance(end)));
+        log.flush(true, Some(Callback(Box::new(flushed))))
     }
 }
 

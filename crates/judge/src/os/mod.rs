@@ -22,6 +22,7 @@ mod threads;
 mod tuning;
 mod visitors;
 mod warming;
+mod watermark;
 
 pub(crate) use self::addresses::AddressBook;
 pub(crate) use self::directory::claim_directory;
