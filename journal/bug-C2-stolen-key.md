@@ -28,7 +28,7 @@ A new key for each replacement was the other way to make a retired disk harmless
 Making a leader show signed votes was considered and not built: a member can win them, by lying about its log. Nor can followers settle what is committed by asking each other, since two
 quorums of three may share only the thief. Quorums of four would do, and would give up surviving two crashes.
 
-A false snapshot could be caught by another replica's hash of the same rows. But replicas make checkpoints at different entries, and a hash at one entry needs a commit, which may need the follower that is waiting. That was not built either.
+A false snapshot is now [refused on the other replicas' hashes](bug-L4-journal-rot.md#snapshots), unless two of them are down or rejoining.
 
 ## Tests
 

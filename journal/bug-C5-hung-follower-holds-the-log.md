@@ -31,4 +31,5 @@ The leader now waits longer by twice the time that this follower's last install 
 One that hangs, recovers, and hangs again in its next install holds the log for twice its first hang.
 `a_follower_that_takes_half_a_minute_to_install_each_snapshot_catches_up` failed without that.
 
-A second review read this, and ran no new attack. The grace has no upper limit, so a follower that answers each install only just in time can hold the log twice as long every time.
+A second review read this, and ran no new attack. The grace had no upper limit, so a follower that answered each install only just in time could hold the log twice as long every time.
+It is now at most a minute: `a_follower_that_was_very_slow_to_install`. A follower whose every install takes over 80 s, while a whole retention is written, never catches up; a longer retention cures that.

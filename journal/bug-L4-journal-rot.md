@@ -17,9 +17,7 @@ The position went back, and the log was applied over rows from its own future. N
 6. **A backup** is of an entry at which all replicas hash their rows. It is saved only if three gave the hash of what arrived.
 7. `operator hashes` and the message for a failed disk no longer advise emptying anything.
 
-**Where this falls short of "a quorum's hash".** A snapshot for a lagging replica is vouched for by heads, which cover all results and the ledger, and by its sender's digests. It is not vouched for by a quorum's hash of its rows.
-That hash needs a committed entry, and with two replicas down nothing commits until the snapshot has been installed. For the same reason a snapshot that no peer contradicts is taken from fewer than three.
-Rows that went wrong in the sender's memory, and have changed no result yet, would be copied. The next hash of all rows shows that. `a_snapshot_whose_head_is_right` is an expected failure for this.
+8. **A snapshot for a lagging replica** needs [other replicas' hashes of its rows](#snapshots).
 
 ## Tests
 
@@ -62,3 +60,42 @@ It looked for false alarms, and found none.
 `an_answer_is_not_read_from_the_disk` had come to pass without any warming, since opening reads every row. It now also tests the warming alone, and was seen to fail without it.
 
 Not tried: a real power cut, and the time that a checkpoint takes to read a very large pruning. Three replicas with the same wrong state do stop the two right ones, whose disks are kept.
+
+## Snapshots
+
+At first a snapshot was vouched for only by heads, and by its sender's digests. Rows that had gone wrong in the leader's memory were copied, and so was whatever [a thief](bug-C2-stolen-key.md) sent.
+Replicas make their checkpoints at different entries, so nobody else had a hash of the leader's.
+
+**The leader now sends rows that others can hash** (`raft::choosing`).
+
+- If it can commit, it commits an entry at which all hash their rows, and sends those.
+- With two replicas down it cannot, until the snapshot is installed. It then takes the latest checkpoint of any replica that answers. Each holder runs its own log from its own checkpoint to that entry,
+  in a second machine that writes nothing (`state::replay`). That needs no commit, and works after a restart, when neither holder knows what is committed.
+
+**The receiver hashes what arrives, and asks the other three** (`witness`).
+
+| What it hears | It |
+|---|---|
+| Two have the same hash, which makes three with the sender | Installs |
+| Fewer do, and one has another hash | Refuses |
+| One has the same hash, and none has another | Installs |
+| None has a hash, and one holds the entry | Refuses |
+| Three that have rejoined, itself included, lack the entry. So it was never committed | Refuses |
+| Nobody that answers holds the entry, and no log has grown for a second | Installs, with a warning |
+
+**No rule can do without the last row.** An entry is committed on three disks, and any two may be lost. The third then has the only copy, and two laggards must take it or the judge is gone.
+They hear the same whether its rows are right or wrong: one replica has the entry, and no other. `with_two_replicas_down_two_laggards` needs them to install, and
+`wrong_rows_are_not_copied_from_the_only_replica` needs them not to. The second is an expected failure.
+
+**Designs that were dropped.** A running digest of the rows at every head would have the rules save every open dispute each second. A sum of hashes is also no defence against a thief.
+Hashing at once, without an entry, fails when a new leader has applied less than its follower.
+
+**Tests.** `paused::snapshots`, and the two former expected failures `a_snapshot_whose_head_is_right` and `a_follower_installs_no_snapshot`.
+
+**Cost.**
+
+- Each snapshot has every replica make a checkpoint and read its whole state. In a storm that checkpoint saves every open dispute, and the rules wait. A follower that is down causes none,
+  and after a snapshot that was sent in vain the leader waits, for up to 8 s.
+- A replay may take as much memory again as the rules do, and holds up that replica's checkpoints. Neither was measured in a storm.
+- If the only two holders disagree, the judge waits for a third replica where it used to go on. So does it if the only other holder answers calls and its disk hangs.
+- Two more calls between peers, and a field in a snapshot's parts. Replicas from before this cannot exchange snapshots with these. Nothing changes on disk.

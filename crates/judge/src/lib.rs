@@ -16,6 +16,7 @@
 //! | `handover`, `backup` | what an operator can ask for |
 //! | `state` | applying the log; its hash chain; checkpoints and snapshots |
 //! | `comparison` | holding this replica's hashes, and a snapshot's, against its peers' |
+//! | `witness` | whether other replicas have the rows of a snapshot |
 //! | `reads`, `feed` | telling parties of the state |
 //! | `publisher` | the signed log, for anyone who wants to check it |
 //! | `pulse` | telling them who leads, and what time it is |
@@ -71,6 +72,7 @@ mod ticker;
 mod timing;
 mod turns;
 mod vetting;
+mod witness;
 
 pub use backup::restore;
 pub use config::Config;

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt};
 use tokio::sync::watch;
-use tollgate_protocol::{Identity, LogTime, PartyKey, Query, Reply, Topics};
+use tollgate_protocol::{Identity, LogTime, PartyKey, Query, Reply, Topics, encode};
 use tollgate_wire::{
     Ack, Bulletin, Cursor, Judge, LogPart, LogRequest, Pace, Pulse, Submission, Unavailable,
 };
@@ -30,9 +30,10 @@ use crate::raft::{self, Leadership, Raft};
 use crate::reads::{Asker, Reads};
 use crate::rejoin::Rejoin;
 use crate::roster::{Fenced, Roster};
-use crate::state::Machine;
+use crate::state::{Command, Machine};
 use crate::takeover::Takeover;
 use crate::vetting::Vetting;
+use crate::witness::Witness;
 use crate::{Config, Host, Peers, Reading, ReplicaId};
 
 /// What a replica is doing.
@@ -96,6 +97,7 @@ pub struct Parts {
     pub(crate) rejoin: Arc<Rejoin>,
     pub(crate) intake: Arc<Intake>,
     pub(crate) comparison: Comparison,
+    pub(crate) witness: Witness,
     pub(crate) handover: Handover,
     pub(crate) reads: Reads,
     pub(crate) takeover: Takeover,
@@ -192,6 +194,7 @@ impl Replica {
             identity: config.identity,
             vetting: Vetting::new(id, machine.clone(), &host),
             pacing: Pacing::new(),
+            witness: Witness::new(machine.clone(), halt.clone()),
             host,
             halt,
             raft,
@@ -225,6 +228,7 @@ impl Replica {
         halt.spawn(raft::expire_leadership(raft.clone(), leading.clone()));
         let _consensus = host.consensus.enter();
         halt.spawn(raft::watch_leadership(raft.clone(), leading, halt.clone()));
+        halt.spawn(self.clone().order_hashes(transfers.clone()));
         halt.spawn(raft::compact(
             raft.clone(),
             host.log.clone(),
@@ -253,6 +257,16 @@ impl Replica {
             halt.stopped().await;
             let _ = raft.shutdown().await;
         });
+    }
+
+    /// Has every replica hash its rows whenever a follower needs them as a snapshot.
+    async fn order_hashes(self, transfers: raft::Transfers) {
+        loop {
+            transfers.hash_wanted.notified().await;
+            self.pacing.wait_to_hash(&self.machine).await;
+            let commands = raft::Commands(encode(&Command::HashState).into());
+            let _ = self.raft.client_write(commands).await;
+        }
     }
 
     /// A handle for a caller whom the transport knows to be `party`, as a ticket would show.

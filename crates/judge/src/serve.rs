@@ -4,6 +4,7 @@ use std::future::ready;
 use std::io;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
@@ -11,7 +12,8 @@ use openraft::storage::{Snapshot, SnapshotMeta};
 use tollgate_protocol::encode;
 
 use crate::host::{Caller, Export};
-use crate::peer::{Peers, refuse, snapshot, unexpected};
+use crate::peer::snapshot::{self, Received};
+use crate::peer::{Footing, Peers, refuse, unexpected};
 use crate::proto::request::Kind as Asked;
 use crate::proto::response::Kind as Answer;
 use crate::proto::snapshot_part::End;
@@ -19,7 +21,8 @@ use crate::proto::{Campaign, Forward, Forwarded, Nothing, Request, Response, Sna
 use crate::raft::{self, Commands, SnapshotData, Types, Wire};
 use crate::reads;
 use crate::state::Command;
-use crate::{Replica, ReplicaId};
+use crate::witness::Inquiry;
+use crate::{Position, Replica, ReplicaId};
 
 /// About half a second of a storm: more than a save makes a healthy follower fall behind.
 const UNAPPLIED_ENTRIES: u64 = 256;
@@ -91,7 +94,27 @@ impl Replica {
                 let Caller::Replica(follower) = caller else { return Err(unexpected()) };
                 return Ok(self.take_forwards(follower, only!(Asked::Forward, all(first))));
             }
-            Asked::Snapshot(_) => self.install(only!(Asked::Snapshot, all(first))).await?,
+            Asked::Snapshot(SnapshotPart { position, end, .. }) => {
+                let Caller::Replica(sender) = caller else { return Err(unexpected()) };
+                let entry = Wire::required(position.or(end.and_then(|end| end.position)))?;
+                let parts = only!(Asked::Snapshot, all(first));
+                self.install(sender, raft::position(entry), parts).await?
+            }
+            Asked::Footing(_) => {
+                let footing = Footing {
+                    checkpoint: *self.machine.checkpoints().borrow(),
+                    last: self.host.log.state().last,
+                    admits_leader: self.rejoin.gate().admits_leader(),
+                };
+                Answer::Footing(encode(&footing).into())
+            }
+            Asked::Testify(entry) => {
+                let entry = raft::position(Wire::decode(entry)?);
+                // The gate speaks of the log, so it is read first.
+                let is_open = self.rejoin.gate().is_open();
+                let testimony = self.witness.testify(entry, self.host.log.state().last, is_open);
+                Answer::Testimony(encode(&testimony).into())
+            }
             Asked::Export(_) => return self.export().await,
             Asked::HandOver(wish) => {
                 self.pacing.wait_to_hand_over().await;
@@ -208,12 +231,30 @@ impl Replica {
         Ok(Answer::Ballot(ballot.map_err(io::Error::other)?.encode()))
     }
 
-    async fn install(&self, parts: impl Stream<Item = SnapshotPart> + Unpin) -> io::Result<Answer> {
+    async fn install(
+        &self,
+        sender: ReplicaId,
+        position: Position,
+        parts: impl Stream<Item = SnapshotPart> + Unpin,
+    ) -> io::Result<Answer> {
         self.admit_leader()?;
         tracing::info!("too far behind for the log; receiving a snapshot");
-        let admit = |head| self.comparison.admit(head);
-        let (staged, end) = snapshot::receive(parts, &self.host, &self.halt, admit).await?;
-        let last_log_id = Some(Wire::required(end.position)?);
+        let peers = Peers::new(self.host.network.clone());
+        let mut inquiry = Inquiry::new(peers, self.id, sender, position);
+        let Received { staged, end, last_head, hash } = tokio::select! {
+            biased;
+            received = snapshot::receive(parts, &self.host, &self.halt) => received?,
+            never = inquiry.gather() => match never {},
+        };
+        let vetting = async {
+            inquiry.confirm(hash, self.rejoin.gate().is_open()).await?;
+            OptionFuture::from(last_head.map(|head| self.comparison.admit(head))).await.transpose()
+        };
+        if let Err(refusal) = vetting.await {
+            snapshot::discard(staged, &self.host);
+            return Err(refusal);
+        }
+        let last_log_id = Some(raft::log_id(position));
         let term = end.vote.map_or(0, |vote| vote.term);
         self.contradictions.check(term, last_log_id.map(raft::position).as_slice()).await?;
         let meta = SnapshotMeta { last_log_id, last_membership: raft::members() };
@@ -318,6 +359,8 @@ fn may_ask(caller: Caller, asked: &Asked) -> bool {
         | Asked::Ping(_)
         | Asked::Doubt(_)
         | Asked::Hashes(_)
+        | Asked::Footing(_)
+        | Asked::Testify(_)
         | Asked::Contradicts(_)
         | Asked::WantSnapshot(_) => caller != Caller::Operator,
     }

@@ -151,12 +151,15 @@ impl PartialOrd for Key {
     }
 }
 
+/// Rows in order of table and key.
+pub type Rows = Box<dyn Iterator<Item = io::Result<Row>> + Send>;
+
 /// The whole state at one checkpoint, whatever is written later.
 pub struct Export {
     /// The checkpoint.
     pub position: Position,
-    /// In order of table and key.
-    pub rows: Box<dyn Iterator<Item = io::Result<Row>> + Send>,
+    /// All its rows.
+    pub rows: Rows,
 }
 
 /// The rules' rows, as of the last checkpoint. Every method may block.
@@ -175,6 +178,11 @@ pub trait StateDisk: Send + Sync + 'static {
 
     /// All the rows.
     fn export(&self) -> io::Result<Export>;
+
+    /// Leaves out those of a whole state's `rows` that an export of it would.
+    fn without_pruned(&self, rows: Rows) -> Rows {
+        rows
+    }
 
     /// Starts an empty state beside this one.
     fn stage(&self) -> io::Result<Box<dyn Staged>>;

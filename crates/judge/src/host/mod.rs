@@ -15,8 +15,8 @@ use tollgate_wire::Relocation;
 
 pub use self::cpu::{Cpu, Job, Pool};
 pub use self::disk::{
-    Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Staged, StateDisk, TableNo,
-    Vote,
+    Changes, Export, Flushed, Key, LogDisk, LogEntry, LogState, Row, Rows, Staged, StateDisk,
+    TableNo, Vote,
 };
 use crate::proto::{Request, Response};
 use crate::{Boot, ReplicaId};

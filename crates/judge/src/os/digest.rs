@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_rules::{FIRST_GAMES, FIRST_TOKENS, Table};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
+use crate::host::Row;
 use crate::state::TABLES;
 
 /// A key after every answer's, in each table that can [lose rows](loses_rows). It is no part of the state.
@@ -83,6 +84,15 @@ impl Kept {
             FIRST_GAMES => self.first_games = first,
             _ => {}
         }
+    }
+
+    /// Takes each row of a state in turn, and says whether it is kept.
+    pub fn admit(&mut self, row: &Row) -> bool {
+        let table = Table::ALL[usize::from(row.table)];
+        if table == Table::Singles {
+            self.note(&row.key, Some(&row.value));
+        }
+        self.contains(table, &row.key)
     }
 
     /// The lowest key of `table`, if it is one that is pruned.

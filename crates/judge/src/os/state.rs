@@ -19,7 +19,7 @@ use super::digest::{Digests, Kept, damaged};
 use super::directory::create_directory;
 use super::generation::{CHOSEN, Generation, Seal, explain};
 use crate::Position;
-use crate::host::{Changes, Export, Row, Staged, StateDisk, TableNo};
+use crate::host::{Changes, Export, Row, Rows, Staged, StateDisk, TableNo};
 
 /// How much of a snapshot is gathered in memory to make one file.
 const RUN_BYTES: usize = 32 << 20;
@@ -122,6 +122,11 @@ impl StateDisk for FileState {
         self.current().export()
     }
 
+    fn without_pruned(&self, rows: Rows) -> Rows {
+        let mut kept = Kept::default();
+        Box::new(rows.filter(move |row| row.as_ref().map_or(true, |row| kept.admit(row))))
+    }
+
     fn condemn(&self, why: &str) -> io::Result<()> {
         fs::write(self.directory.join(DEVIANT), why)?;
         File::open(&self.directory)?.sync_all()
@@ -193,14 +198,8 @@ impl Staged for Incoming {
     fn extend(&mut self, rows: Vec<Row>) -> io::Result<()> {
         let bytes = rows.iter().map(|row| size_of::<Row>() + row.key.len() + row.value.len());
         self.bytes += bytes.sum::<usize>();
-        for Row { table, key, value } in &rows {
-            let table = Table::ALL[usize::from(*table)];
-            if table == Table::Singles {
-                self.kept.note(key, Some(value));
-            }
-            if self.kept.contains(table, key) {
-                self.digests[table as usize].add(key, value);
-            }
+        for row in rows.iter().filter(|row| self.kept.admit(row)) {
+            self.digests[usize::from(row.table)].add(&row.key, &row.value);
         }
         self.run.extend(rows);
         if self.bytes < RUN_BYTES { Ok(()) } else { self.write_run().map_err(explain) }

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Head, Root};
 
+use crate::Position;
+
 /// Which hashes are asked for.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Wanted {
@@ -17,4 +19,29 @@ pub(crate) struct Wanted {
 pub(crate) struct Made {
     pub head: Option<Head>,
     pub rows: Option<Root>,
+}
+
+/// Where a replica stands, as a leader must know to choose the rows of a snapshot.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Footing {
+    /// It can hash its rows at no earlier entry.
+    pub checkpoint: Position,
+    /// The end of its log.
+    pub last: Position,
+    pub admits_leader: bool,
+}
+
+/// What a replica can say of the rows at one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Testimony {
+    Hash(Root),
+    /// It is making their hash.
+    Working,
+    /// Its state is past that entry, or its log has another there.
+    Unable,
+    /// Its log ends at `last`, short of that entry. It `is_open` if it has rejoined.
+    Lacks {
+        last: Position,
+        is_open: bool,
+    },
 }

@@ -14,7 +14,7 @@ use futures::{Stream, StreamExt};
 use tollgate_protocol::{LogTime, Root, Signed, encode};
 use tollgate_wire::REPLICAS;
 
-pub(crate) use self::hashes::{Made, Wanted};
+pub(crate) use self::hashes::{Footing, Made, Testimony, Wanted};
 pub use self::report::{Disk, Report, Salvage, Standing, Vouch};
 use crate::host::{Link, Network};
 use crate::proto::{self, HandOver, Nothing, Request, request, response};
@@ -97,6 +97,21 @@ impl Peers {
     pub(crate) async fn hashes(&self, peer: ReplicaId, wanted: Wanted) -> io::Result<Made> {
         match self.ask(peer, request::Kind::Hashes(encode(&wanted).into())).await? {
             response::Kind::Hashes(made) => borsh::from_slice(&made),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub(crate) async fn footing(&self, peer: ReplicaId) -> io::Result<Footing> {
+        match self.ask(peer, request::Kind::Footing(Nothing {})).await? {
+            response::Kind::Footing(footing) => borsh::from_slice(&footing),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub(crate) async fn testify(&self, peer: ReplicaId, entry: Position) -> io::Result<Testimony> {
+        let entry = proto::Position { term: entry.term, index: entry.index };
+        match self.ask(peer, request::Kind::Testify(entry)).await? {
+            response::Kind::Testimony(testimony) => borsh::from_slice(&testimony),
             _ => Err(unexpected()),
         }
     }

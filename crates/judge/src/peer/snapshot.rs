@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
-use tollgate_protocol::Head;
+use tollgate_protocol::{Head, Root, RowHasher};
 
 use crate::Host;
 use crate::halt::Halt;
@@ -30,7 +30,8 @@ pub fn parts(
             let (rows, export) = reading?.await.ok()?;
             let rows = halt.disk(rows).ok()?;
             let last = rows.is_empty();
-            Some((SnapshotPart { rows, end: last.then_some(end) }, (!last).then_some(export)))
+            let part = SnapshotPart { rows, end: last.then_some(end), position: end.position };
+            Some((part, (!last).then_some(export)))
         }
     })
 }
@@ -46,39 +47,42 @@ fn read(export: &mut Export) -> io::Result<Vec<snapshot_part::Row>> {
     Ok(rows)
 }
 
-/// Stages a whole snapshot, if its last head, should it have any, is one to `admit`.
-pub async fn receive<F: Future<Output = io::Result<()>>>(
+/// A whole snapshot, which nobody has yet vouched for.
+pub struct Received {
+    pub staged: Box<dyn Staged>,
+    pub end: End,
+    pub last_head: Option<Head>,
+    pub hash: Root,
+}
+
+pub async fn receive(
     mut parts: impl Stream<Item = SnapshotPart> + Unpin,
     host: &Host,
     halt: &Halt,
-    admit: impl FnOnce(Head) -> F,
-) -> io::Result<(Box<dyn Staged>, End)> {
+) -> io::Result<Received> {
     let disk = host.state.clone();
     let mut staged = halt.disk(host.cpu.run(Pool::Disk, move || disk.stage()).await?)?;
     let mut last_head = None;
-    let mut ending =
-        Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the snapshot was cut short"));
-    while let Some(SnapshotPart { rows, end }) = parts.next().await {
+    let mut hasher = RowHasher::default();
+    while let Some(SnapshotPart { rows, end, .. }) = parts.next().await {
         let Some(rows): Option<Vec<_>> = rows.into_iter().map(row).collect() else { break };
         last_head = rows.iter().filter_map(head_in).chain(last_head).max_by_key(|it| it.number);
-        let write = move || staged.extend(rows).map(|()| staged);
-        staged = halt.disk(host.cpu.run(Pool::Disk, write).await?)?;
+        let write = move || {
+            rows.iter().for_each(|row| hasher.add(row.table, &row.key, &row.value));
+            staged.extend(rows).map(|()| (staged, hasher))
+        };
+        (staged, hasher) = halt.disk(host.cpu.run(Pool::Disk, write).await?)?;
         if let Some(end) = end {
-            ending = match last_head {
-                Some(head) => admit(head).await.map(|()| end),
-                None => Ok(end),
-            };
-            break;
+            return Ok(Received { staged, end, last_head, hash: hasher.finish() });
         }
     }
-    match ending {
-        Ok(end) => Ok((staged, end)),
-        Err(error) => {
-            // Deleting what has arrived can take a while.
-            host.cpu.spawn(Pool::Disk, Box::new(move || drop(staged)));
-            Err(error)
-        }
-    }
+    discard(staged, host);
+    Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the snapshot was cut short"))
+}
+
+/// Deleting what has arrived can take a while.
+pub fn discard(staged: Box<dyn Staged>, host: &Host) {
+    host.cpu.spawn(Pool::Disk, Box::new(move || drop(staged)));
 }
 
 pub fn row(snapshot_part::Row { table, key, value }: snapshot_part::Row) -> Option<Row> {

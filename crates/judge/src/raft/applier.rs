@@ -13,16 +13,15 @@ use tokio::task::JoinHandle;
 use super::convert::{log_id, members, position, stored_entry};
 use super::types::Types;
 use crate::Position;
-use crate::host::{Export, Staged};
+use crate::host::Staged;
 use crate::state::Machine;
 
 /// Small entries share a trip to the rules' thread, up to this much. Queries wait for one trip.
 const GROUP_BYTES: usize = 64 << 10;
 const GROUP_ENTRIES: usize = 256;
 
-/// A snapshot is no file of its own: it is a checkpoint, read when a peer needs it.
+/// A snapshot is no file of its own. Its rows are [chosen](super::choosing) when a peer needs them.
 pub enum SnapshotData {
-    Outgoing(Export),
     Incoming(Box<dyn Staged>),
     /// Raft only wants to know where the last checkpoint is.
     Unread,
@@ -116,8 +115,7 @@ impl RaftStateMachine<Types> for Applier {
     async fn get_current_snapshot(
         &mut self,
     ) -> io::Result<Option<SnapshotOf<Types, SnapshotData>>> {
-        let export = self.machine.export().await?;
-        Ok(Some(snapshot(export.position, SnapshotData::Outgoing(export))))
+        self.build_snapshot().await.map(Some)
     }
 }
 

@@ -3,6 +3,7 @@
 //! Nothing is purged that a follower is being sent. So one that hangs, or is too slow, must be given
 //! up on, or its leader's disk would fill, and then the next leader's.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -26,6 +27,10 @@ const KEPT_AFTER: Duration = Duration::from_secs(2);
 const STALLED_TRANSFER: Duration = Duration::from_secs(20);
 /// The same if a whole retention is written meanwhile.
 const COSTLY_STALL: Duration = Duration::from_secs(1);
+/// The most that a follower gains by having been slow to install its last snapshot.
+const LONGEST_GRACE: Duration = Duration::from_secs(60);
+/// The pause after a snapshot that was sent in vain doubles from the first of these to the second.
+const RESTS: RangeInclusive<Duration> = Duration::from_millis(250)..=Duration::from_secs(8);
 
 /// The indexes of the snapshots that are being sent.
 ///
@@ -37,6 +42,10 @@ pub struct Transfers {
     wanted: watch::Sender<Purge>,
     /// How long each follower took to install its last snapshot, once it had been sent.
     install_times: Arc<Mutex<[Duration; REPLICAS]>>,
+    /// The pause after each follower's last snapshot.
+    rests: Arc<Mutex<[Duration; REPLICAS]>>,
+    /// A follower needs rows that its peers have hashed.
+    pub hash_wanted: Arc<Notify>,
 }
 
 /// The purge that the retention calls for.
@@ -48,18 +57,23 @@ struct Purge {
 }
 
 impl Transfers {
-    /// Keeps the entries after `index` for as long as `transfer` needs them, and tells of `progress`.
+    /// Keeps the entries after `index` until what it gives is dropped.
+    pub fn keep(&self, index: u64) -> Arc<u64> {
+        let kept = Arc::new(index);
+        self.indexes.lock().push(Arc::downgrade(&kept));
+        kept
+    }
+
+    /// Holds on to what is `kept` for as long as `transfer` needs it, and tells of `progress`.
     /// Gives nothing once it has stalled, and its `grace` is over too.
     pub async fn keep_during<T>(
         &self,
-        index: u64,
+        kept: Arc<u64>,
         halt: &Halt,
         progress: &Notify,
         grace: impl FnOnce() -> Duration,
         transfer: impl Future<Output = T>,
     ) -> Option<T> {
-        let kept = Arc::new(index);
-        self.indexes.lock().push(Arc::downgrade(&kept));
         let outcome = tokio::select! {
             biased;
             outcome = transfer => outcome,
@@ -74,7 +88,15 @@ impl Transfers {
 
     /// An install shows no progress, so only one that has ended tells a slow follower from a hung one.
     pub fn install_grace(&self, follower: ReplicaId) -> Duration {
-        2 * self.install_times.lock()[follower as usize]
+        LONGEST_GRACE.min(2 * self.install_times.lock()[follower as usize])
+    }
+
+    /// How long to wait before another snapshot. Each has every replica read its whole state.
+    pub fn rest_after(&self, follower: ReplicaId, is_installed: bool) -> Duration {
+        let rest = &mut self.rests.lock()[follower as usize];
+        let longer = (2 * *rest).clamp(*RESTS.start(), *RESTS.end());
+        *rest = if is_installed { Duration::ZERO } else { longer };
+        *rest
     }
 
     pub fn handle_install(&self, follower: ReplicaId, took: Duration) {

@@ -4,6 +4,7 @@
 //! empty one under the same number, and the rejoin rule makes that safe.
 
 mod applier;
+mod choosing;
 mod compaction;
 mod convert;
 mod handle;
@@ -56,7 +57,14 @@ pub(crate) async fn start(
     let log = LogStore::new(host, patience.clone(), halt.clone());
     let network =
         Arc::new(stall::Muffled { network: host.network.clone(), muffler: muffler.clone() });
-    let peers = network::Connector::new(Peers::new(network), host, transfers, patience, halt);
+    let chooser = choosing::Chooser {
+        id,
+        peers: Peers::new(network),
+        log: host.log.clone(),
+        machine: machine.clone(),
+        hash_wanted: transfers.hash_wanted.clone(),
+    };
+    let peers = network::Connector::new(chooser, host, transfers, patience, halt);
     let starting = Seeded::scope(host.boot, Raft::new(id, settings, peers, log, applier));
     let starting = host.consensus.spawn(starting);
     let raft = starting.await.map_err(|error| broken(&error))?.map_err(|error| {

@@ -19,16 +19,17 @@ use openraft::raft::{
 };
 use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::applier::SnapshotData;
+use super::choosing::Chooser;
 use super::compaction::Transfers;
-use super::convert::Wire;
+use super::convert::{Wire, log_id};
 use super::patience::Patience;
 use super::piggyback::piggyback;
 use super::types::Types;
 use crate::halt::Halt;
-use crate::host::{Cpu, Link};
+use crate::host::{Cpu, Export, Link};
 use crate::peer::{Peers, snapshot, unexpected};
 use crate::proto::{self, request, response, snapshot_part};
 use crate::{Host, ReplicaId};
@@ -36,6 +37,7 @@ use crate::{Host, ReplicaId};
 #[derive(Clone)]
 pub struct Connector {
     peers: Peers,
+    chooser: Chooser,
     cpu: Arc<dyn Cpu>,
     transfers: Transfers,
     patience: Patience,
@@ -44,13 +46,14 @@ pub struct Connector {
 
 impl Connector {
     pub fn new(
-        peers: Peers,
+        chooser: Chooser,
         host: &Host,
         transfers: Transfers,
         patience: Patience,
         halt: &Halt,
     ) -> Self {
-        Self { peers, cpu: host.cpu.clone(), transfers, patience, halt: halt.clone() }
+        let peers = chooser.peers.clone();
+        Self { peers, chooser, cpu: host.cpu.clone(), transfers, patience, halt: halt.clone() }
     }
 }
 
@@ -172,11 +175,35 @@ impl NetSnapshot<Types> for Connection {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let SnapshotData::Outgoing(export) = snapshot.snapshot else {
-            unreachable!("Raft sends only what `get_current_snapshot` gave it");
+        // The rows may be of a later entry. Raft goes on from this one, and the follower skips the rest.
+        let index = snapshot.meta.last_log_id.map_or(0, |last| last.index);
+        let Connector { chooser, transfers, .. } = &self.via;
+        let sending = async {
+            let kept = transfers.keep(index);
+            let export = chooser.rows_for(self.peer).await?;
+            let installed = self.send_snapshot(vote, export, kept).await;
+            let rest = transfers.rest_after(self.peer, installed.is_ok());
+            if !rest.is_zero() {
+                sleep(rest).await;
+            }
+            installed
         };
-        let index = export.position.index;
-        let position = snapshot.meta.last_log_id.map(Wire::encode);
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            installed = sending => installed.map_err(unreachable),
+        }
+    }
+}
+
+impl Connection {
+    async fn send_snapshot(
+        &self,
+        vote: VoteOf<Types>,
+        export: Export,
+        kept: Arc<u64>,
+    ) -> io::Result<SnapshotResponse<Types>> {
+        let position = Some(log_id(export.position).encode());
         let end = snapshot_part::End { vote: Some(vote.encode()), position };
         let Connector { peers, cpu, transfers, halt, .. } = self.via.clone();
         let sending = Arc::<Sending>::default();
@@ -190,34 +217,21 @@ impl NetSnapshot<Types> for Connection {
                 request::Kind::Snapshot(part)
             }
         });
-        let responses = peers.exchange(self.peer, Link::Bulk, parts);
-        let mut responses = responses.chain(stream::iter([Err(unexpected())]));
-        let installed = |response: io::Result<_>| match response? {
-            response::Kind::Installed(vote) => Wire::decode(vote).map(SnapshotResponse::new),
-            _ => Err(unexpected()),
-        };
+        let mut responses = peers.exchange(self.peer, Link::Bulk, parts);
         let (Sending { progress, done_at }, peer) = (&*sending, self.peer);
         let grace = || done_at.get().map(|_| transfers.install_grace(peer)).unwrap_or_default();
-        let transfer = async {
-            let response = match transfers
-                .keep_during(index, &halt, progress, grace, responses.next())
-                .await
-            {
-                Some(response) => response,
-                // To begin again would not hasten an install, and this holds nothing any more.
-                None if done_at.get().is_some() => responses.next().await,
-                None => Some(Err(io::Error::other("it takes no more of its snapshot"))),
-            };
-            if let (Some(Ok(_)), Some(done_at)) = (&response, done_at.get()) {
-                transfers.handle_install(peer, done_at.elapsed());
-            }
-            response
+        let transfer = transfers.keep_during(kept, &halt, progress, grace, responses.next());
+        let response = match transfer.await {
+            Some(response) => response,
+            // To begin again would not hasten an install, and this holds nothing any more.
+            None if done_at.get().is_some() => responses.next().await,
+            None => return Err(io::Error::other("it takes no more of its snapshot")),
         };
-        tokio::select! {
-            biased;
-            closed = cancel => Err(closed.into()),
-            Some(response) = transfer => installed(response).map_err(unreachable),
-        }
+        let response::Kind::Installed(vote) = response.ok_or_else(unexpected)?? else {
+            return Err(unexpected());
+        };
+        done_at.get().inspect(|done_at| transfers.handle_install(peer, done_at.elapsed()));
+        Wire::decode(vote).map(SnapshotResponse::new)
     }
 }
 

@@ -16,7 +16,7 @@ use crate::host::{Changes, Export, LogEntry, Pool, Staged};
 
 /// The writes since the last checkpoint, which leave the rows equal to the state at `position`.
 pub struct Checkpoint {
-    changes: Arc<Changes>,
+    pub(super) changes: Arc<Changes>,
     position: Position,
     /// The head at that position, if the rows are to be hashed.
     hash: Option<Head>,
@@ -51,9 +51,14 @@ impl Machine {
         if hash.is_some() {
             self.record_snapshot(entry.position.index, None);
         }
+        Some(Checkpoint { changes: self.freeze(rules), position: entry.position, hash })
+    }
+
+    /// The writes that leave the rows equal to the state as it is.
+    pub(super) fn freeze(&self, rules: &mut Rules<Buffer>) -> Arc<Changes> {
         rules.save();
         self.chain.lock().save(rules.store_mut());
-        Some(Checkpoint { changes: rules.store_mut().freeze(), position: entry.position, hash })
+        rules.store_mut().freeze()
     }
 
     /// Makes a checkpoint durable. They must be written one at a time, in order.
@@ -61,6 +66,7 @@ impl Machine {
         // A follower applies entries that a quorum has flushed, whether or not it has itself. After
         // a power cut, its state must not be ahead of a stale end that its log then still has.
         self.halt.disk(self.host.log.sync().await)?;
+        let _rewriting = self.rewriting.lock().await;
         let machine = self.clone();
         let write = move || {
             let Checkpoint { changes, position, hash } = checkpoint;
@@ -90,6 +96,7 @@ impl Machine {
         staged: Box<dyn Staged>,
         position: Position,
     ) -> io::Result<()> {
+        let _rewriting = self.rewriting.lock().await;
         let machine = self.clone();
         let install = move || {
             let Self { host, halt, .. } = &*machine;

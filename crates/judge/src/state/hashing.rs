@@ -68,28 +68,33 @@ impl Machine {
         self.host.state.export()
     }
 
-    pub(super) async fn hash(self: Arc<Self>, head: Head, mut export: Export) {
+    pub(super) async fn hash(self: Arc<Self>, head: Head, export: Export) {
         let began_at = Instant::now();
         let log_bytes = self.meters.log_bytes.get();
+        let Some((rows, state_bytes)) = self.hash_rows(export).await else { return };
+        let last = Hashing { began_at, took: began_at.elapsed(), state_bytes, log_bytes };
+        self.hashes.send_modify(|hashes| hashes.last = Some(last));
+        self.record_snapshot(head.index, Some(Snapshot { head, rows }));
+    }
+
+    /// Also says how many bytes they have. Gives nothing if the replica stops.
+    pub async fn hash_rows(&self, mut export: Export) -> Option<(Root, u64)> {
         let mut hasher = RowHasher::default();
         let mut state_bytes = 0;
         loop {
             let asked_at = Instant::now();
             let absorb = move || absorb(&mut export, &mut hasher).map(|it| (export, hasher, it));
-            let Ok(absorbed) = self.host.cpu.run(Pool::Disk, absorb).await else { return };
-            let Ok(absorbed) = self.halt.disk(absorbed) else { return };
+            let absorbed =
+                self.halt.disk(self.host.cpu.run(Pool::Disk, absorb).await.ok()?).ok()?;
             let bytes;
             (export, hasher, bytes) = absorbed;
             state_bytes += bytes;
             if bytes < HASHED_AT_ONCE_BYTES {
-                break;
+                return Some((hasher.finish(), state_bytes));
             }
             // A large state takes a while, and parties need the cores meanwhile.
             sleep(asked_at.elapsed()).await;
         }
-        let last = Hashing { began_at, took: began_at.elapsed(), state_bytes, log_bytes };
-        self.hashes.send_modify(|hashes| hashes.last = Some(last));
-        self.record_snapshot(head.index, Some(Snapshot { head, rows: hasher.finish() }));
     }
 
     pub(super) fn record_snapshot(&self, index: u64, snapshot: Option<Snapshot>) {

@@ -10,6 +10,7 @@ mod checkpoint;
 mod command;
 mod hashing;
 mod hints;
+mod replay;
 mod schedule;
 
 use std::borrow::Borrow;
@@ -64,6 +65,8 @@ pub(crate) struct Machine {
     progress: watch::Sender<Progress>,
     /// The last checkpoint that is durable.
     durable: watch::Sender<Position>,
+    /// Held while the rows on the disk change, and by whoever needs them not to.
+    rewriting: tokio::sync::Mutex<()>,
     schedule: Mutex<Schedule>,
     /// Used only with the rules locked.
     chain: Mutex<Chain>,
@@ -117,6 +120,7 @@ impl Machine {
             rules: Mutex::new(rules),
             progress: watch::Sender::new(progress),
             durable: watch::Sender::new(position),
+            rewriting: <_>::default(),
             schedule: Mutex::new(schedule),
             hints,
             chain: Mutex::new(chain),

@@ -135,6 +135,11 @@ pub struct State {
 }
 
 impl State {
+    /// The same rows, on another disk.
+    pub fn copy(&self) -> Self {
+        Self { contents: Arc::new(self.contents.lock().clone().into()), ..Self::default() }
+    }
+
     /// Changes rows behind the replica's back.
     pub fn alter(&self, change: impl FnOnce(&mut Rows)) {
         change(&mut self.contents.lock().1);

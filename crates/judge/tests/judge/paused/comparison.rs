@@ -94,9 +94,8 @@ async fn a_snapshot_that_peers_contradict_and_no_quorum_bears_out_is_not_install
     assert_eq!(empty.reading("snapshots_installed"), 1);
 }
 
-/// L4, what is left of it: no result has shown the loss yet, and this store has no digests to show it.
+/// No result has shown the loss yet, and this store has no digests to show it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a wrong snapshot was installed")]
 async fn a_snapshot_whose_head_is_right_and_whose_rows_are_not_a_quorums_is_not_installed() {
     let bench = settled().await;
     let [leader, lost, ..] = bench.roles();

@@ -215,25 +215,40 @@ async fn the_lead_finds_the_one_replica_whose_large_packets_reach_a_quorum() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_follower_that_takes_half_a_minute_to_install_each_snapshot_catches_up() {
-    let bench = Bench::new().await;
-    let [leader, slow, ..] = bench.roles();
+/// Has the log leave `slow` behind. The leader then hears of each of its installs after `delay`.
+async fn install_slowly(bench: &Bench, leader: &Node, slow: &Node, delay: Duration) {
     bench.unplug(slow.id);
     sleep(30 * SECOND).await;
-    // The leader hears of each install half a minute late.
     let (id, due) = (slow.id, std::cell::Cell::new(None));
     *leader.loss.lock() = Some(Box::new(move |it| {
         if it.link != Link::Bulk || it.from != id {
             return false;
         }
         let now = tokio::time::Instant::now();
-        due.set(Some(due.get().unwrap_or(now + 30 * SECOND)).filter(|&due| due > now));
+        due.set(Some(due.get().unwrap_or(now + delay)).filter(|&due| due > now));
         due.get().is_some()
     }));
     bench.switch.send_modify(|plugged| _ = plugged.insert(id, slow.replica.clone()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_takes_half_a_minute_to_install_each_snapshot_catches_up() {
+    let bench = Bench::new().await;
+    let [leader, slow, ..] = bench.roles();
+    install_slowly(&bench, leader, slow, 30 * SECOND).await;
     sleep(80 * SECOND).await;
     assert!(leader.now().since(slow.now()) < 1000, "it is sent snapshots for ever");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_was_very_slow_to_install_does_not_hold_the_log_for_twice_as_long() {
+    let bench = Bench::new().await;
+    let [leader, slow, ..] = bench.roles();
+    install_slowly(&bench, leader, slow, 100 * SECOND).await;
+    sleep(190 * SECOND).await;
+    assert_eq!(slow.reading("snapshots_installed"), 2);
+    let log = tollgate_judge::host::LogDisk::state(&*leader.log);
+    assert!(log.last.index - log.purged.index < 256, "the log is held: {log:?}");
 }
 
 /// The leader hands over to one that reaches everyone, and that one to any that is quicker.

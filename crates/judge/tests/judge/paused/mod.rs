@@ -38,6 +38,7 @@ mod refusals;
 mod replacements;
 mod signed_log;
 mod slowness;
+mod snapshots;
 mod stolen_key;
 mod vouching;
 

@@ -361,7 +361,6 @@ impl Judge for Liar {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "one replica's word replaced a follower's state")]
 async fn a_follower_installs_no_snapshot_on_one_replicas_word() {
     let bench = Bench::new().await;
     let [.., thief, follower] = bench.roles();

@@ -1,0 +1,73 @@
+//! Which rows a leader sends as a snapshot.
+//!
+//! The receiver asks the other replicas for their hashes of the same rows. The leader's last
+//! checkpoint would not do, since nobody else has one at that entry.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::ReplicaId;
+use crate::host::{Export, LogDisk};
+use crate::peer::{Footing, Peers, QUORUM, others};
+use crate::state::Machine;
+
+/// A log that has not moved for this long is taken to be waiting for the snapshot.
+const STANDSTILL: Duration = Duration::from_secs(2);
+/// How long a moving log has for the entry at which all hash their rows, and for the checkpoint there.
+const HASH_PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Clone)]
+pub struct Chooser {
+    pub id: ReplicaId,
+    pub peers: Peers,
+    pub log: Arc<dyn LogDisk>,
+    pub machine: Arc<Machine>,
+    /// Asks for an entry at which all hash their rows.
+    pub hash_wanted: Arc<Notify>,
+}
+
+impl Chooser {
+    pub async fn rows_for(&self, follower: ReplicaId) -> io::Result<Export> {
+        // Every replica will read its whole state, so one that is down must not ask that of them.
+        if !self.peers.footing(follower).await?.admits_leader {
+            return Err(io::Error::other("it is rejoining"));
+        }
+        let purged = self.log.state().purged;
+        let mut footings = self.footings(follower).await;
+        let can_store = |it: &&Footing| it.admits_leader && it.last >= purged;
+        if 1 + footings.iter().filter(can_store).count() >= QUORUM {
+            if let Some(export) = self.hashed_rows().await {
+                return Ok(export);
+            }
+            footings = self.footings(follower).await;
+        }
+        // A checkpoint is of committed entries, and every replica can run its log up to the latest.
+        let theirs = footings.iter().map(|it| it.checkpoint).filter(|&it| self.machine.reaches(it));
+        let own = *self.machine.checkpoints().borrow();
+        self.machine.rows_at(theirs.fold(own, Ord::max)).await
+    }
+
+    async fn footings(&self, follower: ReplicaId) -> Vec<Footing> {
+        let witnesses = others(self.id).filter(|&peer| peer != follower);
+        let answers = join_all(witnesses.map(|peer| self.peers.footing(peer))).await;
+        answers.into_iter().flatten().collect()
+    }
+
+    async fn hashed_rows(&self) -> Option<Export> {
+        let rows = self.machine.next_hashed_rows();
+        self.hash_wanted.notify_one();
+        let mut progress = self.machine.progress();
+        let standstill =
+            async { while let Ok(Ok(())) = timeout(STANDSTILL, progress.changed()).await {} };
+        tokio::select! {
+            biased;
+            rows = rows => rows.ok().map(|(_, export)| export),
+            _ = timeout(HASH_PATIENCE, standstill) => None,
+        }
+    }
+}

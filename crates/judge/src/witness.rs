@@ -1,0 +1,203 @@
+//! A snapshot counts only if other replicas have the same rows at the same entry.
+//!
+//! Its receiver hashes what arrives, and asks each *witness*, which is any replica but the sender,
+//! for its own hash. Three that agree settle it, the sender among them.
+//!
+//! Three may not exist, since the receiver may itself be the third replica that is up. Then all who
+//! can say must agree. The sender's word alone is taken only if nobody else holds the entry, and the
+//! entry can yet have been committed: two laggards must get their state when the other two are down.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, pending};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::Root;
+use tollgate_wire::REPLICAS;
+
+use crate::halt::Halt;
+use crate::peer::{Peers, QUORUM, Testimony, others};
+use crate::state::Machine;
+use crate::{Position, ReplicaId};
+
+/// The pause between two rounds of questions.
+const PAUSE: Duration = Duration::from_millis(50);
+/// The same before the sender's word alone is taken. A witness that is catching up moves meanwhile.
+const SECOND_THOUGHT: Duration = Duration::from_secs(1);
+/// How long witnesses have once the rows have come, on top of twice what the transfer took.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// A witness that has applied nothing for this long stops waiting to come to the entry.
+const STANDSTILL: Duration = Duration::from_millis(250);
+
+/// This replica, as it answers for others' snapshots.
+#[derive(Clone)]
+pub(crate) struct Witness {
+    machine: Arc<Machine>,
+    halt: Halt,
+    /// The latest first. Only that one can be [`Testimony::Working`].
+    replays: Arc<Mutex<VecDeque<(Position, Testimony)>>>,
+}
+
+impl Witness {
+    pub fn new(machine: Arc<Machine>, halt: Halt) -> Self {
+        Self { machine, halt, replays: Arc::default() }
+    }
+
+    /// Answers at once, and starts on the hash if it has yet to be made.
+    pub fn testify(&self, position: Position, last: Position, is_open: bool) -> Testimony {
+        if let Some(testimony) = self.hashed_by_the_log(position) {
+            return testimony;
+        }
+        let mut replays = self.replays.lock();
+        if let Some(&(_, testimony)) = replays.iter().find(|(at, _)| *at == position) {
+            return testimony;
+        }
+        if self.machine.checkpoints().borrow().index > position.index {
+            return Testimony::Unable;
+        }
+        if !self.machine.reaches(position) {
+            return Testimony::Lacks { last, is_open };
+        }
+        if !matches!(replays.front(), Some((_, Testimony::Working))) {
+            replays.truncate(REPLICAS);
+            replays.push_front((position, Testimony::Working));
+            let witness = self.clone();
+            self.halt.spawn(async move {
+                let hash = witness.replay(position).await;
+                witness.replays.lock()[0].1 = hash.map_or(Testimony::Unable, Testimony::Hash);
+            });
+        }
+        Testimony::Working
+    }
+
+    fn hashed_by_the_log(&self, position: Position) -> Option<Testimony> {
+        Some(match *self.machine.hashes().borrow().snapshots.get(&position.index)? {
+            None => Testimony::Working,
+            Some(made) if made.head.term == position.term => Testimony::Hash(made.rows),
+            Some(_) => Testimony::Unable,
+        })
+    }
+
+    async fn replay(&self, position: Position) -> Option<Root> {
+        // A replay is dear, and the entry may be one at which the log has the rows hashed.
+        let mut progress = self.machine.progress();
+        while progress.borrow_and_update().applied.index < position.index
+            && let Ok(Ok(())) = timeout(STANDSTILL, progress.changed()).await
+        {}
+        if self.hashed_by_the_log(position).is_some() {
+            return None;
+        }
+        let export = self.machine.rows_at(position).await.ok()?;
+        self.machine.hash_rows(export).await.map(|(hash, _)| hash)
+    }
+}
+
+/// What the receiver of one snapshot has heard from its witnesses.
+pub(crate) struct Inquiry {
+    peers: Peers,
+    position: Position,
+    began_at: Instant,
+    /// Nothing for a witness that is silent.
+    heard: Vec<(ReplicaId, Option<Testimony>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Finding {
+    BorneOut,
+    /// Nobody but the sender can say.
+    Unwitnessed,
+    Refused(&'static str),
+}
+
+impl Inquiry {
+    pub fn new(peers: Peers, id: ReplicaId, sender: ReplicaId, position: Position) -> Self {
+        let heard = others(id).filter(|&peer| peer != sender).map(|peer| (peer, None)).collect();
+        Self { peers, position, began_at: Instant::now(), heard }
+    }
+
+    /// Runs beside the transfer, so that the witnesses hash meanwhile and have forgotten nothing.
+    pub async fn gather(&mut self) -> Infallible {
+        while self.testimonies().any(|it| !matches!(it, Some(Testimony::Hash(_)))) {
+            self.ask(None).await;
+            sleep(PAUSE).await;
+        }
+        pending().await
+    }
+
+    /// Fails unless rows with this `hash` may be installed. `is_open` is this replica's own standing.
+    pub async fn confirm(mut self, hash: Root, is_open: bool) -> io::Result<()> {
+        let until = Instant::now() + PATIENCE + 2 * self.began_at.elapsed();
+        let mut before = vec![];
+        let why = loop {
+            self.ask(Some(hash)).await;
+            let heard = Vec::from_iter(self.testimonies().flatten());
+            let is_late = Instant::now() >= until;
+            if !has_quorum(hash, &heard) && heard.contains(&Testimony::Working) && !is_late {
+                sleep(PAUSE).await;
+                continue;
+            }
+            match weigh(hash, &heard, is_open) {
+                Finding::BorneOut => return Ok(()),
+                Finding::Refused(why) => break why,
+                Finding::Unwitnessed => {}
+            }
+            if is_late || self.heard == before {
+                tracing::warn!("taking a snapshot that no other replica can bear out");
+                return Ok(());
+            }
+            before.clone_from(&self.heard);
+            sleep(SECOND_THOUGHT).await;
+        };
+        let why = format!(
+            "refusing a snapshot of {}, since {why}; if this goes on, keep every replica's disk, \
+             and see `tollgate operator hashes`",
+            self.position
+        );
+        tracing::warn!("{why}");
+        Err(io::Error::other(why))
+    }
+
+    fn testimonies(&self) -> impl Iterator<Item = Option<Testimony>> {
+        self.heard.iter().map(|&(_, testimony)| testimony)
+    }
+
+    /// Asks each witness that has given no hash, unless a quorum has given `hash` already.
+    async fn ask(&mut self, hash: Option<Root>) {
+        let heard = Vec::from_iter(self.testimonies().flatten());
+        if hash.is_some_and(|hash| has_quorum(hash, &heard)) {
+            return;
+        }
+        let (peers, position) = (&self.peers, self.position);
+        let open = self.heard.iter_mut().filter(|it| !matches!(it.1, Some(Testimony::Hash(_))));
+        join_all(
+            open.map(async |(peer, heard)| *heard = peers.testify(*peer, position).await.ok()),
+        )
+        .await;
+    }
+}
+
+fn has_quorum(hash: Root, heard: &[Testimony]) -> bool {
+    1 + heard.iter().filter(|&&it| it == Testimony::Hash(hash)).count() >= QUORUM
+}
+
+fn weigh(hash: Root, heard: &[Testimony], is_open: bool) -> Finding {
+    let lacking = heard.iter().filter(|it| matches!(it, Testimony::Lacks { is_open: true, .. }));
+    if has_quorum(hash, heard) {
+        Finding::BorneOut
+    } else if heard.iter().any(|&it| matches!(it, Testimony::Hash(other) if other != hash)) {
+        Finding::Refused("a replica has other rows there, and no quorum has these")
+    } else if heard.contains(&Testimony::Hash(hash)) {
+        Finding::BorneOut
+    } else if heard.iter().any(|it| matches!(it, Testimony::Working | Testimony::Unable)) {
+        Finding::Refused("the replicas that hold that entry have given no hash of its rows")
+    } else if lacking.count() + usize::from(is_open) >= QUORUM {
+        // A replica that has rejoined holds every entry that it helped to commit.
+        Finding::Refused("no quorum has held that entry")
+    } else {
+        Finding::Unwitnessed
+    }
+}
