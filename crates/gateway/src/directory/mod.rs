@@ -29,6 +29,9 @@ use crate::buyer::{Listing, Route, Service};
 
 /// How many servers one round of a purchase may try.
 const CHOICES: usize = 8;
+/// With so many orders in flight, the next goes to a server that has the fewest. It is well under the places that
+/// any user can have. Servers that are slow on purpose would otherwise come to hold them all, given enough stake.
+const CRUSH: u32 = 384;
 /// How much the latest order to an unproven server counts in the doubt about all of them.
 const LATEST_TRIAL: f64 = 0.25;
 
@@ -47,6 +50,8 @@ struct State {
     /// See [`Draw::newcomer_doubt`]. A fresh key wipes out a server's own failures, but not these.
     newcomer_doubt: f64,
     random: ChaCha8Rng,
+    /// The orders in flight, to all servers.
+    in_flight: u32,
     /// The seats for the model's audits.
     auditors: u32,
 }
@@ -99,7 +104,13 @@ pub struct Lottery {
 impl Directory {
     fn new(model: Root, ceiling: Tariff, seed: [u8; 32]) -> Self {
         let random = ChaCha8Rng::from_seed(blake3::derive_key("tollgate 1 routing", &seed));
-        let state = State { entries: BTreeMap::new(), newcomer_doubt: 0.0, random, auditors: 0 };
+        let state = State {
+            entries: BTreeMap::new(),
+            newcomer_doubt: 0.0,
+            random,
+            in_flight: 0,
+            auditors: 0,
+        };
         Self { model, ceiling, state: Arc::new(state.into()) }
     }
 
@@ -257,6 +268,10 @@ impl State {
         });
         let best = ranked.iter().map(|(standing, _)| *standing).min();
         ranked.retain(|(standing, _)| Some(*standing) == best);
+        if self.in_flight >= CRUSH {
+            let fewest = ranked.iter().map(|(_, entry)| entry.reputation.in_flight).min();
+            ranked.retain(|(_, entry)| Some(entry.reputation.in_flight) == fewest);
+        }
         ranked.iter().map(|(_, entry)| (entry.listing.server, draw.weight(entry))).collect()
     }
 }
@@ -292,7 +307,9 @@ impl Route for Lottery {
         let (server, _) = pool.choose_weighted(&mut state.random, |(_, weight)| *weight).ok()?;
         let entry = state.entries.get_mut(server)?;
         entry.reputation.in_flight += 1;
-        Some(entry.listing.clone())
+        let listing = entry.listing.clone();
+        state.in_flight += 1;
+        Some(listing)
     }
 
     fn shun(&mut self, server: PartyKey) -> bool {
@@ -301,7 +318,8 @@ impl Route for Lottery {
     }
 
     fn ended(&self, server: PartyKey, service: Service, took: Duration) {
-        let State { entries, newcomer_doubt, .. } = &mut *self.directory.state.lock();
+        let State { entries, newcomer_doubt, in_flight, .. } = &mut *self.directory.state.lock();
+        *in_flight -= 1;
         let entry = entries.get_mut(&server).expect("a server is kept while it has an order");
         // A user who names a server must not be able to change the doubt about the others.
         if !entry.reputation.is_proven && service != Service::Excused && self.named.is_none() {

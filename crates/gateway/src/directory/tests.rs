@@ -294,7 +294,17 @@ async fn a_server_with_a_crowd_of_orders_gets_no_more_while_another_is_ready() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "they hold every place")]
 async fn servers_that_keep_just_to_the_pace_leave_a_gateway_some_places() {
     assert!(places_held_by(4) < 1024, "they hold every place");
+    // Each of many users has little more than the 512 places that are shared.
+    for keys in [2, 4, 16, 100] {
+        assert!(places_held_by(keys) < 512, "{keys} keys hold every place of a user");
+    }
+}
+
+/// Known issue C8. Each has sold once and has nothing in flight, just as the honest server has.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they hold every place")]
+async fn so_do_as_many_such_servers_as_it_has_places() {
+    assert!(places_held_by(1024) < 1024, "they hold every place");
 }
