@@ -6,4 +6,5 @@
 
 pub mod buyer;
 pub mod directory;
+mod disk;
 pub mod openai;

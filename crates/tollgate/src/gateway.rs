@@ -118,7 +118,7 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
         };
         if let Err(error) = remember() {
             tracing::warn!(
-                "retries with no Idempotency-Key will pay again after a restart: {error:#}"
+                "a restart will forget unfinished purchases, and their signed tokens: {error:#}"
             );
         }
 
@@ -134,7 +134,8 @@ pub fn execute(args: Args) -> anyhow::Result<()> {
             (known.servers() > 0).then_some(()).ok_or(NO_SERVER.to_owned())
         });
         tracing::info!(model = title, address = %args.listen, "serving the OpenAI API");
-        Ok(tollgate_node::serve(api, gateway.router(), stop).map(Ok))
+        let router = gateway.clone().router();
+        Ok(tollgate_node::serve(api, router, stop.map(move |()| gateway.wind_down())).map(Ok))
     })
 }
 

@@ -82,8 +82,14 @@ impl Buyer {
         let following = self.audits.follow(&self.client);
         let mut last_lie = None;
         let mut has_servers = true;
+        let this_try = self.unclaimed.hold(self.id(&purchase));
         for nonce in Vec::from_iter(purchase.nonces()) {
             purchase.nonce = nonce;
+            // A lie would end the purchase, and the next request would pay beside an order that another try has
+            // made, or is about to. This is asked before the judge is, so that no claim can fall between the two.
+            let may_end = !has_servers
+                && !this_try.is_shared()
+                && !self.unclaimed.may_stand(self.id(&purchase)).await;
             let lie = match Buying::new(self, &purchase)?.run(is_retry).await {
                 Ok(bought) => {
                     let (id, server) = (bought.receipt.id, bought.server);
@@ -101,7 +107,7 @@ impl Buyer {
                     }
                 }
                 Err(lie @ (Failure::Contradicted | Failure::Overturned)) => lie,
-                Err(Failure::Unserved) if !has_servers => break,
+                Err(Failure::Unserved) if may_end => break,
                 Err(failure) => return Err(failure),
             };
             // Tokens that have been streamed cannot be taken back.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     AnswerId, AnswerRef, CHUNK_TOKENS, CROWDING, Credits, Decline, Delivery, Fund, Lengths,
@@ -13,6 +13,7 @@ use tollgate_vm::tokens_root;
 
 use super::evidence::Evidence;
 use super::received::Received;
+use super::unclaimed::{Hold, OrderFile};
 use super::{Bought, Buyer, Failure, Listing, Purchase, Route, Service};
 
 /// How long an order stays good, beyond the time that running it may take.
@@ -31,6 +32,9 @@ pub struct Buying<'a, R> {
     purchase: &'a Purchase<R>,
     task: Task,
     evidence: Evidence,
+    file: Option<OrderFile>,
+    /// Only an audited purchase asks which of its orders stand.
+    hold: Option<Hold>,
     /// What has gone down the purchase's stream, and cannot be taken back.
     streamed: Vec<Token>,
     last_expiry: LogTime,
@@ -55,7 +59,17 @@ impl<'a, R: Route> Buying<'a, R> {
         let (client, user) = (buyer.client.clone(), purchase.user.clone());
         let evidence = Evidence { client, user, id: buyer.id(purchase), excerpts: vec![] };
         let (streamed, last_expiry) = (vec![], LogTime(0));
-        Ok(Self { buyer, purchase, task, evidence, streamed, last_expiry, is_in_doubt: false })
+        Ok(Self {
+            buyer,
+            purchase,
+            task,
+            file: buyer.unclaimed.file(purchase.user.key(), evidence.id),
+            hold: purchase.audit.map(|_| buyer.unclaimed.hold(evidence.id)),
+            evidence,
+            streamed,
+            last_expiry,
+            is_in_doubt: false,
+        })
     }
 
     /// If it `is_retry`, the judge may have the answer already.
@@ -69,10 +83,25 @@ impl<'a, R: Route> Buying<'a, R> {
         let result = self.go_round().await;
         let may_be_claimed =
             matches!(result, Err(Failure::Declined(_) | Failure::Unserved | Failure::JudgeAway));
-        if may_be_claimed && !self.evidence.excerpts.is_empty() {
-            tokio::spawn(self.evidence.await_late_claim(self.last_expiry));
+        let has_audited_order = self.hold.is_some() && self.last_expiry > LogTime(0);
+        if may_be_claimed && (has_audited_order || !self.evidence.excerpts.is_empty()) {
+            self.save().await;
+            let Self { evidence, file, hold, last_expiry, .. } = self;
+            tokio::spawn(async move {
+                evidence.await_late_claim(last_expiry).await;
+                file.into_iter().for_each(OrderFile::remove);
+                drop(hold);
+            });
+        } else if let Some(file) = self.file {
+            file.remove();
         }
         result
+    }
+
+    async fn save(&mut self) {
+        if let Some(file) = &mut self.file {
+            file.save(self.last_expiry, &self.evidence.excerpts).await;
+        }
     }
 
     async fn go_round(&mut self) -> Result<Bought, Failure> {
@@ -215,17 +244,34 @@ impl<'a, R: Route> Buying<'a, R> {
         let ordered_at = client.now();
         let order = self.order(listing);
         self.last_expiry = order.expires_at;
+        if self.hold.is_some() || !self.streamed.is_empty() {
+            self.save().await;
+        }
         let placed = self.purchase.user.place(client.cluster(), order.clone());
         let placed = PlacedOrder { logprobs: self.purchase.logprobs, ..placed };
         let mut deliveries = sellers.at(&listing.endpoint).sell(placed, self.purchase.input());
         let mut received = Received::new(client.genesis(), manifest, &order, self.evidence.id);
+        let mut waiting = None;
         loop {
             // At every token it must keep the pace at which the order's lifetime would just do.
             let due = (received.output.len() as u32 + CHUNK_TOKENS).min(self.task.max_tokens);
-            match self.next(&mut deliveries, ordered_at.after(self.lifetime_ms(due))).await? {
+            let delivery = match waiting.take() {
+                Some(delivery) => delivery,
+                None => self.next(&mut deliveries, ordered_at.after(self.lifetime_ms(due))).await?,
+            };
+            match delivery {
                 Some(Delivery::Excerpt(excerpt)) if received.accept(&excerpt) => {
+                    let first = self.evidence.excerpts.len();
                     self.evidence.excerpts.push(excerpt);
-                    self.stream(&received.output);
+                    if self.purchase.stream.is_some() && self.file.is_some() {
+                        waiting =
+                            self.save_with_those_waiting(&mut deliveries, &mut received).await;
+                    }
+                    for place in first..self.evidence.excerpts.len() {
+                        let excerpt = &self.evidence.excerpts[place].body;
+                        let end = excerpt.start as usize + excerpt.tokens.len();
+                        self.stream(&received.output[..end]);
+                    }
                 }
                 Some(Delivery::Receipt(receipt)) if received.is_confirmed_by(&receipt) => {
                     let logprobs =
@@ -241,6 +287,28 @@ impl<'a, R: Route> Buying<'a, R> {
                 }
                 Some(Delivery::Declined(decline)) => return Ok(Attempt::Declined(decline)),
                 _ => return Ok(Attempt::Broken),
+            }
+        }
+    }
+
+    /// No token may reach the user while a restart would lose the proof of it. All the excerpts that have come
+    /// share one flush, so that a slow disk does not put a server behind. Gives any other message that has come.
+    async fn save_with_those_waiting(
+        &mut self,
+        deliveries: &mut BoxStream<'static, Delivery>,
+        received: &mut Received<'_>,
+    ) -> Option<Option<Delivery>> {
+        loop {
+            match deliveries.next().now_or_never() {
+                Some(Some(Delivery::Excerpt(excerpt))) if received.accept(&excerpt) => {
+                    self.evidence.excerpts.push(excerpt);
+                }
+                Some(Some(Delivery::Logprobs(lists)))
+                    if self.purchase.logprobs.is_some() && received.accept_logprobs(&lists) => {}
+                other => {
+                    self.save().await;
+                    return other;
+                }
             }
         }
     }

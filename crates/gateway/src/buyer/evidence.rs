@@ -1,17 +1,23 @@
 //! Holding servers to the tokens that they signed.
 
+use std::collections::BTreeMap;
+use std::sync::Weak;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
 use tollgate_client::Client;
 use tollgate_protocol::{
-    Act, AnswerId, AnswerRef, AnswerView, Contradiction, Excerpt, Identity, LogTime, Refusal,
-    Signed, Status, Token,
+    Act, AnswerId, AnswerRef, AnswerView, Contradiction, Excerpt, Identity, LogTime, PartyKey,
+    Refusal, Signed, Status, Token,
 };
 
 use super::Failure;
+use super::unclaimed::{Inherited, Unclaimed};
 
 /// The longest between two looks for a late claim.
 const BETWEEN_LOOKS_MS: u64 = 5000;
+const LOOKS_AT_ONCE: usize = 64;
 
 /// Every excerpt that any server has signed for one answer.
 #[derive(Clone)]
@@ -55,15 +61,40 @@ impl Evidence {
 
     /// Looks out for a claim until none can come. Otherwise a server could stream one answer, hang
     /// up, and claim another once the user had gone.
-    pub async fn await_late_claim(self, last_expiry: LogTime) {
-        let window_ms = self.client.genesis().settings.challenge_window_ms;
-        let pause = Duration::from_millis(BETWEEN_LOOKS_MS.min(window_ms / 8));
-        loop {
-            let is_last_look = self.client.now() >= last_expiry;
-            if !matches!(self.examine().await, Ok(None)) || is_last_look {
-                return;
-            }
-            tokio::time::sleep(pause).await;
+    pub async fn await_late_claim(&self, last_expiry: LogTime) {
+        while !self.look(last_expiry).await {
+            sleep(between_looks(&self.client)).await;
         }
     }
+
+    /// Examines any claim, and says whether the evidence is of no further use.
+    async fn look(&self, last_expiry: LogTime) -> bool {
+        let is_last_look = self.client.now() >= last_expiry;
+        !matches!(self.examine().await, Ok(None)) || is_last_look
+    }
+}
+
+/// Looks out for claims on the orders that other processes made for `users`, while the buyer lives.
+pub(super) async fn await_inherited_claims(
+    client: Client,
+    users: BTreeMap<PartyKey, Identity>,
+    unclaimed: Weak<Unclaimed>,
+) {
+    let look = async |file: Inherited| {
+        let Some(user) = users.get(&file.user).cloned() else { return };
+        let Some((expiry, excerpts)) = file.read(client.cluster()).await else { return };
+        if (Evidence { client: client.clone(), user, id: file.id, excerpts }).look(expiry).await {
+            file.remove().await;
+        }
+    };
+    while let Some(unclaimed) = unclaimed.upgrade() {
+        let files = unclaimed.inherited().await;
+        drop(unclaimed);
+        stream::iter(files).for_each_concurrent(LOOKS_AT_ONCE, &look).await;
+        sleep(between_looks(&client)).await;
+    }
+}
+
+fn between_looks(client: &Client) -> Duration {
+    Duration::from_millis(BETWEEN_LOOKS_MS.min(client.genesis().settings.challenge_window_ms / 8))
 }

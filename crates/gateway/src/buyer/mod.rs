@@ -10,7 +10,10 @@ mod evidence;
 mod probe;
 mod received;
 mod route;
+mod unclaimed;
 
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +29,7 @@ use tollgate_wire::market::Sellers;
 use self::audit::AuditFeed;
 use self::buying::Buying;
 pub use self::route::{Listing, Route, Service};
+use self::unclaimed::Unclaimed;
 
 /// Buys one model's answers for any number of users. Clones share their connections.
 #[derive(Clone)]
@@ -34,6 +38,7 @@ pub struct Buyer {
     sellers: Arc<dyn Sellers>,
     manifest: Arc<Manifest>,
     audits: Arc<AuditFeed>,
+    unclaimed: Arc<Unclaimed>,
 }
 
 /// What a user wants, and from whom.
@@ -155,7 +160,23 @@ impl<R> Purchase<R> {
 impl Buyer {
     /// A buyer of the model that `manifest` describes.
     pub fn new(client: Client, sellers: Arc<dyn Sellers>, manifest: Manifest) -> Self {
-        Self { client, sellers, manifest: Arc::new(manifest), audits: Arc::default() }
+        let (audits, unclaimed) = Default::default();
+        Self { client, sellers, manifest: Arc::new(manifest), audits, unclaimed }
+    }
+
+    /// From now on keeps in `folder` the signed tokens of answers that have no claim yet. It also holds
+    /// servers to those that an earlier buyer left there for any of `users`.
+    pub fn remember_in(
+        &self,
+        folder: PathBuf,
+        users: impl IntoIterator<Item = Identity>,
+    ) -> io::Result<()> {
+        if self.unclaimed.keep_in(folder)? {
+            let users = users.into_iter().map(|user| (user.key(), user)).collect();
+            let unclaimed = Arc::downgrade(&self.unclaimed);
+            tokio::spawn(evidence::await_inherited_claims(self.client.clone(), users, unclaimed));
+        }
+        Ok(())
     }
 
     /// The model that it buys.

@@ -2,9 +2,9 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
-use axum::Extension;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::sse::{Event, KeepAlive};
 use axum::response::{IntoResponse, Response, Sse};
@@ -16,9 +16,9 @@ use tollgate_catalog::{Decoder, TextError};
 use tollgate_protocol::{Credits, Decline, Identity, Lengths, PartyKey, Sampling, Token};
 use tollgate_vm::MAX_STOP_TOKENS;
 
+use super::dispatch::Dispatch;
 use super::error::ApiError;
 use super::logprobs::Echo;
-use super::nonces::Ticket;
 use super::reply::{Ending, Heading};
 use super::request::{Endpoint, Prompt, Request};
 use super::stop::Stopper;
@@ -40,7 +40,7 @@ pub struct Input {
 /// A purchase under way.
 pub struct Completion {
     gateway: Arc<Gateway>,
-    ticket: Ticket,
+    dispatch: Arc<Dispatch>,
     /// Why nothing can be ordered for a retry that finds no answer.
     unorderable: Option<ApiError>,
     heading: Heading,
@@ -69,10 +69,10 @@ impl Completion {
         request: Request,
         Input { prompt, steering }: Input,
         user: Identity,
-        ticket: Ticket,
+        dispatch: Arc<Dispatch>,
         permit: OwnedSemaphorePermit,
     ) -> Result<Self, ApiError> {
-        let endpoint = request.endpoint;
+        let (endpoint, ticket) = (request.endpoint, &dispatch.ticket);
         let lengths = lengths(&gateway, endpoint, prompt.len(), request.max_tokens)?;
         let lengths = Lengths { steering: steering.len() as u32, ..lengths };
         let (servers, unorderable) = match route(&gateway, &request, user.key(), lengths).await {
@@ -82,6 +82,10 @@ impl Completion {
             Err(error) => return Err(error),
         };
         ticket.save().await;
+        // The next gateway may have read the saved purchases already, and would not know this one's retry.
+        if ticket.is_keyless() && gateway.is_stopping.load(Ordering::SeqCst) {
+            return Err(ApiError::stopping());
+        }
         let (sender, tokens) = request.stream.then(mpsc::unbounded_channel).unzip();
         let Request { temperature_q16, top_p_q16, seed, .. } = request;
         let echo = request.echo.then(|| Echo {
@@ -127,7 +131,7 @@ impl Completion {
             has_spoken: false,
             echo,
             gateway,
-            ticket,
+            dispatch,
             unorderable,
             heading,
             tokens,
@@ -140,9 +144,7 @@ impl Completion {
             let text = self.text(&bought.output);
             let (rest, ending) = self.end(bought);
             let body = self.heading.whole(&(text + &rest), &ending);
-            // The purchase stays on disk for as long as the response is only in memory.
-            let ticket = Extension(Arc::new(self.ticket));
-            return Ok((ticket, [(CONTENT_TYPE, "application/json")], body).into_response());
+            return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
         }
         // The status line waits for the first event, so that a refusal can still be a 402 or a 429.
         let (first, rest) = self.step().await?;
@@ -182,7 +184,7 @@ impl Completion {
                     | Failure::Challenged { .. }
                     | Failure::Unaudited { .. })
         ) {
-            self.ticket.finish();
+            self.dispatch.conclude();
         }
         // An answer that was bought in place of one that failed its audit has another id.
         self.heading.id = result.as_ref().map_or(self.heading.id, |bought| bought.receipt.id);

@@ -43,6 +43,11 @@ impl ApiError {
         Self { retry_after: Some(Duration::from_secs(1)), ..error }
     }
 
+    /// A 503, for a request that has ordered nothing.
+    pub fn stopping() -> Self {
+        Self::unavailable("stopping", "the gateway is stopping; try again")
+    }
+
     /// What a failed purchase of answer `id` is to an HTTP client.
     pub fn of_purchase(id: AnswerId, failure: &Failure) -> Self {
         let id = match *failure {

@@ -3,6 +3,7 @@
 mod account;
 mod budget;
 mod completion;
+mod dispatch;
 mod error;
 mod logprobs;
 mod nonces;
@@ -16,13 +17,14 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
@@ -34,6 +36,7 @@ use tollgate_protocol::{Identity, PartyKey, Tariff};
 
 use self::budget::Budgets;
 use self::completion::{Completion, Input};
+use self::dispatch::Dispatch;
 use self::error::ApiError;
 use self::nonces::Nonces;
 pub use self::nonces::keyed_nonce;
@@ -69,7 +72,7 @@ pub struct Config {
 }
 
 /// Turns OpenAI requests into purchases. All that it needs again the judge has, but for the nonces of
-/// unfinished requests that had no `Idempotency-Key`.
+/// unfinished requests that had no `Idempotency-Key`, and the signed tokens of answers with no claim yet.
 pub struct Gateway {
     client: Client,
     buyer: Buyer,
@@ -83,6 +86,7 @@ pub struct Gateway {
     places: Places,
     /// For parsing and tokenising, which can take a core for a second.
     reading: FairSemaphore,
+    is_stopping: AtomicBool,
     on_purchase: Observer,
 }
 
@@ -98,6 +102,7 @@ impl Gateway {
             nonces: Nonces::new(seed),
             budgets: Budgets::default(),
             reading: FairSemaphore::new(cores.div_ceil(2), 0, cores),
+            is_stopping: AtomicBool::new(false),
             client,
             buyer,
             tokenizer,
@@ -107,10 +112,16 @@ impl Gateway {
         })
     }
 
-    /// Keeps those nonces in `folder` from now on, and takes up any that an earlier gateway left there.
+    /// Keeps those in `folder` from now on, and takes up any that an earlier gateway left there.
     /// No other running gateway may have the same folder.
     pub fn remember_in(&self, folder: PathBuf) -> io::Result<()> {
+        self.buyer.remember_in(folder.clone(), self.users.values().cloned())?;
         self.nonces.remember_in(folder)
+    }
+
+    /// Begins no more purchases that have no key. It must be told before another gateway can take its folder.
+    pub fn wind_down(&self) {
+        self.is_stopping.store(true, Ordering::SeqCst);
     }
 
     /// The API, under `/v1`.
@@ -186,7 +197,7 @@ async fn complete(
     let user = gateway.user(&headers)?.clone();
     // From here on, no number of strangers can evict this connection.
     let owner = Owner::Party(user.key());
-    tab.inspect(|tab| tab.identify(owner));
+    let tab = tab.map(|Extension(tab)| tab).inspect(|tab| tab.identify(owner));
     let permit = gateway.admit(user.key())?;
     let body = tokio::time::timeout(UPLOAD, axum::body::to_bytes(body, MAX_BODY_BYTES)).await;
     let Ok(Ok(body)) = body else {
@@ -204,12 +215,13 @@ async fn complete(
         let prompt = completion::prompt_tokens(&reader, &request.prompt)?;
         Ok::<_, ApiError>((request, Input { prompt, steering }))
     });
-    let stopping = |_| ApiError::unavailable("stopping", "the gateway is stopping; try again");
-    let (request, input) = read.await.map_err(stopping)??;
-    // Only this future holds the ticket, so it is free for a retry the moment the client hangs up.
+    let (request, input) = read.await.map_err(|_| ApiError::stopping())??;
+    // Only this future and its response hold the ticket, so it is free for a retry the moment the client hangs up.
     let key = headers.get("idempotency-key").map(|key| key.as_bytes());
     let ticket = gateway.nonces.ticket(&user, key.filter(|key| !key.is_empty()), &body);
-    Completion::start(gateway, request, input, user, ticket, permit).await?.respond().await
+    let dispatch = Dispatch::new(ticket, tab);
+    let start = Completion::start(gateway, request, input, user, dispatch.clone(), permit);
+    Ok(dispatch.send(start.await?.respond().await.into_response()))
 }
 
 async fn models(

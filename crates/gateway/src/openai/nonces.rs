@@ -147,7 +147,12 @@ impl Ticket {
         u64::from_le_bytes(secret_hash(user, "seed", &self.nonce))
     }
 
-    /// The client is about to hear how the purchase ended, so the same request again means a new one.
+    /// Whether a retry depends on what this gateway remembers.
+    pub fn is_keyless(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
+    /// The client has been sent how the purchase ended, so the same request again means a new one.
     pub fn finish(&mut self) {
         self.leftover = self.path();
         self.unfinished = None;
@@ -173,9 +178,8 @@ impl Drop for Ticket {
             let purchase = Unfinished { user, fingerprint, nonce, left_at, is_inherited: false };
             state.lock().remember(purchase);
         }
-        // A task of its own starts once the present one has written the response out.
         if let Some(path) = self.leftover.take() {
-            tokio::spawn(async { drop(saved::remove(path)) });
+            drop(saved::remove(path));
         }
     }
 }
@@ -239,6 +243,19 @@ mod tests {
         let [retry, another] = [(); 2].map(|()| next.ticket(&ann, None, b"hi"));
         assert!(!another.is_retry, "two requests were given one answer");
         assert_eq!(retry.nonce, cut_short.nonce);
+    }
+
+    #[tokio::test]
+    async fn an_unfinished_purchase_outlasts_a_power_cut() {
+        let (ann, cache) = (Identity::from_secret([1; 32]), tempfile::tempdir().unwrap());
+        let folder = cache.path().join("gateways/address");
+        let [last, next] = [1, 2].map(|seed| Nonces::new([seed; 32]));
+        last.remember_in(folder.clone()).unwrap();
+        let cut_short = last.ticket(&ann, None, b"hi");
+        cut_short.save().await;
+        crate::disk::power::cut(cache.path());
+        next.remember_in(folder).unwrap();
+        assert_eq!(next.ticket(&ann, None, b"hi").nonce, cut_short.nonce);
     }
 
     #[test]

@@ -1,14 +1,16 @@
 //! Unfinished purchases on disk, so that a retry with no key is the same purchase after a restart.
 //!
 //! Each is an empty file, whose name says all. It is there before the first order goes out, and until
-//! the response has. Nothing is flushed: that would cost every request a wait for the disk, to
-//! guard only against a machine that loses power and is back before its clients give up.
+//! the response has. Its making is flushed and its removal is not: one that comes back after a power
+//! cut only gives an answer again, for nothing.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use tollgate_protocol::PartyKey;
+
+use crate::disk;
 
 /// No client still waits for a purchase that was last tried so long ago.
 const STALE_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -29,7 +31,7 @@ fn record(name: &[u8]) -> Option<Record> {
 
 /// Makes `folder` if need be, and reads what it holds.
 pub fn read(folder: &Path) -> io::Result<Vec<Record>> {
-    fs::create_dir_all(folder)?;
+    disk::make_folder(folder)?;
     let mut records = vec![];
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
@@ -52,7 +54,8 @@ pub fn is_gone(folder: &Path, record: &Record) -> bool {
 
 /// A disk that fails stops no purchase, since memory still serves until a restart.
 pub async fn write(path: PathBuf) {
-    if let Ok(Err(error)) = tokio::task::spawn_blocking(|| fs::write(path, [])).await {
+    let touch = move || disk::update(&path, |file| file.set_modified(SystemTime::now()));
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(touch).await {
         tracing::warn!(%error, "cannot save a purchase; its retry would pay again after a restart");
     }
 }
@@ -64,8 +67,6 @@ pub fn remove(path: PathBuf) -> impl Future {
 
 #[cfg(test)]
 mod tests {
-    use std::time::SystemTime;
-
     use super::*;
 
     #[test]

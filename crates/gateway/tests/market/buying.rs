@@ -80,9 +80,7 @@ async fn so_is_one_that_hangs_up_and_claims_once_the_buyer_has_given_up() {
     assert_eq!(square.funds(&user).await.balance, PLENTY + square.reward().await);
 }
 
-/// A known issue, W11. The signed tokens are kept only in the memory of the process that bought them.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the evidence was lost with the buyer's process")]
 async fn so_is_one_that_claims_once_the_buyer_has_been_restarted() {
     let square = Square::open().await;
     let (user, (keep, mut deals)) = (square.party(PLENTY).await, mpsc::unbounded_channel());
@@ -93,8 +91,17 @@ async fn so_is_one_that_claims_once_the_buyer_has_been_restarted() {
     });
     let (buyer, purchase) = (square.buyer.clone(), purchase(&user, &[&liar.await]));
     // The tasks of the buyer's first life end with its runtime.
-    let first_life = move || tokio::runtime::Runtime::new().unwrap().block_on(buyer.buy(purchase));
+    let (folder, users) = (square.dir.path().join("buyer"), [user.clone()]);
+    let remembered = (folder.clone(), users.clone());
+    let first_life = move || {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            buyer.remember_in(remembered.0, remembered.1).unwrap();
+            buyer.buy(purchase).await
+        })
+    };
     assert_eq!(tokio::task::spawn_blocking(first_life).await.unwrap(), Err(Failure::Unserved));
+    let restarted = square.new_buyer();
+    restarted.remember_in(folder, users).unwrap();
 
     let late = deals.recv().await.unwrap();
     let id = late.claim(&late.truth).await.unwrap().body.id;

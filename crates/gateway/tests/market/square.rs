@@ -66,6 +66,11 @@ impl Square {
         Self { judge, client, model, manifest, buyer, dir, endpoints }
     }
 
+    /// A buyer that shares no memory with any other, as after a restart.
+    pub fn new_buyer(&self) -> Buyer {
+        Buyer::new(self.client.clone(), self.endpoints.clone(), self.manifest.clone())
+    }
+
     /// The operator puts no price on work, so that answers may be given away.
     pub async fn allow_free_offers(&self) {
         let (replay_per_work_s, fee_per_work_ms) = (Credits::ZERO, Credits::ZERO);

@@ -1,0 +1,53 @@
+//! Writing files that outlast a power cut.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+/// Makes `folder` and those above it, if need be.
+pub fn make_folder(folder: &Path) -> io::Result<()> {
+    let missing = folder.ancestors().take_while(|it| !it.as_os_str().is_empty() && !it.exists());
+    let missing = Vec::from_iter(missing);
+    fs::create_dir_all(folder)?;
+    missing.into_iter().try_for_each(flush_name)
+}
+
+/// Opens the file at `path`, which is made if need be, and flushes what `change` does to it.
+pub fn update(path: &Path, change: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    let is_new = file.metadata()?.len() == 0;
+    change(&file)?;
+    file.sync_all()?;
+    if is_new { flush_name(path) } else { Ok(()) }
+}
+
+fn flush_name(path: &Path) -> io::Result<()> {
+    let folder = path.parent().filter(|it| !it.as_os_str().is_empty());
+    File::open(folder.unwrap_or(Path::new(".")))?.sync_all()?;
+    #[cfg(test)]
+    power::FLUSHED.lock().push(path.to_owned());
+    Ok(())
+}
+
+#[cfg(test)]
+pub mod power {
+    use std::path::{Path, PathBuf};
+
+    use parking_lot::Mutex;
+
+    pub(super) static FLUSHED: Mutex<Vec<PathBuf>> = Mutex::new(vec![]);
+
+    /// Loses all under `folder` whose name was never flushed.
+    pub fn cut(folder: &Path) {
+        for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+            let is_flushed = FLUSHED.lock().contains(&path);
+            match (is_flushed, path.is_dir()) {
+                (true, true) => cut(&path),
+                (true, false) => {}
+                (false, true) => std::fs::remove_dir_all(path).unwrap(),
+                (false, false) => std::fs::remove_file(path).unwrap(),
+            }
+        }
+    }
+}

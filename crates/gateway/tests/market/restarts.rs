@@ -1,0 +1,192 @@
+//! What a gateway's death, or its connection's, leaves for a retry and for the next gateway.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, future};
+use serde_json::json;
+use tokio::net::TcpSocket;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::spawn_blocking;
+use tollgate_gateway::buyer::Purchase;
+use tollgate_gateway::openai::Gateway;
+use tollgate_listener::Listener;
+use tollgate_protocol::{By, Delivery, PlacedOrder, Status, Token};
+use tollgate_wire::market::Seller;
+
+use crate::hostile::{gateway, post};
+use crate::square::{PLENTY, PRICE, Square, eventually, purchase};
+
+fn files(folder: &Path) -> usize {
+    folder.read_dir().unwrap().count()
+}
+
+/// Sends what another seller does, and then never hangs up.
+struct Lingering(Arc<dyn Seller>);
+
+impl Seller for Lingering {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        self.0.sell(order, prompt).chain(stream::pending()).boxed()
+    }
+}
+
+/// The next buyer has started before the purchase, as when the last one is slow to stop.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_is_held_to_the_tokens_that_were_streamed_before_its_buyer_was_killed() {
+    let square = Square::open().await;
+    let (user, (keep, mut deals)) = (square.party(PLENTY).await, mpsc::unbounded_channel());
+    let liar = square.rogue("liar", move |deal| {
+        let lie = deal.falsehood();
+        let sent = vec![deal.says(&lie[..1]), Delivery::Excerpt(deal.excerpt(1, &lie[1..3]))];
+        keep.send(deal).unwrap();
+        async { sent }
+    });
+    let mut liar = liar.await;
+    liar.endpoint = square.list("lingering", &user, Lingering(square.seller(&liar))).endpoint;
+    let folder = square.dir.path().join("buyer");
+    let [last, next] = [square.new_buyer(), square.new_buyer()];
+    next.remember_in(folder.clone(), [user.clone()]).unwrap();
+    last.remember_in(folder.clone(), []).unwrap();
+    let (sender, mut tokens) = mpsc::unbounded_channel();
+    let purchase = Purchase { stream: Some(sender), ..purchase(&user, &[&liar]) };
+    let hear_the_lie = async move {
+        let mut heard = 0;
+        while heard < 2 {
+            heard += tokens.recv().await.unwrap().len();
+        }
+    };
+    let first_life = async move {
+        tokio::select! {
+            result = last.buy(purchase) => panic!("{result:?}"),
+            () = hear_the_lie => {}
+        }
+    };
+    spawn_blocking(|| Runtime::new().unwrap().block_on(first_life)).await.unwrap();
+
+    let late = deals.recv().await.unwrap();
+    let id = late.claim(&late.truth).await.unwrap().body.id;
+    eventually("the claim is settled", async || square.status(id).await != Some(Status::Pending))
+        .await;
+    assert_eq!(square.status(id).await, Some(Status::Overturned(By::Contradiction)));
+    eventually("the evidence is thrown away", async || files(&folder) == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_streamed_purchase_leaves_nothing_on_disk() {
+    let square = Square::open().await;
+    let (user, server) = (square.party(PLENTY).await, square.server("server", |_| {}).await);
+    let folder = square.dir.path().join("buyer");
+    square.buyer.remember_in(folder.clone(), [user.clone()]).unwrap();
+    let (sender, mut tokens) = mpsc::unbounded_channel();
+    square
+        .buyer
+        .buy(Purchase { stream: Some(sender), ..purchase(&user, &[&server]) })
+        .await
+        .unwrap();
+    let streamed = Vec::from_iter(std::iter::from_fn(|| tokens.try_recv().ok()).flatten());
+    assert_eq!(streamed, square.truth());
+    eventually("its file is removed", async || files(&folder) == 0).await;
+}
+
+/// A gateway that is served with the least buffers that the kernel allows.
+struct Served {
+    address: SocketAddr,
+    held_bytes: Box<dyn Fn() -> usize + Send>,
+    _alive: oneshot::Sender<()>,
+}
+
+/// It has one thread, so that no request is read while a connection is only half gone.
+async fn serve(gateway: Arc<Gateway>) -> Served {
+    let (report, served) = oneshot::channel();
+    let serving = async {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_send_buffer_size(1).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap();
+        let listener = Listener::for_many(socket.listen(8).unwrap(), 64 << 20);
+        let (_alive, dropped) = oneshot::channel();
+        _ = report.send(Served { address, held_bytes: Box::new(listener.held_bytes()), _alive });
+        tokio::spawn(tollgate_listener::http::serve(listener, gateway.router(), future::pending()));
+        _ = dropped.await;
+    };
+    std::thread::spawn(|| {
+        Builder::new_current_thread().enable_all().build().unwrap().block_on(serving)
+    });
+    served.await.unwrap()
+}
+
+/// Asks for an answer whose response is far longer than those buffers, and reads until that has `said` something.
+async fn ask(address: SocketAddr, is_streamed: bool, said: &'static str) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1).unwrap();
+    let mut client = socket.connect(address).await.unwrap().into_std().unwrap();
+    let body = json!({"model": "tiny", "prompt": [1], "max_tokens": 200, "ignore_eos": true,
+        "logprobs": 5, "stream": is_streamed});
+    let (body, head) =
+        (body.to_string(), "POST /v1/completions HTTP/1.1\r\nauthorization: Bearer sk");
+    let exchange = move || {
+        client.set_nonblocking(false).unwrap();
+        write!(client, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+        let (mut heard, mut byte) = (vec![], [0]);
+        while !heard.ends_with(said.as_bytes()) {
+            client.read_exact(&mut byte).unwrap();
+            heard.extend(byte);
+            assert!(!heard.starts_with(b"HTTP/1.1 4") && !heard.starts_with(b"HTTP/1.1 5"));
+        }
+        client
+    };
+    spawn_blocking(exchange).await.unwrap()
+}
+
+/// The first gateway is stuck in the write, which is as good as dead. The second loses its connection there.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_with_no_key_pays_once_though_only_part_of_the_response_was_written() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    for (is_streamed, is_restarted) in [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let user = square.party(PLENTY).await;
+        let start = async || {
+            let gateway = gateway(&square, &[("sk", &user)]).await;
+            gateway.remember_in(square.dir.path().join("gateway")).unwrap();
+            eventually("the server answers", async || gateway.servers() == 1).await;
+            serve(gateway).await
+        };
+        let first = start().await;
+        let mut client = Some(ask(first.address, is_streamed, "\"token_logprobs\"").await);
+        let balance = square.funds(&user).await.balance;
+        let next = if is_restarted { Some(start().await) } else { None };
+        if !is_restarted {
+            client.take();
+            eventually("the gateway has let go", async || (first.held_bytes)() == 0).await;
+        }
+        ask(next.as_ref().unwrap_or(&first).address, is_streamed, "\"length\"").await;
+        let case = format!("streamed: {is_streamed}, restarted: {is_restarted}");
+        assert_eq!(square.funds(&user).await.balance, balance, "{case}");
+    }
+}
+
+/// The request was read before the first gateway was told to stop, and goes on after the next has started.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_is_stopping_makes_no_purchase_that_the_next_would_not_know() {
+    let square = Square::open().await;
+    square.server("server", |_| {}).await;
+    let user = square.party(PLENTY).await;
+    let start = async || {
+        let gateway = gateway(&square, &[("sk", &user)]).await;
+        gateway.remember_in(square.dir.path().join("gateway")).unwrap();
+        eventually("the server answers", async || gateway.servers() == 1).await;
+        gateway
+    };
+    let last = start().await;
+    last.wind_down();
+    let next = start().await;
+    let _unsent = crate::hostile::send(last.clone().router(), "sk", None, json!({})).await;
+    assert_eq!(post(next.router(), "sk", None, json!({})).await.0, 200);
+    assert_eq!(square.funds(&user).await.balance, PLENTY - PRICE);
+    assert_eq!(post(last.router(), "sk", Some("key"), json!({})).await.0, 200);
+}
