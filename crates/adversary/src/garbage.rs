@@ -48,6 +48,7 @@ fn botched(due: &Act) -> Act {
         | Act::Unstake { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
+        | Act::Confine { .. }
         | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)

@@ -96,6 +96,7 @@ fn holds_up(duty: &Duty, act: &Act) -> bool {
         | Act::Unstake { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
+        | Act::Confine { .. }
         | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)

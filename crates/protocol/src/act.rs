@@ -153,6 +153,15 @@ pub enum Act {
         /// at most.
         before: AnswerNo,
     },
+    /// A server has the judge refuse its claims on every model but one, and withdraw its offer of any other.
+    /// A claim that an earlier process sent can then no longer land where nobody defends it. A later offer
+    /// confines the server to that offer's model.
+    Confine {
+        /// Higher than that of its last offer, which this counts as.
+        version: u64,
+        /// The model's root. With none, every new claim is refused.
+        model: Option<Root>,
+    },
 }
 
 /// As Borsh would, but in one copy and not one for each root: they are most of a storm's bytes.
@@ -234,6 +243,7 @@ impl Act {
             | Self::Unstake { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
+            | Self::Confine { .. }
             | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
@@ -257,6 +267,7 @@ impl Act {
             | Self::Unstake { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
+            | Self::Confine { .. }
             | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
@@ -294,6 +305,7 @@ impl Act {
             | Self::Unstake { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
+            | Self::Confine { .. }
             | Self::NameStandby { .. }
             | Self::Issue { .. }
             | Self::Register(_)
@@ -332,6 +344,7 @@ impl Act {
             | Self::Unstake { .. }
             | Self::Declare { .. }
             | Self::Offer { .. }
+            | Self::Confine { .. }
             | Self::NameStandby { .. }
             | Self::Pass { .. }
             | Self::Seat { .. }

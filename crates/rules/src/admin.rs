@@ -1,10 +1,12 @@
 //! Stakes, speeds, offers and the operator's acts.
 
 use tollgate_meter::{Unit, charge};
-use tollgate_protocol::{Credits, Fund, Funds, Manifest, Offer, PartyKey, Refusal, Speed, Terms};
+use tollgate_protocol::{
+    Credits, Fund, Funds, Manifest, Offer, PartyKey, Refusal, Root, Speed, Terms,
+};
 
 use crate::court::Court;
-use crate::ledger::AccountNo;
+use crate::ledger::{AccountNo, Sells};
 use crate::tariff::least_tariff;
 
 impl Court {
@@ -66,6 +68,9 @@ impl Court {
         if let Some(offer) = offer {
             self.check_may_sell(party)?;
             self.check_price(party, offer)?;
+            if self.ledger[party].sells != Sells::Any {
+                self.ledger[party].sells = Sells::Only(Some(self.find_model(offer.model)?));
+            }
             self.ledger.sellers.insert(party);
         } else {
             self.ledger.sellers.remove(&party);
@@ -73,6 +78,27 @@ impl Court {
         let account = &mut self.ledger[party];
         (account.offer_version, account.offer) = (version, offer.cloned().map(Box::new));
         account.offer_expires_at = self.head.now.after(self.head.terms.offer_lifetime_ms);
+        Ok(())
+    }
+
+    /// It takes no stake, and leaves an offer of `model` as it is.
+    pub fn confine(
+        &mut self,
+        signer: Option<AccountNo>,
+        version: u64,
+        model: Option<Root>,
+    ) -> Result<(), Refusal> {
+        let party = signer.ok_or(Refusal::NotBonded { min_stake: self.head.terms.min_stake })?;
+        if version <= self.ledger[party].offer_version {
+            return Err(Refusal::Repeated);
+        }
+        let sells = Sells::Only(model.map(|root| self.find_model(root)).transpose()?);
+        let account = &mut self.ledger[party];
+        account.offer_version = version;
+        account.sells = sells;
+        if account.offer.take_if(|offer| Some(offer.model) != model).is_some() {
+            self.ledger.sellers.remove(&party);
+        }
         Ok(())
     }
 

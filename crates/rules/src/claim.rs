@@ -10,7 +10,7 @@ use tollgate_protocol::{
 use crate::answer::Answer;
 use crate::audit::{Commission, Undrawn};
 use crate::court::Court;
-use crate::ledger::AccountNo;
+use crate::ledger::{AccountNo, Sells};
 use crate::{Quote, audit_price};
 
 impl Court {
@@ -31,6 +31,11 @@ impl Court {
             return Err(Refusal::Expired);
         }
         let model = self.find_model(order.model)?;
+        if matches!(self.ledger[server].sells, Sells::Only(only) if only != Some(model)) {
+            return Err(Refusal::malformed(
+                "this server no longer sells this model; offer it first",
+            ));
+        }
         let manifest = self.manifest(model);
         check_against(manifest, piece)?;
 

@@ -13,6 +13,7 @@ use tollgate_protocol::{Credits, Fund, Funds, LogTime, Offer, PartyKey, Record, 
 use crate::audit::Auditor;
 use crate::blocks::Blocks;
 use crate::clock::Clock;
+use crate::court::ModelNo;
 use crate::obligations::Obligations;
 use crate::recent::Recent;
 
@@ -21,6 +22,14 @@ use crate::recent::Recent;
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub(crate) struct AccountNo(pub u32);
+
+/// The models on which a party's claims are taken.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Sells {
+    Any,
+    /// It has confined itself to this one, or to none.
+    Only(Option<ModelNo>),
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Account {
@@ -36,6 +45,7 @@ pub(crate) struct Account {
     pub offer_version: u64,
     pub offer: Option<Box<Offer>>,
     pub offer_expires_at: LogTime,
+    pub sells: Sells,
     pub standby: Option<PartyKey>,
     pub standby_version: u64,
     pub auditor: Option<Box<Auditor>>,
@@ -58,6 +68,7 @@ impl Account {
             offer_version: 0,
             offer: None,
             offer_expires_at: LogTime(0),
+            sells: Sells::Any,
             standby: None,
             standby_version: 0,
             auditor: None,

@@ -189,6 +189,7 @@ impl<S: Store> Rules<S> {
             Act::Stake { total } => self.court.stake(party, *total),
             Act::Unstake { total } => self.court.unstake(party, *total),
             Act::Offer { version, offer } => self.court.offer(party, *version, offer.as_deref()),
+            Act::Confine { version, model } => self.court.confine(party, *version, *model),
             Act::Declare { version, speed } => self.court.declare(party, *version, *speed),
             Act::NameStandby { version, standby } => {
                 self.court.name_standby(party, *version, *standby)

@@ -132,6 +132,18 @@ impl Party {
         }
     }
 
+    /// Sees that no claim of the party's lands from now on, but on `model`. One with no account can have none on its way.
+    pub async fn confine(&self, model: Option<Root>) -> Result<(), Refusal> {
+        while let Some(account) = self.client().account(self.key()).await {
+            match self.act(Act::Confine { version: account.offer_version + 1, model }).await {
+                // The version was taken, perhaps by an offer of the party's last process.
+                Err(Refusal::Repeated) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+        Ok(())
+    }
+
     /// Sees that the party's declared speed is `speed`.
     pub async fn declare(&self, speed: Speed) -> Result<(), Refusal> {
         loop {

@@ -81,6 +81,7 @@ pub fn subject(act: &Act) -> &'static str {
         | Act::Unstake { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
+        | Act::Confine { .. }
         | Act::NameStandby { .. } => "a change to an account",
         Act::Pass { .. } => "a pass",
         Act::Seat { .. } => "a change of seat",

@@ -85,6 +85,7 @@ fn act(cluster: ClusterId, act: &Act) -> Value {
         | Act::Unstake { .. }
         | Act::Declare { .. }
         | Act::Offer { .. }
+        | Act::Confine { .. }
         | Act::NameStandby { .. }
         | Act::Issue { .. }
         | Act::Register(_)

@@ -7,7 +7,7 @@ use tollgate_rules::default_tariff;
 
 use crate::courtroom::*;
 use crate::deadlines::FLOOR;
-use crate::toy::TOY;
+use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 
 fn tariff(prompt_token: u64, output_token: u64) -> Tariff {
     Tariff { prompt_token: Credits(prompt_token), output_token: Credits(output_token) }
@@ -58,4 +58,28 @@ fn a_token_is_priced_as_if_it_attended_to_a_quarter_of_the_context() {
     let terms = Terms { replay_per_work_s: Credits(1000), ..Terms::default() };
     let manifest = Manifest { floor: FLOOR, context: 400, ..TOY.manifest.clone() };
     assert_eq!(default_tariff(terms, &manifest), tariff(2 * (10 + 700), 2 * (300 + 700)));
+}
+
+#[test]
+fn a_server_that_has_confined_itself_has_no_claim_taken_but_on_its_model_or_one_that_it_offers() {
+    let (mut room, run) = (Courtroom::new(), Run::honest());
+    let confine = |version, model| Act::Confine { version, model };
+    let Act::Offer { offer, .. } = offer(tariff(1000, 1000)) else { unreachable!() };
+    let offer = |version| Act::Offer { version, offer: offer.clone() };
+    room.must(SERVER, offer(1));
+    room.must(SERVER, confine(2, Some(TOY.manifest.root())));
+    assert!(is_listed(&room));
+    room.sell(&run);
+
+    room.must(SERVER, confine(3, None));
+    room.restart();
+    assert!(!is_listed(&room));
+    // An offer of the last process's, which was on its way.
+    assert_eq!(room.refusal(SERVER, &offer(3)), Refusal::Repeated);
+    let late = claim(room.order(task()), &OUTPUT, &run).pieces(&PROMPT, &OUTPUT).remove(0);
+    assert!(matches!(room.refusal(SERVER, &late), Refusal::Malformed(_)));
+    room.must(SERVER, offer(4));
+    assert_eq!(room.refusal(SERVER, &confine(3, None)), Refusal::Repeated);
+    room.must(SERVER, late);
+    assert!(matches!(room.refusal(STRANGER, &confine(1, None)), Refusal::NotBonded { .. }));
 }

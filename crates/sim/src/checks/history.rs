@@ -179,6 +179,7 @@ impl History {
             | Act::Unstake { .. }
             | Act::Declare { .. }
             | Act::Offer { .. }
+            | Act::Confine { .. }
             | Act::NameStandby { .. }
             | Act::Issue { .. }
             | Act::Register(_)

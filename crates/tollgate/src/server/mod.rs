@@ -102,6 +102,10 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
         }
         let advocate = Advocate::defend(&client, vec![party.clone()], setup);
         publish_defence(probes, &advocate);
+        // A claim of the key's last process may have been on its way at the first check.
+        let sold = (!args.retire).then(|| manifest.root());
+        party.confine(sold).await.context("cannot shut out the last process's claims")?;
+        obligations.check(&manifest, args.retire).await?;
         party.name_standby(args.standby).await.context("cannot name the standby")?;
         let overview = client.overview().await;
         tokio::spawn(blame(party.clone(), overview.now, falls, soundness.clone()));

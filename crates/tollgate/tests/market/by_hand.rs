@@ -11,7 +11,7 @@ use tollgate_model::{Engine, Model, Replay};
 use tollgate_player::respond;
 use tollgate_protocol::{
     Act, AnswerId, AnswerNo, AnswerRef, Claim, Course, Credits, Duty, Order, Outcome, Receipt,
-    Root, Sampling, Scope, Tariff, Task, Token, Turn,
+    Refusal, Root, Sampling, Scope, Tariff, Task, Token, Turn,
 };
 use tollgate_vm::tokens_root;
 use tollgate_wire::{Cluster, Founding, new_identity, random, read_key};
@@ -79,6 +79,15 @@ impl Hand {
 
     /// Sells the local user whatever it is given.
     pub fn sell(&self, local: &Local, output: &[Token], cache_root: Root) -> Receipt {
+        self.try_sell(local, output, cache_root).unwrap()
+    }
+
+    pub fn try_sell(
+        &self,
+        local: &Local,
+        output: &[Token],
+        cache_root: Root,
+    ) -> Result<Receipt, Refusal> {
         let (client, model) = (self.party.client(), &self.model);
         let order = Order {
             nonce: random(),
@@ -92,7 +101,7 @@ impl Hand {
         let order =
             read_key(&Layout::key_path(local.dir, "user")).unwrap().sign(client.cluster(), order);
         let claim = Claim::new(order, model.image(), output, cache_root);
-        self.runtime.block_on(self.party.claim(&claim, PROMPT, output)).unwrap().body
+        self.runtime.block_on(self.party.claim(&claim, PROMPT, output)).map(|it| it.body)
     }
 }
 

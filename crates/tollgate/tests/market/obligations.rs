@@ -6,7 +6,9 @@ use std::path::Path;
 use tokio::runtime::Runtime;
 use tollgate_client::Client;
 use tollgate_cluster::{Layout, Ports};
-use tollgate_protocol::{Act, Claim, Credits, Manifest, Order, Sampling, Tariff, Task};
+use tollgate_protocol::{
+    Act, AnswerRef, AuditStatus, Claim, Credits, Manifest, Order, Refusal, Sampling, Tariff, Task,
+};
 use tollgate_vm::{Image, tokens_root};
 use tollgate_wire::{Cluster, Founding, random, read_key};
 
@@ -26,10 +28,18 @@ async fn register_another_model(client: &Client, dir: &Path) -> Image {
 
 /// Registers a model called "former", on which `me.key` sells an answer and `rival.key` challenges it.
 async fn dispute_on_another_model(dir: &Path) {
+    try_dispute_on_another_model(dir, true).await.unwrap();
+}
+
+/// The same, by a process that `has_just_started` on that model, or by one that was there before any other.
+async fn try_dispute_on_another_model(dir: &Path, has_just_started: bool) -> Result<(), Refusal> {
     let client = Client::connect(&Cluster::read(&Founding::cluster_path(dir)).unwrap());
     let party = |path: &Path| client.party(read_key(path).unwrap());
     let [server, watcher] = ["me.key", "rival.key"].map(|file| party(&dir.join(file)));
     let image = register_another_model(&client, dir).await;
+    if has_just_started {
+        server.confine(Some(image.root)).await.unwrap();
+    }
 
     let tokens = [1, 2];
     let (prompt_root, sampling) = (tokens_root(&tokens), Sampling::GREEDY);
@@ -52,8 +62,8 @@ async fn dispute_on_another_model(dir: &Path) {
     let order = read_key(&Layout::key_path(dir, "user")).unwrap().sign(client.cluster(), order);
     watcher.stake(Credits(5_000_000)).await.unwrap();
     let claim = Claim::new(order, &image, &tokens, prompt_root);
-    let answer = server.claim(&claim, &tokens, &tokens).await.unwrap().body.answer;
-    watcher.act(Act::challenge(answer)).await.unwrap();
+    let answer = server.claim(&claim, &tokens, &tokens).await?.body.answer;
+    watcher.act(Act::challenge(answer)).await.map(drop)
 }
 
 pub fn seller(listen: impl std::fmt::Display) -> String {
@@ -156,9 +166,8 @@ fn a_server_that_cannot_sell_defends_its_answers_until_it_can() {
     buy(dir);
 }
 
-/// Known issue W19. The claim stands for one that the key's last process had sent.
+/// The claim stands for one that the key's last process had sent.
 #[test]
-#[should_panic(expected = "it has an answer that nobody defends")]
 fn a_claim_from_before_a_change_of_model_does_not_land_after_the_check() {
     let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
     let (local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
@@ -168,8 +177,50 @@ fn a_claim_from_before_a_change_of_model_does_not_land_after_the_check() {
     let mut server = Service::start(dir, &mut ports, "server", &settings);
     server.wait_until("ready");
     let Hand { party, runtime, .. } = Hand::join(&local);
-    runtime.block_on(dispute_on_another_model(dir));
+    let late = runtime.block_on(try_dispute_on_another_model(dir, false));
     let key = read_key(&dir.join("me.key")).unwrap().key();
     let account = runtime.block_on(party.client().account(key)).unwrap();
     assert!(account.obligations.is_empty(), "it has an answer that nobody defends");
+    assert!(late.unwrap_err().to_string().contains("no longer sells this model"));
+}
+
+/// It has said that it can be stopped for good.
+#[test]
+fn no_claim_from_before_lands_once_a_server_has_retired() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (local, dir) = (Local::up(dir.path(), CLOCKS), dir.path());
+    join(dir, "me.key");
+    let settings = seller(ports.take().unwrap());
+    Service::start(dir, &mut ports, "server", &settings).wait_until("ready");
+    let mut retired =
+        Service::start(dir, &mut ports, "server", &format!("{settings}\nretire = true"));
+    retired.wait_until("ready");
+    let hand = Hand::join(&local);
+    let party = hand.party.client().party(read_key(&dir.join("me.key")).unwrap());
+    let late = Hand { party, ..hand }.try_sell(&local, &[1], tokens_root(&[1]));
+    assert!(late.unwrap_err().to_string().contains("no longer sells this model"));
+}
+
+#[test]
+fn a_server_with_no_traces_wins_an_auditors_challenge_that_comes_after_the_window() {
+    let clocks = "--watchers 0 --audit-share 1 --challenge-window 1s --response-window 10m";
+    let dir = tempfile::tempdir().unwrap();
+    let mut local = Local::up(dir.path(), clocks);
+    local.json("operator audits --ration 1");
+    let auditor = Hand::join(&local);
+    let Hand { party, model, runtime } = &auditor;
+    runtime.block_on(party.seat(model.root(), true)).unwrap();
+    let id = local.buy("server-0");
+    eventually("the window has closed with the audit owed", || {
+        let view = runtime.block_on(party.client().answer(AnswerRef::Id(id.parse().unwrap())))?;
+        let is_closed = party.client().now() > view.receipt.window_closes_at;
+        (is_closed && view.audit?.status == AuditStatus::Owed).then_some(())
+    });
+    local.wipe("server-0");
+    local.restart("server-0", &[]);
+    auditor.challenge(&id).play_out();
+    assert_eq!(
+        crate::games::verdict(&local.json(&format!("answer {id}")))[1..],
+        ["server", "step"]
+    );
 }
