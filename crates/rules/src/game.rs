@@ -188,10 +188,11 @@ impl Court {
         debt: Debt,
         roots: Arc<[Root]>,
     ) {
-        if !dispute.cover.has_superseded(dispute[spot].sequence) {
+        if let Some(deadline) = dispute.spends_against(&self.genesis.settings, spot, debt.deadline)
+        {
             let (server, settings) = (&self.ledger[dispute.answer.server], &self.genesis.settings);
             let (slack, has_standby) = (&mut dispute.slack, server.standby.is_some());
-            server.clock.spend_slack(settings, self.head.now, debt.deadline, slack, has_standby);
+            server.clock.spend_slack(settings, self.head.now, deadline, slack, has_standby);
         }
         let sequence = self.next_sequence();
         dispute[spot].state = SpotState::Dissected;
@@ -349,6 +350,7 @@ impl Court {
             disputed,
             state,
             lodged_by: None,
+            grace: dispute.grace(settings, self.head.now),
             sequence,
             parent: pick.map(|(from, _)| from),
             branches: Few::default(),

@@ -9,6 +9,7 @@ use crate::effort::Effort;
 use crate::few::Few;
 use crate::ledger::AccountNo;
 use crate::paging::Item;
+use crate::standby::Grace;
 
 /// A spot's place in the order in which games first reached them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,6 +26,7 @@ pub(crate) struct Spot {
     pub state: SpotState,
     /// The standby whose dissection is held while the server's is demanded.
     pub lodged_by: Option<AccountNo>,
+    pub grace: Grace,
     /// That of the dissection while it is demanded, and then that of the picks of the games that
     /// waited for it. A single step has none, since no game waits there.
     pub sequence: SequenceNo,

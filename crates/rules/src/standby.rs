@@ -11,13 +11,18 @@
 //! the takeover gives the answer the [standby's allowance](Settings::standby_allowance_ms), once. Only
 //! moves that are demanded afterwards draw on it. That is all that a cheater gains by a takeover: each
 //! game has at most one move that was demanded before it and counts after it.
+//!
+//! A server that is late and comes back may leave an answer less than that. A move that is demanded then
+//! has the difference as its [`Grace`]. If its deadline passes with nothing lodged, the standby takes over all
+//! the same, and has the grace in which to make the move. What it uses of that comes out of its allowance,
+//! so a cheater gains nothing more.
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Done, LogTime, PartyKey, Refusal, Root, SequenceNo, Settings};
 
-use crate::clock::{Allowance, Clock};
+use crate::clock::{Allowance, Clock, Debt};
 use crate::court::Court;
 use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
@@ -29,9 +34,18 @@ pub(crate) enum Cover {
     Unused,
     /// It has lodged a dissection, and none has counted.
     Lodged,
-    /// The server has missed a deadline, and a lodged dissection has counted. Moves that are
+    /// The server has missed a deadline, and a lodged dissection has counted or a grace has begun. Moves that are
     /// demanded afterwards have later numbers than this.
     TakenOver(SequenceNo),
+}
+
+/// What a move's deadline lacks of the standby's allowance, in milliseconds.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Grace {
+    None,
+    Unused(u64),
+    /// The server has missed the deadline, and this has been added to it.
+    Added(u64),
 }
 
 impl Cover {
@@ -41,12 +55,36 @@ impl Cover {
 
     /// Whether the move that was demanded under this number had an allowance which a takeover has
     /// since replaced. If it is late, that says nothing of the new one.
-    pub fn has_superseded(self, demand: SequenceNo) -> bool {
+    fn has_superseded(self, demand: SequenceNo) -> bool {
         matches!(self, Self::TakenOver(takeover) if demand < takeover)
     }
 }
 
 impl Dispute {
+    /// That of a move that is demanded `now`.
+    pub fn grace(&self, settings: &Settings, now: LogTime) -> Grace {
+        let left_ms = self.slack.allowance.left_ms(settings, now);
+        match settings.standby_allowance_ms().saturating_sub(left_ms) {
+            ms @ 1.. if !self.cover.is_taken_over() => Grace::Unused(ms),
+            _ => Grace::None,
+        }
+    }
+
+    /// The deadline by which to tell how much of the answer's allowance the move at `spot` has left, if it draws on it.
+    pub fn spends_against(
+        &self,
+        settings: &Settings,
+        spot: SpotNo,
+        deadline: LogTime,
+    ) -> Option<LogTime> {
+        match self[spot].grace {
+            Grace::Added(ms) => Some(deadline.after(settings.standby_allowance_ms() - ms)),
+            Grace::None | Grace::Unused(_) => {
+                (!self.cover.has_superseded(self[spot].sequence)).then_some(deadline)
+            }
+        }
+    }
+
     /// When a standby should start on a move that is demanded `now` of the server that has this `clock`.
     ///
     /// It waits for as much of the server's allowance as leaves it its own. It is then like a server that
@@ -115,11 +153,31 @@ impl Court {
         self.ledger[dispute.answer.server].clock.waive(debt);
         dispute[spot].lodged_by = None;
         self.count_dissection(dispute, spot, debt, roots);
-        if !dispute.cover.is_taken_over() {
-            let settings = &self.genesis.settings;
-            dispute.cover = Cover::TakenOver(dispute[spot].sequence);
-            dispute.slack.allowance = Allowance::of_standby(settings, self.head.now);
-        }
+        self.hand_to_standby(dispute, dispute[spot].sequence);
         Ok(())
+    }
+
+    /// The server has missed the deadline at `spot`, where nothing is lodged. Says whether its standby has longer.
+    pub fn add_grace(&mut self, dispute: &mut Dispute, spot: SpotNo) -> bool {
+        let has_standby = self.ledger[dispute.answer.server].standby.is_some();
+        let (SpotState::Demanded(debt), Grace::Unused(ms), true) =
+            (dispute[spot].state, dispute[spot].grace, has_standby)
+        else {
+            return false;
+        };
+        dispute[spot].state =
+            SpotState::Demanded(Debt { deadline: debt.deadline.after(ms), ..debt });
+        dispute[spot].grace = Grace::Added(ms);
+        dispute.spots.tighten(spot.0);
+        let sequence = self.next_sequence();
+        self.hand_to_standby(dispute, sequence);
+        true
+    }
+
+    fn hand_to_standby(&self, dispute: &mut Dispute, sequence: SequenceNo) {
+        if !dispute.cover.is_taken_over() {
+            dispute.cover = Cover::TakenOver(sequence);
+            dispute.slack.allowance = Allowance::of_standby(&self.genesis.settings, self.head.now);
+        }
     }
 }

@@ -265,7 +265,7 @@ impl Court {
             };
             if dispute[no].lodged_by.is_some() {
                 self.take_over(dispute, no)?;
-            } else {
+            } else if !self.add_grace(dispute, no) {
                 self.defeat(dispute, By::Timeout);
             }
             dispute.answer.server

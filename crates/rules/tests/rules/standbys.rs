@@ -271,9 +271,7 @@ fn a_standby_keeps_its_allowance_in_hand_when_its_server_has_spent_part_of_its_o
     assert!(in_hand_ms >= SETTINGS.response_window_ms + SETTINGS.allowance_ms / 2, "{in_hand_ms}");
 }
 
-/// Known issue W7. Until a takeover, the server and its standby draw on one allowance.
 #[test]
-#[should_panic(expected = "the server has spent its standby's time")]
 fn a_standby_may_be_away_for_half_an_allowance_after_its_server_has_spent_most_of_its_own() {
     let (mut room, answer) = challenged(&Run::honest());
     room.wait(SETTINGS.response_window_ms + SETTINGS.allowance_ms * 9 / 10);
@@ -283,9 +281,99 @@ fn a_standby_may_be_away_for_half_an_allowance_after_its_server_has_spent_most_o
     room.wait(SETTINGS.allowance_ms / 2);
     assert_eq!(
         room.act(STANDBY, &second),
-        Ok(Done::Lodged),
+        Ok(Done::Accepted),
         "the server has spent its standby's time"
     );
+    room.play_out(answer, &[(SERVER, &Run::honest()), (RIVAL, &Run::lying(9, 20))]);
+    assert_all_is_cleared_away(&mut room);
+    assert_eq!(room.status(answer), Status::Final);
+}
+
+/// The server has made its first move with a tenth of its allowance left, and owes its second.
+fn nearly_spent(run: &Run, rival: &Run) -> (Courtroom, AnswerNo) {
+    let (mut room, answer) = challenged(run);
+    room.wait(SETTINGS.response_window_ms + SETTINGS.allowance_ms * 9 / 10);
+    room.make_move(SERVER, answer, run);
+    room.make_move(RIVAL, answer, rival);
+    (room, answer)
+}
+
+fn grace_ms(room: &Courtroom) -> u64 {
+    SETTINGS.allowance_ms / 2 - room.account(SERVER).allowance_ms
+}
+
+#[test]
+fn a_standby_may_split_its_absence_between_the_move_that_its_server_missed_and_the_next() {
+    let (honest, liar, half_ms) = (Run::honest(), Run::lying(9, 20), SETTINGS.allowance_ms / 2);
+    for first_ms in (0..=5).map(|fifths| half_ms * fifths / 5) {
+        let (mut room, answer) = nearly_spent(&honest, &liar);
+        for away_ms in [first_ms, half_ms - first_ms] {
+            let act = truth(&room, answer);
+            room.wait(SETTINGS.response_window_ms + away_ms);
+            room.restart();
+            if room.must(STANDBY, act) == Done::Lodged {
+                miss_deadline(&mut room, answer);
+            }
+            room.make_move(RIVAL, answer, &liar);
+        }
+        assert_eq!(room.status(answer), Status::Pending);
+    }
+}
+
+#[test]
+fn an_answer_falls_at_the_servers_deadline_if_it_has_no_standby_and_otherwise_at_the_end_of_the_grace()
+ {
+    for has_standby in [false, true] {
+        let (mut room, answer) = nearly_spent(&Run::honest(), &Run::lying(9, 20));
+        room.must(SERVER, name(2, has_standby.then_some(STANDBY)));
+        let grace_ms = if has_standby { grace_ms(&room) } else { 0 };
+        room.wait_until(room.deadline(SERVER, answer).after(grace_ms));
+        assert_eq!(room.status(answer), Status::Pending);
+        room.wait(1);
+        assert_eq!(room.status(answer), Status::Overturned(By::Timeout));
+        assert_all_is_cleared_away(&mut room);
+    }
+}
+
+#[test]
+fn a_cheater_that_uses_the_grace_stalls_no_longer_than_the_standbys_allowance() {
+    let (honest, wrong) = (Run::honest(), Run::lying(9, 20));
+    let fall = |late_ms: Option<u64>| {
+        let (mut room, answer) = nearly_spent(&wrong, &honest);
+        let mut extra_ms = late_ms.unwrap_or(0);
+        while let Some(act) = room.next_move(SERVER, answer, &wrong) {
+            room.wait_until(room.deadline(SERVER, answer).after(std::mem::take(&mut extra_ms)));
+            room.must(if late_ms.is_some() { STANDBY } else { SERVER }, act);
+            room.make_move(RIVAL, answer, &honest);
+        }
+        room.make_move(RIVAL, answer, &honest);
+        assert_eq!(room.status(answer), Status::Overturned(By::Step));
+        room.rules.now()
+    };
+    let most_ms = grace_ms(&nearly_spent(&wrong, &honest).0);
+    for late_ms in [1, most_ms / 2, most_ms] {
+        let gained_ms = fall(Some(late_ms)).since(fall(None));
+        assert!((late_ms..=SETTINGS.allowance_ms / 2 + 1).contains(&gained_ms), "{gained_ms}");
+    }
+}
+
+/// Each of two games has a move that the server has left too little time for.
+#[test]
+fn every_move_from_before_a_takeover_keeps_its_grace() {
+    let (mut room, answer) = challenged(&Run::honest());
+    room.challenge(WATCHER, answer);
+    room.wait_until(room.deadline(SERVER, answer));
+    room.must(SERVER, truth(&room, answer));
+    room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+    room.wait(1000);
+    room.must(WATCHER, Act::Pick { answer, round: 0, segment: 1 });
+    let owed = room.duties(SERVER, answer);
+    room.wait(SETTINGS.allowance_ms / 2);
+    assert_eq!(owed.len(), 2);
+    for interval in owed.into_iter().map(|duty| duty.interval) {
+        let roots = Run::honest().roots(room.course(), interval);
+        assert_eq!(room.must(STANDBY, Act::Dissect { answer, interval, roots }), Done::Accepted);
+    }
 }
 
 /// The honest challenger's first demand is shared with an accomplice, whose games then run ahead.
@@ -400,6 +488,27 @@ fn a_standby_at_its_servers_speed_is_never_late_for_an_absence_of_half_an_allowa
         relief.besiege(fresh);
         relief.work_for(Relief::SETTINGS.allowance_ms / 2);
         taken_over.into_iter().for_each(|answer| relief.press(answer));
+        relief.work_for(150_000);
+        assert!(relief.owed.is_empty());
+    }
+}
+
+#[test]
+fn nor_is_it_late_in_a_siege_whose_answers_its_server_has_left_no_allowance() {
+    for leaves_at_ms in (0..100_000).step_by(10_000) {
+        let mut relief = Relief::new();
+        let answers = relief.besiege(30);
+        let room = &mut relief.room;
+        room.wait_until(room.deadline(SERVER, answers[0]));
+        for &answer in &answers {
+            room.must(SERVER, truth(room, answer));
+        }
+        room.rules.events();
+        for &answer in &answers {
+            room.must(RIVAL, Act::Pick { answer, round: 0, segment: 0 });
+        }
+        let leaves_at = room.rules.now().after(leaves_at_ms);
+        relief.away = leaves_at..leaves_at.after(Relief::SETTINGS.allowance_ms / 2);
         relief.work_for(150_000);
         assert!(relief.owed.is_empty());
     }
