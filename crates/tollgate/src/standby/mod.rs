@@ -1,6 +1,7 @@
 //! `tollgate standby`: defends the answers of a server that is late or lost.
 
 mod coverage;
+mod pledge;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -83,6 +84,7 @@ async fn start(
     let account = Account::publish(probes, &client, party.key());
     let (model, manifest) = load(&client, args.model).await?;
     let server = args.server[0];
+    pledge::check(&party, server).await?;
 
     let obligations = Obligations { client: client.clone(), key: server, side: Side::Server };
     let has_duties = async || obligations.open().await.is_some();
@@ -118,6 +120,9 @@ async fn start(
     probes.ready_when(move || account.readiness().and_then(|()| coverage.readiness()));
     Ok(async move {
         let _defending = advocate;
-        soundness.guard(model).await
+        tokio::select! {
+            error = soundness.guard(model) => error,
+            error = pledge::keep(&party, server) => error,
+        }
     })
 }

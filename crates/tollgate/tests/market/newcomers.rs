@@ -81,6 +81,13 @@ impl Service {
         assert_eq!(status.code(), Some(1));
         fs::read_to_string(&self.log).unwrap().lines().last().unwrap().to_owned()
     }
+
+    /// It must fail, though it may have been ready. Gives its last line.
+    pub fn failure(mut self) -> String {
+        let status = eventually("it has ended", || self.process.try_wait().unwrap());
+        assert_eq!(status.code(), Some(1));
+        fs::read_to_string(&self.log).unwrap().lines().last().unwrap().to_owned()
+    }
 }
 
 impl Drop for Service {

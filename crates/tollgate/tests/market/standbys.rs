@@ -131,3 +131,39 @@ fn a_standby_refuses_to_start_for_two_servers() {
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains("run a standby for each server"), "{said}");
 }
+
+#[test]
+fn of_two_standbys_that_share_a_key_the_second_stops_and_a_stranger_can_stop_neither() {
+    let (dir, mut ports) = (tempfile::tempdir().unwrap(), Ports::starting_at(0).unwrap());
+    let (mut local, dir) = (Local::up(dir.path(), "--servers 2 --watchers 0"), dir.path());
+    join(dir, "standby.key");
+    let shared = key(&dir.join("standby.key"));
+    let Hand { party: stranger, runtime, .. } = Hand::join(&local);
+    runtime.block_on(stranger.name_standby(Some(shared))).unwrap();
+    let mut first = stand_by(dir, &mut ports, SERVER);
+    first.wait_until("not named by server");
+    // Or the two would write over each other.
+    std::fs::remove_file(dir.join("standby.log")).unwrap();
+    let mut second = stand_by(dir, &mut ports, "server-1");
+    second.wait_until("not named by server");
+    name(&mut local, SERVER, shared);
+    first.wait_until("ready");
+    eventually("it has pledged", || runtime.block_on(stranger.client().account(shared))?.standby);
+
+    let other = read_key(&Layout::key_path(dir, "server-1")).unwrap();
+    runtime.block_on(stranger.client().party(other).name_standby(Some(shared))).unwrap();
+    assert!(second.failure().contains("give each standby a key of its own"));
+    let refusal = stand_by(dir, &mut ports, "server-1").refusal();
+    assert!(refusal.contains("give each standby a key of its own"), "{refusal}");
+    drop(first);
+    stand_by(dir, &mut ports, SERVER).wait_until("ready");
+
+    // The key is free once its server has dropped it.
+    local.kill(SERVER);
+    local.restart(SERVER, &["--standby", &stranger.key().to_string()]);
+    let server = key(&Layout::key_path(dir, SERVER));
+    let is_free =
+        || runtime.block_on(stranger.client().account(server))?.standby.filter(|&it| it != shared);
+    eventually("it has been dropped", is_free);
+    stand_by(dir, &mut ports, "server-1").wait_until("ready");
+}
