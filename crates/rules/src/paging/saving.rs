@@ -13,7 +13,7 @@ use crate::news::News;
 use crate::{ForeignStore, Rules};
 
 /// Changes whenever rows, or what an entry does, change.
-pub const FORMAT: u32 = 31;
+pub const FORMAT: u32 = 32;
 
 /// An account is small, but takes as long to save as this much of a dispute.
 const ACCOUNT_BYTES: usize = 512;
