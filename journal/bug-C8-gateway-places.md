@@ -12,11 +12,15 @@
 
 **Cost.** With several users, one can have at most its share of 512 places and the 512 that are shared. An honest server that falls a minute behind the pace is left, and its run may go unpaid.
 
-**What is left.** A server that keeps just to the pace cannot be told from an honest one that is crowded. Four staked keys that each sell once and then do so can fill the places of a user who keeps
-asking. `servers_that_keep_just_to_the_pace_leave_a_gateway_some_places` is marked as expected to fail.
+**Several keys.** A server that keeps just to the pace cannot be told from an honest one that is crowded. Four staked keys that each sold once and then did so could fill the places of a user who kept asking.
+Now, with 384 orders in flight, the next goes to a server that has the fewest, among those of the best standing. `servers_that_keep_just_to_the_pace_leave_a_gateway_some_places` fails without that, and passes for up to 100 keys.
+The cost is that a gateway so busy no longer draws by stake and price, except among equals. So splitting a stake gains orders there.
+
+**What is left.** Each slow key can still hold one order more than the least busy honest server has. It takes hundreds of keys while that server is idle, and fewer while it is busy. Each needs the least stake and one sale.
+`so_do_as_many_such_servers_as_it_has_places` is marked as expected to fail.
 
 ## An independent review
 
 It held. The first checks of one user's uploads, of a body's memory and of a slow expression passed on a real gateway, and so did `load --shipped` through a restart of the judge.
 The tests of pace and places passed six times out of six on two busy cores. No honest server was made to fall behind the pace.
-The first report's test of a dripping server is not in the suite. Three tests cover its parts: the pace, the crowd, and, as an expected failure, several keys.
+The first report's test of a dripping server is not in the suite. Three tests cover its parts: the pace, the crowd, and several keys.

@@ -1,10 +1,17 @@
 # W19: three ways to lose an answer or its price, found by reasoning
 
 **An auditor may challenge after the window.** It can (rules `the_auditors_challenge_needs_neither_window_nor_cap_nor_stake`), but a server that has forgotten its traces loses nothing by that.
-It makes every move from the judge's transcript. The answer stays pending, so `--retire` does not say that the server may stop, and a stop warns. Only a server that is away for a whole allowance loses. This is from reading.
+It makes every move from the judge's transcript. The answer stays pending, so `--retire` does not say that the server may stop, and a stop warns. Only a server that is away for a whole allowance loses.
+tollgate `a_server_with_no_traces_wins_an_auditors_challenge_that_comes_after_the_window` shows it with a server that is killed and wiped once the window has closed. It needed no fix.
 
-**A claim that the check at the start misses.** Reproduced in effect: the judge takes a claim on one model from a key whose running server has offered another, and nobody defends it.
-tollgate `a_claim_from_before_a_change_of_model_does_not_land_after_the_check` is expected to fail. It needs a change of model in the moment in which the last process's claim is still on its way.
-No fix was tried. The judge could refuse a claim on a model other than the offer's, which would end the use of one key for two models.
+**A claim that the check at the start misses.** Reproduced in effect: the judge took a claim on one model from a key whose running server has offered another, and nobody defended it.
+It needs a change of model while the last process's claim is still on its way. A server that was started with `--retire` had the same gap, and could say that it might be stopped.
+
+- **Fix.** A new act, `Confine`, has the judge refuse the key's claims on all models but one, or on all. A server sends it at each start, and then checks again. So a claim lands before the second check, or never.
+  The act takes the next version of the offer, so an offer of the last process cannot undo it. The offer alone would not do: it is posted long after the check, a retired server posts none,
+  and a server that withdraws its offer may still have runs to claim.
+- **Tests.** tollgate `a_claim_from_before_a_change_of_model_does_not_land_after_the_check` and `no_claim_from_before_lands_once_a_server_has_retired` fail without it. rules `a_server_that_has_confined_itself` has the rule.
+  Two older tests need a key with answers on two models. They now confine it to the other model first, as a process that ran that model would.
+- **Cost.** One act and one query at each start, after the defence has begun. A claim that is shut out is not paid. The rules' format has changed, and there is one more kind of act.
 
 **A claim lost with a seat at the port.** Not reproduced, and not tried. By reading, the client sends the claim again, an order expires in log time, and the leader holds log time while it turns a bonded party away.

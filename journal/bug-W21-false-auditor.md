@@ -18,5 +18,14 @@ the price still makes the buyer pay for a second audit, and pays for the first a
 ## An independent review
 
 It held. Its three tests passed six times out of six on two busy cores. By reading, each way to buy again follows a refund.
-One gap is left: a retry with no key that finds a refunded answer and no other server ends its purchase, though an earlier try's second order may still be claimed.
-`a_retry_with_no_server_left_does_not_end_a_purchase_whose_second_order_stands` is marked as expected to fail. Keeping the purchase open instead would refuse that body for as long as its client kept asking.
+One gap was left: a retry with no key that finds a refunded answer and no other server ended its purchase, though an earlier try's second order could still be claimed.
+
+## The second order
+
+To keep every such purchase open would refuse that body for as long as its client kept asking. So it stays open only while an order may stand.
+The gateway now knows that: it writes an audited order's expiry to disk before the order goes out, and forgets it once it has seen the claim or the expiry (`buyer::unclaimed`).
+A retry with no server gets 503 while there is such an order, or while an earlier try is still at work and could make one. After that it gets the answer, or `audit_failed`.
+
+**Test.** `a_retry_with_no_server_left_does_not_end_a_purchase_whose_second_order_stands` fails without the fix. It now also has the order claimed, and the next retry must find that answer.
+
+**Cost.** Each order of an audited purchase waits for a flush. `audit_failed` can come as much as an order's lifetime later, which is a minute for a short answer.

@@ -19,11 +19,6 @@ And it kept unfinished purchases only in memory.
 **Cost.** One query for each user in five seconds, or for each request of a user who is nearly out of credits, and one more for an audit. A slow judge can add two seconds
 to each. A request with no key makes and removes a file. None of this was timed.
 
-**What has no cure.** Take two clients with no key. One gets its response and asks the same again, for a second sample. The other's response is lost on the way, and it retries.
-The gateway receives the same bytes at the same times from both, so it must treat them alike. Either the second pays twice, or the first never gets a new answer. A second gateway is
-in the same position. `a_retry_with_no_key_pays_once_though_the_response_was_lost_on_its_way` is marked as expected to fail.
-The files are not flushed, so a power cut can lose them. And an order cannot be withdrawn: one that ended in 429 or 503 may be claimed until it expires, and only a retry gets its text.
-
 ## An independent review
 
 24 clients with no key retried while their gateway was restarted twelve times. With SIGTERM, 1,594 answers were delivered and paid for. With SIGKILL, 1,396 were delivered and **1,399 paid for**.
@@ -37,7 +32,7 @@ Two more faults were found by reading:
 - A judge that took two seconds over a balance let out the order of a user who could not pay. Unless the last reading covers the request, the gateway now waits ten.
 
 The tests are `a_retry_with_no_key_pays_once_though_its_gateway_died_with_the_response_unsent`, `an_entry_that_cannot_be_dealt_with` and `a_slow_judge_is_waited_for`. Each failed without its fix.
-The test of a restart now waits for the file to go before it asks for a second answer. The test of nonces that had become async is as it was. Flushing the files has not been tried.
+The test of a restart now waits for the file to go before it asks for a second answer. The test of nonces that had become async is as it was.
 
 ## A second review
 
@@ -45,3 +40,39 @@ The test of a restart now waits for the file to go before it asks for a second a
 and gave an answer that had since been delivered to the next request with the same body. It now takes up such a purchase only if its file is still there, which costs one look at the disk.
 `a_purchase_that_the_last_gateway_finishes_after_the_next_has_started_is_not_taken_up` failed before that. It was not tried on real processes. A request that comes while the last gateway
 is still at work on the same body shares its answer. By reading, no user can get another's: a fingerprint is keyed by its user's secret, and the order is signed by that user.
+
+## A third review
+
+| How it showed | Fix | Test, which fails without it |
+|---|---|---|
+| A gateway that was stopping began purchases after the next had read its files. If it was then killed, their retries paid again | It saves the purchase, and orders only if it has still not been told to stop. It is told before its port is freed | `a_gateway_that_is_stopping_makes_no_purchase` |
+| A response longer than the socket's buffer was still in memory when its purchase ended, so a death or a broken connection there made the retry pay | Every piece of a response holds the purchase open until it is written, and the purchase ends only if the connection still stands (`openai::dispatch`) | `a_retry_with_no_key_pays_once_though_only_part_of_the_response_was_written` |
+| A power cut lost the files | The file and its folder are flushed before the first order | `an_unfinished_purchase_outlasts_a_power_cut`, on a model of the disk. No real machine lost power |
+
+The first was found on real processes. 32 clients with no key, half of them slow to send, retried through 20 restarts. Each gateway got SIGTERM, and SIGKILL at most 0.4 s after the next was started.
+Before the fix, 5,091 answers were delivered and **5,126 paid for**. After it, 4,067 were delivered and paid for. With SIGKILL alone, nobody paid twice before or after. Those are one run each.
+
+**Cost.** A request with no key waits for two flushes. That did not show above the noise of a busy machine, and will on a slow disk. A gateway that is stopping replies 503 to a request with no key that it has read and not yet ordered.
+The removal of a file is not flushed, so after a power cut the next request with a delivered purchase's body may get that answer again, for nothing.
+
+## What has no cure
+
+Take two clients with no key, which send the same body twice. One wants two samples, and the other is retrying. They need opposite things: two answers, or one payment.
+In each of these cases the gateway receives the same bytes at the same times from both, and so must treat them alike.
+
+| Case | The client that wants two samples | The client that retries |
+|---|---|---|
+| The whole response is in the socket | Reads it, and closes | Its library or proxy reads it, but the caller has given up. It closes |
+| The same, and then the connection is reset | Reads it, through a proxy that ends its connections by a reset | Closes with the response unread, so its kernel resets |
+| The first request's connection is still open | Asks for both at once | Has given up, and its close is late or lost |
+| The second request goes to another gateway | Has the first response | Never got it. The second gateway has seen neither's first request |
+
+A gateway that always took the second request for a retry would give no client a second sample, which OpenAI's API promises. One that dies between its last write and the removal of the file cannot know
+whether it wrote. There it takes the side of one payment. A close that crosses the last write is a narrower case, which the kernel's count of unacknowledged bytes could tell. That was not tried.
+An `Idempotency-Key` is the one bit that is missing. `a_retry_with_no_key_pays_once_though_the_response_was_lost_on_its_way` is marked as expected to fail.
+
+The promise check paid twice for three such purchases in `same-name` and `move-back`. Each was a stream whose client hung up, at a gateway that had no fault, and whose retry got a new id.
+A gateway that stays up gives a new id only if it had finished the response or still had the first connection. Those are the first three cases. The records do not say which.
+After the fixes above, eight did so in `false-auditor` and `standby-restarts`, of 1,283 purchases with and without keys. Each client hung up within 60 ms, which is about what an answer of `tiny` took. Earlier runs of the two, under a quarter of the load, had one.
+
+An order cannot be withdrawn either: one that ended in 429 or 503 may be claimed until it expires, and only a retry gets its text.

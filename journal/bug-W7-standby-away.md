@@ -21,14 +21,38 @@ Two older tests pinned the empty allowance, and now pin the half: `a_cheater_sta
 **Cost.** A cheater who names a standby can stall each answer for half an allowance longer, which is 2 hours by default. `tollgate quote` shows it. The rules' format has changed.
 An operator with several servers needs a standby process, a key and a least stake for each.
 
-**What is left.** A server that was away for over half an allowance and came back has spent part of its standby's half, until a takeover. Nothing stops two standbys from sharing a key.
-
 ## An independent review
 
 - A cheater whose accomplice's game brings the takeover on gained no more than the half allowance: `an_accomplices_takeover_gives_a_cheater_no_more_than_the_standbys_allowance`.
-- **The bug is partly open.** A server spent nine tenths of an answer's allowance and was then lost. Its standby, away for half an allowance, came too late, which breaks promise 17a.
-  `a_standby_may_be_away_for_half_an_allowance_after_its_server_has_spent_most_of_its_own` is expected to fail. The design left to try is a deadline for lodging that has an allowance of its own.
+- **The bug was partly open.** A server spent nine tenths of an answer's allowance and was then lost. Its standby, away for half an allowance, came too late, which broke promise 17a.
 - One key that stood by for four lost servers, through the library and at 1.1 times the guaranteed rate, still lost 5,446 of 12,000 right answers. For one server it lost none.
-  So two standbys must not share a key, and nothing refuses that.
+  So two standbys must not share a key, and nothing refused that.
 - The alerts' test passes under `promtool`. The binary from before the fix does not give the refusal that `a_standby_refuses_to_start_for_two_servers` looks for.
 - The two changed tests of the rules move their bounds by exactly half an allowance. The tests of the alerts and of `quote` only gained cases, and the planted patch plants the same fault.
+
+## A server that has spent its standby's time
+
+**Fix.** A move that is demanded with less than half an allowance in hand has the difference as its **grace**. If its deadline passes with nothing lodged and the server has a standby, the answer is taken over
+all the same, and the move is due a grace later. What the standby uses of the grace comes out of the half allowance that the takeover gives.
+
+A longer deadline from the start was not built. The server could spend that too, and a lodged move would wait for it, which leaves the standby less after the takeover.
+
+**Tests.** rules `a_standby_may_be_away_for_half_an_allowance_after_its_server_has_spent_most_of_its_own`, whose move now counts at once and is played out, and
+`a_standby_may_split_its_absence`, `every_move_from_before_a_takeover_keeps_its_grace`, `nor_is_it_late_in_a_siege` and `an_answer_falls_at_the_servers_deadline_if_it_has_no_standby`. All fail without the grace.
+
+**Cost.** The most that a cheater can stall is unchanged, at half an allowance more with a standby, so `tollgate quote` gives the same bound. `a_cheater_that_uses_the_grace` pins that, and fails if the grace is free.
+A cheater who names a standby and has spent over half its allowance can now take that time by silence, with no lodged move. A server's deadline can move later, once. Each interval's row has one more byte, or nine.
+
+**Not tested.** A standby sends its moves in the order of the deadlines that it was told, which lack the grace. On an overloaded judge that could put a move with a grace ahead of one that is due sooner.
+
+## Two standbys with one key
+
+**Fix.** The judge cannot refuse the second server that names a key, since a stranger could then take the key first. So a standby that its server has named **pledges** itself, by naming that server in return.
+Another standby with the key finds the pledge, and refuses to start or stops. The pledge binds while its server names the key. A key that sells is refused too. No rule has changed.
+
+**Test.** tollgate `of_two_standbys_that_share_a_key_the_second_stops_and_a_stranger_can_stop_neither` fails without it.
+
+**Cost.** A standby makes two more queries every two seconds. If a server's key is lost, its standby's key cannot be used for another server. Only `tollgate standby` pledges; the library does not.
+
+The older guards were each seen to fail with their fix taken out: `a_standby_refuses_to_start_for_two_servers`, the test of `StandbyDefending`, `an_answer_is_given_the_standbys_allowance_only_once`
+and `an_accomplices_takeover_gives_a_cheater_no_more`.
