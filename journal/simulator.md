@@ -100,7 +100,7 @@ tried once each and found nothing: 600 runs with extra cut-offs, all of 5 to 6 s
   does. Between replicas it stays one-way.
 - Production's clocks. A run has a 4 s response window, a 6 s allowance and ticks of 80 or 200 ms.
 - Races between threads: each process is one thread.
-- A change of terms, a party short of credits, and the operator's `vouch`.
+- A change of terms, a party short of credits, and the operator's `vouch`. [Later kinds of run](bug-T5-checks-that-cannot-fail.md#new-kinds-of-run) add hung disks, slow reads, steering and a restore.
 
 ## Once more, after the last fixes
 

@@ -117,14 +117,27 @@ pub(crate) fn refuse_unfinished_restore(data: &Path) -> io::Result<()> {
     }
 }
 
-fn unpack(cluster: ClusterId, mut file: impl Read, data: &Path, term: u64) -> io::Result<Position> {
+fn unpack(cluster: ClusterId, file: impl Read, data: &Path, term: u64) -> io::Result<Position> {
+    let state = FileState::open(&data.join("state"))?;
+    let log = FileLog::open(&data.join("log"))?;
+    futures::executor::block_on(restore_onto(cluster, file, &state, &log, term))
+}
+
+/// What [`restore`] does to a replica's two empty disks, whatever they are made of.
+pub async fn restore_onto(
+    cluster: ClusterId,
+    mut file: impl Read,
+    state: &dyn StateDisk,
+    log: &dyn LogDisk,
+    term: u64,
+) -> io::Result<Position> {
     if take(&mut file)? != *MAGIC {
         return Err(io::Error::other("it is not a backup, or is one from another release"));
     }
     if ClusterId(take(&mut file)?) != cluster {
         return Err(io::Error::other("it is a backup of another cluster"));
     }
-    let mut staged = FileState::open(&data.join("state"))?.stage()?;
+    let mut staged = state.stage()?;
     let mut hasher = blake3::Hasher::new();
     let position = loop {
         let part = read_part(&mut file, &mut hasher)?;
@@ -136,11 +149,10 @@ fn unpack(cluster: ClusterId, mut file: impl Read, data: &Path, term: u64) -> io
         }
     };
     // The term comes first, so that no crash leaves a state from later than the disk's last vote.
-    let log: &dyn LogDisk = &FileLog::open(&data.join("log"))?;
     let term = term.max((position.term / TERMS_PER_EPOCH + 1) * TERMS_PER_EPOCH);
     log.save_vote(Vote { term, replica: NOBODY, elected: false })?;
     log.save_record(encode(&Record::of_backup(term)).into())?;
-    futures::executor::block_on(log.sync())?;
+    log.sync().await?;
     staged.install(position).map(|()| position)
 }
 

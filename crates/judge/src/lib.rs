@@ -74,7 +74,7 @@ mod turns;
 mod vetting;
 mod witness;
 
-pub use backup::restore;
+pub use backup::{restore, restore_onto};
 pub use config::Config;
 pub use daemon::{Daemon, Listeners, Setup};
 pub use halt::Stopped;

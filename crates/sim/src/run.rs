@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tollgate_judge::Replica;
+use tollgate_protocol::LogTime;
 
 use crate::cast::{Actor, Milestones};
 use crate::checks::{Promise, Story, Survey, check_meters, require};
@@ -21,6 +22,8 @@ const RESTART_MS: u64 = 300;
 const WIPING_MS: u64 = 200;
 /// How long the mirror goes between kills, on average.
 const MIRROR_LIFE_MS: u64 = 8000;
+/// How long the replicas are down for a restore. All that they had sent arrives meanwhile.
+const RESTORING_MS: u64 = 1000;
 const OPENING_MS: u64 = 20_000;
 /// The most replicas that may be without what they once had on disk.
 const LOST_DISKS: usize = 2;
@@ -37,6 +40,8 @@ struct Run {
     in_force: Vec<Spell>,
     /// The replicas whose disks have failed them, and that have yet to say that they have rejoined.
     bereft: BTreeSet<Node>,
+    /// Whether the run is to have a restore, which has yet to begin.
+    awaits_restore: bool,
     survey: Survey,
 }
 
@@ -60,6 +65,7 @@ pub fn simulate(seed: u64, kind: Kind) -> Story {
         coming: vec![],
         in_force: vec![],
         bereft: BTreeSet::new(),
+        awaits_restore: kind == Kind::Restores,
         survey: Survey::default(),
     };
     run.introduce();
@@ -102,6 +108,7 @@ impl Run {
         self.trouble_mirror(now_ms);
         Node::all().for_each(|node| self.take_turn(node));
         self.bury_stopped_replicas();
+        self.restart_outlived_parties();
         if now_ms.is_multiple_of(SURVEY_MS) {
             self.take_stock(now_ms);
         }
@@ -180,10 +187,46 @@ impl Run {
         }
     }
 
+    fn restart_outlived_parties(&mut self) {
+        let outlived = std::mem::take(&mut self.milestones.lock().outlived);
+        for node in outlived {
+            self.kill(node, Outage::Killed);
+            let story = &mut self.world.history.lock().story;
+            story.tell(format_args!("{node} starts again, in a new epoch"));
+            story.count("restarts in a new epoch");
+        }
+    }
+
+    fn plan_restore(&mut self, now_ms: u64) {
+        if !self.awaits_restore || self.milestones.lock().backup.is_none() {
+            return;
+        }
+        self.awaits_restore = false;
+        let outage = self.luck.choose(&[Outage::Killed, Outage::PowerCut]);
+        let crashes = Node::REPLICAS.map(|node| Fault::Crash(node, outage, Loss::Unflushed));
+        let spell = |fault| Spell { from_ms: now_ms, until_ms: now_ms + RESTORING_MS, fault };
+        self.coming.extend(crashes.into_iter().chain([Fault::Restore]).map(spell));
+    }
+
+    /// As the operator's guide has it: one disk from the backup, four empty ones, and a new mirror.
+    fn restore(&mut self) {
+        let (file, known) = self.milestones.lock().backup.take().expect("a backup was taken");
+        self.kill(Node::MIRROR, Outage::Killed);
+        for node in Node::REPLICAS.into_iter().chain([Node::MIRROR]) {
+            self.swap_disk(node, Loss::Everything);
+        }
+        self.milestones.lock().restoring = Some((self.luck.choose(&Node::REPLICAS), file));
+        self.milestones.lock().mirrored = 0;
+        self.world.history.lock().go_back_to(known);
+        self.survey.handle_restore();
+    }
+
     fn update_faults(&mut self, now_ms: u64) {
+        self.plan_restore(now_ms);
         let Some(nemesis) = &mut self.nemesis else { return };
         self.coming.extend(nemesis.poll(now_ms, self.survey.leader));
-        if nemesis.is_done() && self.coming.is_empty() && self.in_force.is_empty() {
+        let is_quiet = self.coming.is_empty() && self.in_force.is_empty() && !self.awaits_restore;
+        if nemesis.is_done() && is_quiet {
             self.milestones.lock().healed_at_ms.get_or_insert(now_ms);
         }
         let ended = Vec::from_iter(self.in_force.extract_if(.., |spell| spell.until_ms <= now_ms));
@@ -192,8 +235,10 @@ impl Run {
             return;
         }
         for spell in ended {
-            if let Fault::CorruptBlocks(node) = spell.fault {
-                self.replace_damaged_disk(node);
+            match spell.fault {
+                Fault::CorruptBlocks(node) => self.replace_damaged_disk(node),
+                Fault::Restore => self.restore(),
+                _ => {}
             }
         }
         begun.into_iter().for_each(|spell| self.begin(spell));
@@ -222,7 +267,7 @@ impl Run {
                 self.kill(node, Outage::Killed);
                 self.machines[node.index()].starts_at_ms = u64::MAX;
                 let allowance_ms = self.world.scenario.genesis.settings.allowance_ms;
-                self.world.history.lock().cut_off_ms[node.index()] += allowance_ms + 1;
+                self.world.history.lock().handle_cut_off(node, LogTime(u64::MAX), allowance_ms + 1);
             }
             _ => {}
         }
@@ -297,7 +342,7 @@ impl Run {
                     self.coming.push(spell(wiped_at_ms, WIPING_MS, wipe));
                 }
                 self.nemesis.get_or_insert_with(|| Nemesis::new(&world.scenario, now_ms));
-                u64::MAX
+                if self.awaits_restore { world.scenario.settling_ms() } else { u64::MAX }
             }
         };
         let (story, awaited) = (&mut world.history.lock().story, &milestones.awaited);

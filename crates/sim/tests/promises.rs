@@ -100,6 +100,31 @@ fn a_replica_that_is_deaf_or_loses_large_messages_harms_nobody_and_stops_nothing
 }
 
 #[test]
+fn a_disk_or_a_line_that_hangs_harms_nobody_and_stops_nothing() {
+    let events =
+        ["deaf replicas", "hung disks", "narrow ways from parties", "overturned by a step"];
+    assert_holds_through(&conduct(Kind::Hangs, 24, cores()), &events);
+}
+
+#[test]
+fn reads_that_take_many_seconds_cost_nobody_a_verdict() {
+    let events = ["crashes", "overturned by a step", "slow reads", "slow transcripts"];
+    assert_holds_through(&conduct(Kind::Reads, 12, cores()), &events);
+}
+
+#[test]
+fn steered_orders_keep_every_promise() {
+    let events = ["overturned by a step", "steered purchases"];
+    assert_holds_through(&conduct(Kind::Steered, 24, cores()), &events);
+}
+
+#[test]
+fn a_restore_loses_nothing_from_before_its_backup_and_parties_play_on() {
+    let events = ["overturned by a step", "restarts in a new epoch", "restores"];
+    assert_holds_through(&conduct(Kind::Restores, 24, cores()), &events);
+}
+
+#[test]
 fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
     for (kind, runs) in [
         (Kind::Faults, 10),
@@ -107,6 +132,7 @@ fn a_seed_gives_the_same_runs_on_any_number_of_threads() {
         (Kind::Overload, 2),
         (Kind::Standby, 3),
         (Kind::Audits, 4),
+        (Kind::Restores, 2),
     ] {
         let [alone, together] = [1, 5].map(|it| conduct(kind, runs, it.try_into().unwrap()));
         assert_eq!(alone, together);
@@ -124,6 +150,10 @@ fn every_promise_holds_in_thousands_of_runs() {
         (Kind::Siege, 2000),
         (Kind::Audits, 2000),
         (Kind::Links, 2000),
+        (Kind::Hangs, 1000),
+        (Kind::Reads, 500),
+        (Kind::Steered, 1000),
+        (Kind::Restores, 1000),
     ] {
         assert_holds_through(&conduct(kind, runs, cores()), &[]);
     }

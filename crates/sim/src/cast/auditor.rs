@@ -11,7 +11,7 @@ use tollgate_protocol::{AnswerNo, AnswerRef, Counts, Overview, Query};
 
 use super::{Actor, sleep_ms};
 use crate::checks::{check_books, require};
-use crate::scenario::STAKE;
+use crate::scenario::{Kind, STAKE};
 use crate::world::Node;
 
 const POLL_MS: u64 = 500;
@@ -23,6 +23,9 @@ impl Actor {
         tokio::spawn(self.clone().probe());
         if self.world.scenario.party_machine.is_some() {
             tokio::spawn(self.clone().follow_watchers(client.clone()));
+        }
+        if self.world.scenario.kind == Kind::Restores {
+            self.back_up().await;
         }
         let errands = self.world.scenario.errands.len();
         self.wait_for("the faults and the purchases to end", || async {
@@ -68,6 +71,23 @@ impl Actor {
             tokio::try_join!(operator.register(scenario.manifest.clone()), try_join_all(endow));
         require!(self.world.history.lock().story, Progress, opened.is_ok(), "{opened:?}");
         self.milestones.lock().opened_at_ms = Some(self.world.now_ms());
+    }
+
+    /// Takes a backup in the midst of trade, and lets the judge get some way beyond it.
+    async fn back_up(&self) {
+        let (world, peers) = (&self.world, Peers::new(Arc::new(self.interface())));
+        sleep_ms(world.luck.within(0..=world.scenario.trouble_ms / 2)).await;
+        let backup = loop {
+            let (known, mut file) = (world.history.lock().knowledge(), vec![]);
+            let replica = world.luck.within(0..=Node::REPLICAS.len() as u64 - 1);
+            let copying = peers.back_up(replica, world.scenario.genesis.cluster, &mut file);
+            if let Ok(Ok(_)) = timeout(Duration::from_secs(5), copying).await {
+                break (file, known);
+            }
+            sleep_ms(POLL_MS).await;
+        };
+        sleep_ms(world.luck.within(0..=4000)).await;
+        self.milestones.lock().backup = Some(backup);
     }
 
     /// A client avoids a replica that has fallen behind, and so would seldom catch it at a stale read.

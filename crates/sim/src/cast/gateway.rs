@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tokio::sync::mpsc;
+use tollgate_gateway::buyer::Failure::{Challenged, Contradicted, Overturned};
 use tollgate_gateway::buyer::{Buyer, Purchase};
 use tollgate_protocol::AuditStatus;
 use tollgate_vm::tokens_root;
@@ -25,7 +26,10 @@ impl Actor {
         sleep_ms((opened_at_ms + errand.at_ms).saturating_sub(world.now_ms())).await;
 
         let (stream, mut streamed) = mpsc::unbounded_channel();
-        let stream = world.luck.one_in(2).then_some(stream);
+        // A retry is the same request.
+        let wants_stream = world.luck.one_in(2);
+        let wants_stream = *self.milestones.lock().streams.entry(number).or_insert(wants_stream);
+        let stream = wants_stream.then_some(stream);
         let (is_streamed, purchase) =
             (stream.is_some(), Purchase { stream, ..errand.purchase.clone() });
         let earlier = self.milestones.lock().errands.get(&number).copied();
@@ -47,6 +51,8 @@ impl Actor {
                 let is_audited = errand.purchase.audit.is_some();
                 let is_passed = bought.audit.is_some_and(|it| it.status == AuditStatus::Passed);
                 history.story.count_many("audited purchases", is_audited.into());
+                let is_steered = !errand.purchase.steering.is_empty();
+                history.story.count_many("steered purchases", is_steered.into());
                 let is_whole = ids[..if is_streamed { 1 } else { ids.len() }]
                     .contains(&bought.receipt.id)
                     && (is_passed || !is_audited)
@@ -55,6 +61,9 @@ impl Actor {
                 require!(history.story, Delivery, is_whole, "{tokens:?} streamed for {bought:?}");
             }
             Err(why) => {
+                if matches!(why, Challenged { .. } | Contradicted | Overturned) {
+                    history.refunds_told.insert(number, why.to_string());
+                }
                 history.story.count("purchases that failed");
                 history.story.tell(format_args!("a purchase fails: {why}"));
             }

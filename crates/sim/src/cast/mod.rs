@@ -21,13 +21,14 @@ use tokio::runtime::Handle;
 use tollgate_advocate::Setup;
 use tollgate_client::{Client, Party};
 use tollgate_judge::host::Cpu;
-use tollgate_judge::{Boot, Config, Host, Replica, Stopped};
+use tollgate_judge::{Boot, Config, Host, Replica, Stopped, restore_onto};
 use tollgate_player::Honest;
 use tollgate_protocol::{Side, Speed};
 
 use self::paced::Paced;
-use crate::scenario::{Attack, MODEL, PartyMachine};
-use crate::world::{Cores, Drive, Interface, Node, Processor, WeakProcessor, World};
+use crate::checks::Knowledge;
+use crate::scenario::{Attack, Kind, MODEL, PartyMachine};
+use crate::world::{Cores, Disk, Drive, Interface, Node, Processor, WeakProcessor, World};
 
 /// How far the roles have got. It outlives their processes.
 #[derive(Default)]
@@ -40,6 +41,14 @@ pub struct Milestones {
     pub stopped: Vec<(Node, Stopped)>,
     /// The errands that the gateway has begun, and whether each has ended.
     pub errands: std::collections::BTreeMap<usize, bool>,
+    /// Whether each was first asked for as a stream.
+    pub streams: std::collections::BTreeMap<usize, bool>,
+    /// The operator's backup, from when it is time to lose the disks until they are lost.
+    pub backup: Option<(Vec<u8>, Knowledge)>,
+    /// The replica that is to be restored before it starts, and from what.
+    pub restoring: Option<(Node, Vec<u8>)>,
+    /// The parties that have heard of a new epoch since this was last emptied. Each starts again.
+    pub outlived: Vec<Node>,
     /// Whether the attacker has nothing more to begin.
     pub has_attack_ended: bool,
     /// The last entry that the mirror has verified.
@@ -78,6 +87,7 @@ impl Actor {
     async fn judge(self) {
         let Self { world, node, .. } = &self;
         let drive = Drive::new(world, *node);
+        self.restore_if_due(&drive).await;
         let cpu: Arc<dyn Cpu> = match world.scenario.judge_machine {
             Some(machine) => WeakProcessor::new(world, *node, machine),
             None => Processor::new(world, *node),
@@ -111,6 +121,16 @@ impl Actor {
         self.milestones.lock().stopped.push((*node, why));
     }
 
+    async fn restore_if_due(&self, drive: &Drive) {
+        let due = self.milestones.lock().restoring.clone().filter(|(node, _)| *node == self.node);
+        let Some((_, file)) = due else { return };
+        // An earlier try may have been cut short.
+        *self.world.disks[self.node.index()].lock() = Disk::default();
+        let cluster = self.world.scenario.genesis.cluster;
+        restore_onto(cluster, &file[..], drive, drive, 0).await.expect("the backup is whole");
+        self.milestones.lock().restoring = None;
+    }
+
     async fn attack(self) {
         match &self.world.clone().scenario.attack {
             Some(Attack::Scheme(scheme)) => self.scheme(scheme).await,
@@ -129,7 +149,14 @@ impl Actor {
 
     fn client_on(&self, interface: Interface) -> Client {
         let World { scenario, luck, .. } = &*self.world;
-        Client::new(scenario.genesis.clone(), interface, luck.number())
+        let client = Client::new(scenario.genesis.clone(), interface, luck.number());
+        if scenario.kind == Kind::Restores && self.node != Node::AUDITOR {
+            let (milestones, node) = (self.milestones.clone(), self.node);
+            tokio::spawn(
+                client.keep_to_epoch().map(move |()| milestones.lock().outlived.push(node)),
+            );
+        }
+        client
     }
 
     /// A client, and this node's identities on it.

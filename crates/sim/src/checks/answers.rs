@@ -6,7 +6,7 @@ use tollgate_protocol::{
 
 use super::history::Moment;
 use super::{History, require};
-use crate::scenario::{Scenario, Standby};
+use crate::scenario::{Kind, STAKE, Scenario, Standby};
 use crate::world::Node;
 
 impl History {
@@ -82,13 +82,23 @@ impl History {
         let (age_ms, window_ms) =
             (view.now.since(claimed_at), scenario.genesis.settings.challenge_window_ms);
         require!(self.story, Finality, age_ms >= window_ms, "{no} is final after {age_ms} ms");
+        // Only a poor watcher, or one whose moves take its only core, may never find a lie.
+        let is_ample = scenario.party_machine.is_none_or(|machine| {
+            scenario.kind == Kind::Siege
+                || (scenario.watcher_stake >= STAKE && machine.cores.get() > 1)
+        });
         let has_means = |node| {
-            scenario.party_machine.is_none()
-                || self.last_lie == Some(no)
-                || self.could_challenge(scenario, node, no)
+            is_ample || self.last_lie == Some(no) || self.could_challenge(scenario, node, no)
         };
-        let is_watching =
-            |&node: &Node| self.is_within_allowance(scenario, node) && has_means(node);
+        // One that challenged and lost answers for that in `check_loss`.
+        let has_played =
+            |node| view.games.items.iter().any(|game| self.hosts[&game.challenger] == node);
+        let was_there = |node| {
+            self.is_within_allowance(scenario, node)
+                || (!has_played(node)
+                    && self.away_since(node, claimed_at) <= scenario.genesis.settings.allowance_ms)
+        };
+        let is_watching = |&node: &Node| was_there(node) && has_means(node);
         let is_watched = scenario.has_volunteers() && scenario.watchers.iter().any(is_watching);
         let is_right = self.is_right(&view.receipt);
         require!(self.story, Soundness, is_right || !is_watched, "{no} is wrong, and final");
@@ -99,22 +109,28 @@ impl History {
     fn check_loss(&mut self, scenario: &Scenario, view: &AnswerView, loser: PartyKey, by: By) {
         let (no, node) = (view.receipt.answer, self.hosts[&loser]);
         let is_honest = Node::HONEST_PLAYERS.contains(&node);
+        let settings = scenario.genesis.settings;
+        let spare_ms = settings.response_window_ms / 4;
+        let away_since_claim = |node| self.away_since(node, view.receipt.claimed_at);
+        // A server has an allowance for each answer. With none left, a party still has its window.
+        let least_ms = spare_ms.max(if node == Node::SERVER { settings.allowance_ms } else { 0 });
         let is_excused = !self.is_within_allowance(scenario, node)
+            && away_since_claim(node) > least_ms
             && match scenario.standby.filter(|_| node == Node::SERVER) {
                 None => by == By::Timeout,
                 // Once it has taken an answer over, it has only the response window to be away in.
                 Some(Standby::Honest { .. }) => {
-                    let spare_ms = scenario.genesis.settings.response_window_ms / 4;
-                    by == By::Timeout && self.cut_off_ms[Node::STANDBY.index()] > spare_ms
+                    by == By::Timeout && away_since_claim(Node::STANDBY) > spare_ms
                 }
                 Some(Standby::Lying) => by != By::Contradiction,
             };
-        let away_ms = self.cut_off_ms[node.index()];
+        let (away_ms, since_ms) = (self.cut_off_ms[node.index()], away_since_claim(node));
         require!(
             self.story,
             Fairness,
             !is_honest || is_excused,
-            "{node} has lost on {no} by {by}, after being cut off for {away_ms} ms of log time"
+            "{node} has lost on {no} by {by}, after being cut off for {away_ms} ms of log time, \
+             {since_ms} of them since its claim"
         );
     }
 

@@ -1,6 +1,6 @@
 //! A freeze is a span of true time in which log time gains less than a second.
 //!
-//! While no fault impairs the judge, only two things excuse a long one. Log time waits for the
+//! While three sound replicas can talk, only two things excuse a long one. Log time waits for the
 //! [work that the judge cannot put off](crate::scenario::Burden), and it pauses after a change of
 //! leader that the operator has asked for. How much more a flood sends excuses nothing.
 
@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use tollgate_protocol::LogTime;
 
 use super::require;
-use crate::world::{Conditions, World};
+use crate::world::{Conditions, Node, World};
 
 /// The longest with no excuse. It has room for an election after the last fault.
 const LONGEST_MS: u64 = 5000;
@@ -22,6 +22,8 @@ pub struct Freezes {
     /// The true time and the log time of each survey in the present freeze.
     surveys: VecDeque<(u64, LogTime)>,
     hand_overs_at_ms: Vec<u64>,
+    /// Which replicas could send to which, at the last survey.
+    links: Vec<bool>,
 }
 
 impl Freezes {
@@ -29,8 +31,24 @@ impl Freezes {
         self.hand_overs_at_ms.push(now_ms);
     }
 
-    pub fn check(&mut self, world: &World, conditions: &Conditions, now: LogTime) {
-        if conditions.is_judge_impaired {
+    /// Log time goes back.
+    pub fn handle_restore(&mut self) {
+        self.surveys.clear();
+    }
+
+    pub fn check(
+        &mut self,
+        world: &World,
+        conditions: &Conditions,
+        now: LogTime,
+        serving: &[Node],
+    ) {
+        let pairs = Node::REPLICAS.into_iter().flat_map(|a| Node::REPLICAS.map(|b| (a, b)));
+        let links = pairs.map(|(a, b)| conditions.is_running(a) && !conditions.is_cut(a, b));
+        let before = std::mem::replace(&mut self.links, links.collect());
+        // Each change may cost an election.
+        let is_steady = before == self.links;
+        if conditions.is_judge_impaired && !(is_steady && can_work(world, conditions, serving)) {
             self.surveys.clear();
         }
         self.surveys.push_back((world.now_ms(), now));
@@ -50,4 +68,19 @@ impl Freezes {
             "log time has gained under a second in {freeze_ms} ms, of which {excused_ms} are excused"
         );
     }
+}
+
+/// Whether no replica is slow, and three that serve from good disks can all talk to each other.
+fn can_work(world: &World, conditions: &Conditions, serving: &[Node]) -> bool {
+    let is_slow = |node: Node| conditions[node].cpu_delay_ms + conditions[node].disk_delay_ms > 0;
+    let has_good_disk = |node: &Node| {
+        !conditions[*node].is_disk_full && !world.disks[node.index()].lock().is_damaged
+    };
+    let able = Vec::from_iter(serving.iter().copied().filter(has_good_disk));
+    let talk = |a, b| a < b && conditions.can_talk(a, b);
+    let has_third = |a, b| able.iter().any(|&c| talk(a, c) && talk(b, c));
+    able.iter().any(|&a| able.iter().any(|&b| talk(a, b) && has_third(a, b)))
+        && !Node::REPLICAS.into_iter().any(is_slow)
+        && !conditions.is_noisy
+        && !conditions.is_unnoticed
 }

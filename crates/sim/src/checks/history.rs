@@ -17,13 +17,17 @@ use tollgate_wire::{Bulletin, Cursor};
 
 use super::watchers::Watch;
 use super::{Story, require};
-use crate::scenario::{MODEL, Scenario};
+use crate::scenario::{MODEL, Scenario, steered_prompt};
 use crate::world::Node;
 
 pub struct History {
     pub story: Story,
     /// The log time for which each party has had no way to the judge.
     pub cut_off_ms: [u64; Node::COUNT],
+    /// The same in pieces, each with the log time at which it ended.
+    cut_offs: [Vec<(LogTime, u64)>; Node::COUNT],
+    /// The errands that were called off, each with the reason that its buyer was given.
+    pub refunds_told: BTreeMap<usize, String>,
     /// The lie that a schemer files when all else is over.
     pub last_lie: Option<AnswerNo>,
     pub(super) watches: BTreeMap<PartyKey, Watch>,
@@ -51,7 +55,7 @@ pub struct Horizon {
 }
 
 /// What is known of one answer, each thing with the moment at which it was first learned.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Answer {
     pub receipt: Option<(Receipt, Moment)>,
     pub settled: Option<(Status, Moment)>,
@@ -64,11 +68,19 @@ pub(super) struct Answer {
     is_passed: bool,
 }
 
+/// All that was known of the log when a backup was begun. The backup must hold at least that.
+pub struct Knowledge {
+    answers: BTreeMap<AnswerNo, Answer>,
+    numbers: BTreeMap<AnswerId, AnswerNo>,
+    times: BTreeMap<Cursor, LogTime>,
+    horizon: Horizon,
+}
+
 impl History {
     pub fn new(scenario: &Scenario) -> Self {
         let truths = scenario.errands.iter().flat_map(|errand| {
-            let ((ids, task), prompt) =
-                (scenario.orders(&errand.purchase), &errand.purchase.prompt);
+            let (ids, task) = scenario.orders(&errand.purchase);
+            let prompt = &steered_prompt(&errand.purchase);
             let engine = &Engine::single_threaded(MODEL.clone());
             let assignment = tollgate_adversary::Assignment { engine, task: &task, prompt };
             let root = assignment.truth().trace.root();
@@ -77,6 +89,8 @@ impl History {
         Self {
             story: Story::default(),
             cut_off_ms: [0; Node::COUNT],
+            cut_offs: Default::default(),
+            refunds_told: BTreeMap::new(),
             last_lie: None,
             watches: BTreeMap::new(),
             unanswered: BTreeMap::new(),
@@ -94,6 +108,34 @@ impl History {
         let horizon = self.present;
         self.present.moment.0 += 1;
         horizon
+    }
+
+    pub fn knowledge(&self) -> Knowledge {
+        Knowledge {
+            answers: self.answers.clone(),
+            numbers: self.numbers.clone(),
+            times: self.times.clone(),
+            horizon: self.present,
+        }
+    }
+
+    /// The judge has been restored, so what was learned since the backup may be undone.
+    pub fn go_back_to(&mut self, Knowledge { answers, numbers, times, horizon }: Knowledge) {
+        (self.answers, self.numbers, self.times) = (answers, numbers, times);
+        self.present = Horizon { moment: self.present.moment, ..horizon };
+        self.refunds_told.clear();
+    }
+
+    /// `node` has had no way to the judge for `ms` of log time, which ended at `until`.
+    pub fn handle_cut_off(&mut self, node: Node, until: LogTime, ms: u64) {
+        self.cut_off_ms[node.index()] += ms;
+        self.cut_offs[node.index()].extend((ms > 0).then_some((until, ms)));
+    }
+
+    /// The log time since `from` for which `node` has been cut off.
+    pub(super) fn away_since(&self, node: Node, from: LogTime) -> u64 {
+        let since = self.cut_offs[node.index()].iter().filter(|(until, _)| *until >= from);
+        since.map(|(_, ms)| ms).sum()
     }
 
     pub(super) fn moment(&self) -> Moment {

@@ -17,7 +17,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-pub use self::history::History;
+pub use self::history::{History, Knowledge};
 pub use self::settlement::check_books;
 pub use self::story::{Story, Tally};
 pub use self::survey::{Survey, check_meters};
@@ -51,7 +51,7 @@ pub enum Promise {
     /// An honest watcher that has lost no game stays bonded. It ends no poorer than it began, unless
     /// a crowd has paid more in fees on one answer than the reward can repay.
     Vigilance,
-    /// While no fault is in force, log time does not stand still for long, however busy the judge is.
+    /// While three sound replicas can talk, log time does not stand still for long, however busy the judge is.
     Pace,
     /// A buyer gets the tokens that its receipt is for.
     Delivery,

@@ -45,6 +45,14 @@ pub fn check_books(
             "{node} has only won, and is {loss} poorer"
         );
     }
+    for (number, errand) in world.scenario.errands.iter().enumerate() {
+        let (ids, _) = world.scenario.orders(&errand.purchase);
+        let is_paid = |it: &&AnswerView| ids.contains(&it.receipt.id) && !it.is_refunded();
+        let paid = Vec::from_iter(answers.iter().filter(is_paid).map(|it| it.receipt.answer));
+        let told = history.refunds_told.get(&number);
+        let is_due = paid.len() <= usize::from(told.is_none());
+        require!(history.story, Conservation, is_due, "one purchase paid for {paid:?}: {told:?}");
+    }
     history.check_seats(&world.scenario, answers, accounts);
     for answer in answers {
         let is_honest = history.hosts[&answer.server] == Node::SERVER;

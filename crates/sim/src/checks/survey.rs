@@ -25,12 +25,19 @@ pub struct Survey {
     now: LogTime,
     /// How far log time has got ahead of the time for which the judge could work.
     lead_ms: u64,
+    /// Whether the judge has been restored, and has yet to elect a leader.
+    is_restored: bool,
     pub freezes: Freezes,
 }
 
 impl Survey {
     pub fn is_serving(&self, replica: Node) -> bool {
         self.serving.contains(&replica)
+    }
+
+    pub fn handle_restore(&mut self) {
+        self.is_restored = true;
+        self.freezes.handle_restore();
     }
 
     /// `calm_since_ms` is when the last fault ended, if it has.
@@ -42,15 +49,20 @@ impl Survey {
         self.follow_leader(world, &statuses);
         statuses.iter().for_each(|(node, status)| check_meters(world, *node, status));
 
-        let now = statuses.iter().map(|(_, status)| status.now).fold(self.now, LogTime::max);
+        let shown = statuses.iter().map(|(_, status)| status.now).max().unwrap_or_default();
+        if self.is_restored {
+            self.now = shown;
+            self.is_restored = statuses.iter().all(|(_, status)| status.role != Role::Leader);
+        }
+        let now = self.now.max(shown);
         let passed_ms = now.since(std::mem::replace(&mut self.now, now));
         let conditions = world.conditions.lock().clone();
         self.check_pace(world, &conditions, passed_ms);
-        self.freezes.check(world, &conditions, now);
+        self.freezes.check(world, &conditions, now, &self.serving);
 
         let history = &mut *world.history.lock();
         for party in Node::all().filter(|&node| !self.is_in_touch(&conditions, node)) {
-            history.cut_off_ms[party.index()] += passed_ms;
+            history.handle_cut_off(party, now, passed_ms);
         }
         if let Some(calm_ms) = calm_since_ms
             && let Some((sent_ms, [party, replica])) = history.unanswered.values().min()

@@ -5,7 +5,7 @@
 
 use super::{Fault, Loss, Spell};
 use crate::luck::Luck;
-use crate::scenario::{Kind, Scenario};
+use crate::scenario::{Kind, SLOWEST_READ_MS, Scenario};
 use crate::world::{Node, Outage};
 
 /// The most that a fault lasts: longer than a response window and an allowance together.
@@ -36,6 +36,12 @@ const HAND_OVER: Episode = |script| script.add(0, 0, Fault::HandOver(script.repl
 
 const HALF_BREAK: Episode = |script| script.half_break();
 
+const HANGS: [Episode; 3] =
+    [|script| script.hang_a_disk(), |script| script.deafen(), |script| script.narrow_the_ways_in()];
+
+/// Those that no party notices, so that all of them meet a restore at once.
+const BESIDE_A_RESTORE: [Episode; 2] = [HAND_OVER, |script| script.stop_some()];
+
 /// Those that leave a party at floor speed as fast as that, by the judge's clock.
 const OUTAGES: [Episode; 7] = [
     HAND_OVER,
@@ -65,7 +71,10 @@ impl Nemesis {
         let (episodes, gaps_ms) = match scenario.kind {
             Kind::Siege => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
             Kind::Links => (&[HALF_BREAK][..], [1500, 3000, 6000]),
-            Kind::Faults | Kind::Audits => (&EPISODES[..], [1500, 3000, 6000]),
+            Kind::Hangs => (&HANGS[..], [1500, 3000, 6000]),
+            Kind::Reads => (&[HAND_OVER][..], [6000, 24_000, 24_000]),
+            Kind::Restores => (&BESIDE_A_RESTORE[..], [3000, 6000, 24_000]),
+            Kind::Faults | Kind::Audits | Kind::Steered => (&EPISODES[..], [1500, 3000, 6000]),
             Kind::Standby if scenario.party_machine.is_none() => {
                 (&EPISODES[..], [3000, 6000, 12_000])
             }
@@ -81,6 +90,9 @@ impl Nemesis {
             Node::HONEST_PLAYERS
                 .into_iter()
                 .for_each(|party| script.use_allowance(party, scenario));
+        }
+        if scenario.kind == Kind::Reads {
+            script.slow_the_reads(scenario);
         }
         let planned = script.spells;
         Self { luck, episodes, planned, gap_ms, next_ms, last_ms: now_ms + scenario.trouble_ms }
@@ -104,7 +116,9 @@ impl Nemesis {
         let mut script =
             Script { luck, replicas, now_ms, spells: std::mem::take(&mut self.planned) };
         luck.choose(&self.episodes)(&mut script);
-        if script.spells.iter().any(|spell| matches!(spell.fault, Fault::Unnoticed)) {
+        let stands_alone =
+            |it: &Spell| matches!(it.fault, Fault::Unnoticed | Fault::NarrowForParties(_));
+        if script.spells.iter().any(stands_alone) {
             self.next_ms += LONGEST_MS + NOTICING_MS;
         }
         script.spells
@@ -139,6 +153,39 @@ impl Script<'_> {
         let faults = [Fault::Deaf(node), Fault::NarrowIn(node), Fault::NarrowOut(node)];
         self.add(0, LONGEST_MS, faults[self.luck.within(0..=2) as usize].clone());
         self.add(0, NOTICING_MS, Fault::Unnoticed);
+    }
+
+    fn hang_a_disk(&mut self) {
+        self.add(0, 2 * LONGEST_MS, Fault::HungDisk(self.luck.choose(&self.replicas[..2])));
+        self.add(0, NOTICING_MS, Fault::Unnoticed);
+    }
+
+    /// For long enough that a move which falls due at any time in the first half can be lost.
+    fn deafen(&mut self) {
+        self.add(0, 2 * LONGEST_MS, Fault::Deaf(self.replicas[0]));
+        self.add(0, NOTICING_MS, Fault::Unnoticed);
+    }
+
+    /// At least one way stays open.
+    fn narrow_the_ways_in(&mut self) {
+        for replica in self.first(4) {
+            self.add(0, 2 * LONGEST_MS, Fault::NarrowForParties(replica));
+        }
+    }
+
+    /// For longer than any deadline, and through a restart of the server, which then holds no transcript.
+    fn slow_the_reads(&mut self, scenario: &Scenario) {
+        let settings = scenario.genesis.settings;
+        let for_ms = scenario.trouble_ms + settings.challenge_window_ms;
+        let ms = self.luck.within(SLOWEST_READ_MS / 2..=SLOWEST_READ_MS);
+        if self.luck.one_in(2) {
+            self.add(0, for_ms, Fault::SlowTranscripts(ms));
+        } else {
+            self.luck.shuffle(&mut self.replicas);
+            self.first(4).into_iter().for_each(|it| self.add(0, for_ms, Fault::SlowReads(it, ms)));
+        }
+        let crash = self.crash(Node::SERVER, Loss::Unflushed);
+        self.add(self.luck.within(0..=scenario.trouble_ms), self.luck.within(20..=1000), crash);
     }
 
     fn crash(&self, node: Node, loss: Loss) -> Fault {

@@ -22,18 +22,26 @@ pub enum Fault {
     /// Nothing that the first nodes send reaches the second.
     OneWayCut(Vec<Node>, Vec<Node>),
     Cut(Vec<Node>, Vec<Node>),
-    /// Nobody can call this replica. Neither this nor the next two excuse a freeze.
+    /// Nobody can call this replica. Neither this nor the next four excuse a freeze.
     Deaf(Node),
     /// Large messages to it are lost.
     NarrowIn(Node),
     /// Large messages from it to its peers are lost.
     NarrowOut(Node),
+    /// Large batches from parties to it are lost. Its peers notice nothing, and its pulses arrive.
+    NarrowForParties(Node),
+    /// Its disk neither fails nor answers.
+    HungDisk(Node),
     /// The time that the judge has to notice one of those.
     Unnoticed,
     ClockJump(Node, u64),
     ClockDrift(Node, i64),
     SlowCpu(Node, u64),
     SlowDisk(Node, u64),
+    /// It takes so long over each query.
+    SlowReads(Node, u64),
+    /// Every replica takes so long to send transcripts, as over a slow link.
+    SlowTranscripts(u64),
     FullDisk(Node),
     /// When it ends, the operator puts in an empty disk.
     CorruptBlocks(Node),
@@ -43,6 +51,8 @@ pub enum Fault {
     HandOver(Node),
     /// A party is gone for good.
     Lose(Node),
+    /// When it ends, all five disks are lost, and one is restored from the operator's backup.
+    Restore,
 }
 
 /// What a crash takes from a disk.
@@ -79,10 +89,17 @@ impl Spell {
             Fault::Deaf(node) => conditions[node].is_deaf = true,
             Fault::NarrowIn(node) => conditions[node].is_narrow_in = true,
             Fault::NarrowOut(node) => conditions[node].is_narrow_out = true,
+            Fault::NarrowForParties(node) => conditions[node].is_narrow_for_parties = true,
+            Fault::HungDisk(node) => conditions[node].is_disk_hung = true,
+            Fault::SlowReads(node, ms) => conditions[node].read_delay_ms = ms,
+            Fault::SlowTranscripts(ms) => {
+                Node::REPLICAS.into_iter().for_each(|it| conditions[it].transcript_delay_ms = ms);
+            }
+            Fault::Unnoticed => conditions.is_unnoticed = true,
             Fault::Noise => conditions.is_noisy = true,
             Fault::Flood => conditions.is_flooded = true,
             Fault::ClockJump(..)
-            | Fault::Unnoticed
+            | Fault::Restore
             | Fault::CorruptBlocks(_)
             | Fault::HandOver(_)
             | Fault::Lose(_) => {}
@@ -105,7 +122,9 @@ impl Fault {
             Self::OneWayCut(ref some, ref others) | Self::Cut(ref some, ref others) => {
                 has_replica(some) && has_replica(others)
             }
-            Self::Noise | Self::Unnoticed => true,
+            Self::Noise | Self::Unnoticed | Self::Restore => true,
+            Self::NarrowForParties(_) => false,
+            Self::HungDisk(_) | Self::SlowReads(..) | Self::SlowTranscripts(_) => false,
             Self::Deaf(_) | Self::NarrowIn(_) | Self::NarrowOut(_) => false,
             Self::Flood | Self::HandOver(_) | Self::Lose(_) => false,
         }
@@ -122,6 +141,11 @@ impl Fault {
             Self::Cut(..) => "partitions",
             Self::Deaf(_) => "deaf replicas",
             Self::NarrowIn(_) | Self::NarrowOut(_) => "narrow links",
+            Self::NarrowForParties(_) => "narrow ways from parties",
+            Self::HungDisk(_) => "hung disks",
+            Self::SlowReads(..) => "slow reads",
+            Self::SlowTranscripts(_) => "slow transcripts",
+            Self::Restore => "restores",
             Self::Unnoticed => "half-broken replicas",
             Self::ClockJump(..) | Self::ClockDrift(..) => "clock faults",
             Self::SlowCpu(..) | Self::SlowDisk(..) => "slowdowns",
@@ -156,6 +180,11 @@ impl fmt::Display for Fault {
             Self::Deaf(node) => write!(f, "nobody can call {node}"),
             Self::NarrowIn(node) => write!(f, "large messages to {node} are lost"),
             Self::NarrowOut(node) => write!(f, "large messages from {node} are lost"),
+            Self::NarrowForParties(node) => write!(f, "parties' large batches to {node} are lost"),
+            Self::HungDisk(node) => write!(f, "{node}'s disk hangs"),
+            Self::SlowReads(node, ms) => write!(f, "{node} takes {ms} ms over each query"),
+            Self::SlowTranscripts(ms) => write!(f, "transcripts take {ms} ms to fetch"),
+            Self::Restore => f.write_str("the judge is to be restored from its backup"),
             Self::Unnoticed => f.write_str("the judge may have yet to notice"),
             Self::ClockJump(node, ms) => write!(f, "{node}'s clock jumps by {ms} ms"),
             Self::ClockDrift(node, percent) => write!(f, "{node}'s clock drifts by {percent}%"),

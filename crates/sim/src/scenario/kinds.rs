@@ -22,6 +22,8 @@ const SLOW_FLOOR: FloorSpeed = FloorSpeed {
     move_ns: 20_000_000,
 };
 
+pub const SLOWEST_READ_MS: u64 = 16_000;
+
 const LONGEST_DECOY: Lengths = Lengths::plain(DECOY_TOKENS as u32 - 1, 1);
 
 /// What a run puts under strain.
@@ -43,6 +45,16 @@ pub enum Kind {
     /// One replica at a time is half alive, for longer than a window and an allowance. No party is cut
     /// off. No seed is of this kind unless that is asked for.
     Links,
+    /// For twice as long, a replica's disk hangs, or all calls to it, or parties' large batches to some
+    /// replicas. Only when asked for.
+    Hangs,
+    /// Some replicas are slow over every query, or all of them over transcripts. Only when asked for.
+    Reads,
+    /// Most orders of a run of another kind are steered. Only when asked for.
+    Steered,
+    /// All five disks are lost, and the judge is restored from a backup while its parties run on.
+    /// Only when asked for.
+    Restores,
 }
 
 /// What the servers' standby is like.
@@ -75,7 +87,7 @@ impl PartyMachine {
 }
 
 impl Kind {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 11] = [
         Self::Faults,
         Self::Deadlines,
         Self::Overload,
@@ -83,6 +95,10 @@ impl Kind {
         Self::Siege,
         Self::Audits,
         Self::Links,
+        Self::Hangs,
+        Self::Reads,
+        Self::Steered,
+        Self::Restores,
     ];
 
     /// The kind of a seed, unless another is asked for. The cheaper a kind's runs, the more it gets.
@@ -109,7 +125,10 @@ impl FromStr for Kind {
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
-        kind.ok_or("the kinds are faults, deadlines, overload, standby, siege, audits and links")
+        kind.ok_or(
+            "the kinds are faults, deadlines, overload, standby, siege, audits, links, hangs, \
+             reads, steered and restores",
+        )
     }
 }
 
@@ -233,6 +252,26 @@ impl Scenario {
         self.identities.push((Node::STANDBY, Identity::from_secret(luck.bytes())));
         if luck.one_in(4) {
             self.tighten_deadlines(luck);
+        }
+    }
+
+    /// Log time does not wait for reads, so a party's allowance must cover the few that it needs in a row.
+    pub(super) fn allow_for_slow_reads(&mut self) {
+        let settings = &mut self.genesis.settings;
+        settings.allowance_ms += 3 * SLOWEST_READ_MS;
+        settings.challenge_window_ms += 3 * SLOWEST_READ_MS;
+        self.step_ms = 20;
+        self.plays.retain(|&play| play != Play::LastMoment);
+        self.plays.extend(self.plays.is_empty().then_some(Play::Prompt));
+    }
+
+    /// The words are anything, since a buyer may send anything.
+    pub(super) fn steer_orders(&mut self, luck: &Luck) {
+        for errand in self.errands.iter_mut().filter(|_| !luck.one_in(3)) {
+            let words = luck.choose(&[1, 7, 12, 40, 300]);
+            let words = if luck.one_in(16) && self.party_machine.is_none() { 3000 } else { words };
+            let word = |_| luck.choose(&[0, 1, 2, 5, 1 << 16, luck.number() as u32]);
+            errand.purchase.steering = (0..words).map(word).collect();
         }
     }
 

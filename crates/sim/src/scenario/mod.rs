@@ -21,7 +21,7 @@ use tollgate_vm::tokens_root;
 pub use self::auditing::Auditing;
 use self::auditing::BUYERS_PATIENCE;
 pub use self::flood::{Burden, Flood, JudgeMachine, Junk, Rogue};
-pub use self::kinds::{Kind, PartyMachine, Standby};
+pub use self::kinds::{Kind, PartyMachine, SLOWEST_READ_MS, Standby};
 pub use self::scheme::{Ending, MoveOrder, Scheme};
 use crate::luck::Luck;
 use crate::world::Node;
@@ -47,7 +47,7 @@ pub static MODEL: LazyLock<Arc<Model>> = LazyLock::new(|| {
 
 pub struct Scenario {
     pub seed: u64,
-    /// Never [`Kind::Audits`], which is laid over another.
+    /// Never [`Kind::Audits`] or [`Kind::Steered`], which are laid over another.
     pub kind: Kind,
     pub genesis: Genesis,
     pub manifest: Manifest,
@@ -96,6 +96,11 @@ impl Scenario {
             scenario.add_audits();
             return scenario;
         }
+        if kind == Kind::Steered {
+            let mut scenario = Self::draw(seed, Auditing::base(seed));
+            scenario.steer_orders(&Luck::new(seed, "steering"));
+            return scenario;
+        }
         let luck = Luck::new(seed, "scenario");
         let identity = || Identity::from_secret(luck.bytes());
         let hosts = [(Node::AUDITOR, 1), (Node::GATEWAY, 3), (Node::SERVER, 2), (Node::CHEATER, 1)]
@@ -142,7 +147,9 @@ impl Scenario {
         };
         scenario.errands = (0..luck.within(6..=20)).map(|_| scenario.errand(&luck)).collect();
         match kind {
-            Kind::Faults | Kind::Audits | Kind::Links => {}
+            Kind::Faults | Kind::Audits | Kind::Steered => {}
+            Kind::Links | Kind::Hangs | Kind::Restores => {}
+            Kind::Reads => scenario.allow_for_slow_reads(),
             Kind::Deadlines => scenario.tighten_deadlines(&luck),
             Kind::Overload => scenario.overload_the_judge(&luck),
             Kind::Siege => scenario.lay_siege(&luck),
@@ -175,8 +182,8 @@ impl Scenario {
     pub fn orders(&self, purchase: &Purchase) -> (Vec<AnswerId>, Task) {
         let task = Task {
             prompt_len: purchase.prompt.len() as u32,
-            steering_len: 0,
-            prompt_root: tokens_root(&purchase.prompt),
+            steering_len: purchase.steering.len() as u32,
+            prompt_root: tokens_root(&steered_prompt(purchase)),
             sampling: purchase.sampling,
             stop: purchase.stop.clone(),
             max_tokens: purchase.max_tokens,
@@ -238,7 +245,8 @@ impl Scenario {
     /// Time for the last order to expire, for its window, and for both sides of its game to stall.
     fn unaudited_settling_ms(&self) -> u64 {
         let moves = 2 * (u64::from(self.course().round_bound(LONGEST)) + 1);
-        let games_ms = moves * (RESPONSE_WINDOW_MS + 1000) + 2 * ALLOWANCE_MS;
+        let games_ms = moves * (RESPONSE_WINDOW_MS + 1000)
+            + 2 * ALLOWANCE_MS.max(self.genesis.settings.allowance_ms);
         let settling_ms = 70_000 + self.genesis.settings.challenge_window_ms + games_ms;
         if self.kind == Kind::Siege {
             // Each move may wait for one of every member of the mob, on every answer.
@@ -289,6 +297,11 @@ impl Scenario {
         };
         Errand { at_ms: luck.within(0..=TROUBLE_MS * 3 / 4), purchase }
     }
+}
+
+/// The prompt as a claim holds it.
+pub fn steered_prompt(purchase: &Purchase) -> Vec<Token> {
+    [&purchase.prompt[..], &purchase.steering].concat()
 }
 
 fn settings(luck: &Luck) -> Settings {

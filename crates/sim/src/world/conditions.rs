@@ -22,6 +22,8 @@ pub struct Conditions {
     pub is_flooded: bool,
     /// Whether any fault is on a replica, or between two. What parties do is not among them.
     pub is_judge_impaired: bool,
+    /// Whether the judge may have yet to notice that a replica is half broken.
+    pub is_unnoticed: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -37,11 +39,18 @@ pub struct Health {
     /// The same for a flush.
     pub disk_delay_ms: u64,
     pub is_disk_full: bool,
+    /// Whether no flush ends, and no other work on its disk.
+    pub is_disk_hung: bool,
+    /// How long it takes over any query, and over one for transcripts.
+    pub read_delay_ms: u64,
+    pub transcript_delay_ms: u64,
     /// Whether nobody can call it. Its own calls work.
     pub is_deaf: bool,
     /// Whether large messages to it, and from it, are lost.
     pub is_narrow_in: bool,
     pub is_narrow_out: bool,
+    /// Whether only those that parties send it are.
+    pub is_narrow_for_parties: bool,
 }
 
 impl Conditions {

@@ -50,7 +50,13 @@ impl Cpu for Processor {
             Pool::Rules => drop(self.rules.send((delay_ms, job))),
             // A signature is a small part of what an entry takes.
             Pool::Signatures | Pool::Entries => drop(tokio::spawn(run_after(delay_ms / 64, job))),
-            Pool::Disk | Pool::Log => drop(tokio::spawn(run_after(world.flush_ms(self.node), job))),
+            Pool::Disk | Pool::Log => {
+                let (world, node, flush_ms) = (world.clone(), self.node, world.flush_ms(self.node));
+                tokio::spawn(async move {
+                    world.wait_while_disk_hangs(node).await;
+                    run_after(flush_ms, job).await;
+                });
+            }
         }
     }
 }

@@ -44,6 +44,12 @@ impl World {
         let usual_ms = if self.luck.one_in(16) { 40 } else { 3 };
         self.luck.within(1..=usual_ms + self.conditions.lock()[node].disk_delay_ms)
     }
+
+    pub(super) async fn wait_while_disk_hangs(&self, node: Node) {
+        while self.conditions.lock()[node].is_disk_hung {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
 }
 
 /// A disk in use. It belongs to one process, and must be made there.
@@ -64,6 +70,7 @@ impl Drive {
             let mut group = vec![];
             while asked.recv_many(&mut group, usize::MAX).await > 0 {
                 tokio::time::sleep(Duration::from_millis(world.flush_ms(node))).await;
+                world.wait_while_disk_hangs(node).await;
                 for (writes, flushed) in group.drain(..) {
                     world.disks[node.index()].lock().log.make_durable(writes);
                     flushed(Ok(()));

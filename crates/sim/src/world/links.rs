@@ -73,13 +73,15 @@ impl Line {
         messages: BoxStream<'static, T>,
         bytes: fn(&T) -> usize,
     ) -> BoxStream<'static, T> {
-        if self.world.scenario.kind != Kind::Links {
+        if !matches!(self.world.scenario.kind, Kind::Links | Kind::Hangs) {
             return messages;
         }
         let world = self.world.clone();
         let is_narrow = move || {
             let conditions = world.conditions.lock();
-            conditions[from].is_narrow_out || conditions[to].is_narrow_in
+            conditions[from].is_narrow_out
+                || conditions[to].is_narrow_in
+                || (conditions[to].is_narrow_for_parties && from.replica().is_none())
         };
         let carry = move |message| {
             let is_narrow = is_narrow.clone();
@@ -183,7 +185,17 @@ impl Judge for Line {
     }
 
     fn query(&self, query: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
-        let replies = self.ask(|replica: &Replica| replica.query(query).into_stream().boxed());
+        let health = self.world.conditions.lock()[self.ends[1]];
+        let is_long = matches!(query, Query::Transcripts(_));
+        let delay_ms = health.read_delay_ms + if is_long { health.transcript_delay_ms } else { 0 };
+        let delay = async move |reply| {
+            if delay_ms > 0 {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            }
+            reply
+        };
+        let replies = self
+            .ask(move |replica: &Replica| replica.query(query).then(delay).into_stream().boxed());
         only(replies).map(Result::flatten).boxed()
     }
 
