@@ -1,45 +1,43 @@
-# T1: the rule on clock readings failed sound runs
+# T1: the rule on clock readings fails sound runs
+
+Open, as a false alarm. The rule is as strict as it ever was, and now says when the machine may be to blame.
 
 **How it showed.** It failed 4 of 21 runs. Over all 21, 491 checks were slow where the control predicted 476. The default tests had been told to ignore it.
 
-**The cause.** The rule took the control's count, which is usually under 5, as exact. And p99.99 of a short process is its longest reading, so one stop of the host failed the run.
+**The cause.** The rule takes the control's count, which is usually under 5, as exact. And p99.99 of a short process is its longest reading, so one stop of the host fails the run.
+The clock is already the thread's own processor time. A guest [bills part of a stop](slow-checks.md#the-storm-on-machines-of-two-cores) to whichever thread had the core.
 
-**The fix.** [The new rules](../docs/load.md#the-clock), in `load` and in `check`. The default tests heed them [in part](#an-independent-review). At the 0.37 stops a second that were measured, counts fail a sound run
-less than once in 10,000, where they failed up to one in four (calculated, and held by `a_machine_that_stops_checks_and_control_alike`).
+## A replacement that was weaker
 
-| A real stall | Before | Now |
-|---|---|---|
-| One check in the log, slow wherever it runs | Caught in a short run; often missed in a long one | Caught in any run, if four processes make it |
-| Five in a short run | Caught | Caught |
-| One in a short run | Caught, as was every stop of the host | Caught by a set of about 18 such runs, or of five if their checks take under a second in all |
-| Five in a long run on a quiet host | Caught | Caught by a set of four; one run needs 17 |
+The first replacement failed a long run only if chance gave its counts less than once in 100,000, and applied p99.99 only to 50,000 checks. An independent review found it weaker:
+one long run passed 16 stalls that did not repeat, where five had failed it. And it still failed short runs on a busy host, one in six at ten stops a second (calculated). Both relaxations are undone.
 
-The last two rows are for a control that had as much time as the checks. **A single run is weaker in the last two rows**, since it cannot tell them from the host.
+## Why no rule is both as strict and free of false alarms
 
-**Tests.** `a_machine_that_stops_checks_and_control_alike` and `stops_of_the_machine_are_not_taken` failed under the old rule. The rows above are planted as counts in
-`one_check_that_is_slow_wherever_it_runs`, `slow_checks_are_caught_from_five_on` and `stalls_that_do_not_repeat`.
+Take one run with five stalls of the judge's, each in another check and on one replica, and one in which the host stops five checks and no lap of the control. Their histories are the same.
+On a host that stops about once in each 5 s of checks, and in a run with 17 s of each, the second happens about once in a hundred sound runs (calculated). So a rule must miss the first or fail the second, unless it measures something else.
 
-A spin of 1.5 ms was also planted in one check of `smoke.json`. On every replica, it failed the run: "check 0 of entry 150 was slow in 5 processes". On one replica, each of five runs
-passed, and so did the five together, since each had 0.38 s of checks. The same five histories passed when each was given three times, and failed when each was given four times.
-With nothing planted, the 11 default tests of `load` passed on 4 cores of a machine at a load of 145 to 245 (one run).
+| Another measure | Why not |
+|---|---|
+| Time the same check again | A stall that does not repeat is gone by then. For one that does, the five replicas already are the repeats |
+| Count the thread's instructions | Our virtual machines have no such counter: `perf_event_open` gives `ENOENT` |
+| Leave out a lap that was preempted | A slow check is the likeliest to be preempted |
+| Keep only laps with a page fault | It misses the allocator and the kernel's other work, which the old rule caught |
+| Count a timer's signals in each lap, since a stopped core takes none | Signals also merge while the kernel works for the check. Reasoned, not built |
 
-**What it cost.** A thread-local counter for each check, and a new field in `/v1/status`.
+## The rule now
 
-**What is left.** The odds assume that stops come independently. A host that stops in bursts fails more sound runs than they say.
+[`load` and `check`](../docs/load.md#the-clock) fail every run that the first rule failed. They also keep what the replacement added:
 
-## An independent review
+- One check that is slow in four processes fails any run. A spin of 1.5 ms in one check of `smoke.json` did: "check 0 of entry 150 was slow in 5 processes".
+- p99.99 is also taken over all processes together, and `check` pools a set of runs.
 
-**The fix is partial**, in two ways. Each has an expected failure.
+A violation that chance gives more than once in a billion runs ends "the machine's own stops could explain that". It still fails the run.
+The default tests excuse only those, and only while there are fewer than 100 slow checks and 16 more for each slow control. A run of theirs with no slow control now fails at about 30 slow checks, where it took 100.
 
-- One run is weaker than before against a stall that does not repeat, and nothing pools runs unless somebody gives them to `check`: `five_stalls_that_do_not_repeat_are_caught_in_one_long_run`.
-- The rule for short runs is the old one, and is safe only at 0.37 stops a second: `a_short_run_on_a_busy_machine_is_not_failed`. Six runs of `smoke.json` and three of `lost-server.json`, on a host
-  at a load of 20 to 70, all passed. But they had 26 slow checks in 10.5 s, and 26 slow controls in 9.9 s. An earlier flood on that host had 419 in 44 s.
+**Tests.** check `five_stalls_that_do_not_repeat_are_caught_in_one_long_run` was an expected failure, and passes. So do `one_stall_in_a_short_run_is_caught` and load `five_stalls_fail_a_run_of_any_length`.
+The two tests that showed the replacement passing sound runs now show that such runs are marked: `stops_of_the_machine_are_not_taken` and `a_machine_that_stops_checks_and_control_alike`.
 
-| Stops a second | 0.37 | 1 | 2.5 | 4 | 10 |
-|---|--:|--:|--:|--:|--:|
-| Sound runs of `smoke.json` that fail (calculated) | 1 in a million | 1 in 10,000 | 1 in 180 | 1 in 35 | 1 in 6 |
+**What it cost.** A thread-local counter for each check, and a field in `/v1/status`. About one sound run in five fails on a busy host, as at first.
 
-The new p99.99 of all processes together has no control at all. `lost-server.json` fails it at 22 slow checks, and had up to 8.
-
-The default tests make about ten runs, so they would have failed now and then. They now excuse the counts and percentiles while there are fewer than 100 slow checks, and 16 more for each slow control.
-A check that is slow in four processes always fails them. That is stricter than before the fix, when they ignored the clock. The rules of `load` and `check` are unchanged.
+**What is left.** `a_short_run_on_a_busy_machine_is_not_failed` is still an expected failure. The odds assume that stops come independently, and a host that stops in bursts is marked less often than it should be.

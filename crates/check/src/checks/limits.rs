@@ -10,10 +10,10 @@ const MOST_BYTES: u32 = 4096;
 const MOST_US: u64 = 1000;
 /// Fewer slow checks than this cannot be told from a machine's own stops.
 const TELLING_COUNT: u64 = 5;
-/// With no more time than this in checks, a machine hardly ever stops so often by chance.
-const SHORT_RUN_US: u64 = 1_000_000;
-/// A longer run must have so many slow checks that chance gives them less often than this.
-const TELLING_ODDS: f64 = 1e-5;
+/// A split of slow readings that chance gives less often than this is not the machine's doing.
+const TELLING_ODDS: f64 = 1e-9;
+/// Ends a violation that a sound run can have too. It fails the run all the same.
+const DOUBT: &str = "; the machine's own stops could explain that";
 /// Among fewer checks, p99.99 is one of the five longest readings.
 const TELLING_CHECKS: u64 = 50_000;
 /// A stop of the machine does not meet the same check in so many processes.
@@ -44,7 +44,8 @@ pub fn check_disk(evidence: &Evidence, finding: &mut Finding) {
 }
 
 /// By the clock. A shared machine bills any code for over 1 ms now and then. But it does so to
-/// the control too, and does not pick the same check on each replica.
+/// the control too, and does not pick the same check on each replica. A few stalls that do not repeat
+/// look just like such stops, and count against the judge.
 pub fn check_readings(evidence: &Evidence, finding: &mut Finding) {
     let mut slow_in = BTreeMap::<_, BTreeSet<_>>::new();
     for Probe { replica, measures, .. } in &evidence.log.probes {
@@ -57,12 +58,12 @@ pub fn check_readings(evidence: &Evidence, finding: &mut Finding) {
         let holds = count < TELLING_PROCESSES;
         require!(finding, holds, "check {place} of entry {index} was slow in {count} processes");
     }
+    let readings = Readings::of(evidence);
     for ((replica, _), measures) in last_measures(evidence) {
-        let us = measures.check_p9999_us;
-        let holds = us <= MOST_US || measures.checks_timed < TELLING_CHECKS;
-        require!(finding, holds, "p99.99 of replica {replica}'s checks was {us} us");
+        let (us, doubt) = (measures.check_p9999_us, readings.doubt());
+        require!(finding, us <= MOST_US, "p99.99 of replica {replica}'s checks was {us} us{doubt}");
     }
-    Readings::of(evidence).check(finding);
+    readings.check(finding);
 }
 
 /// The clock's readings, summed over processes. A stall that is too rare to be told from the
@@ -100,23 +101,32 @@ impl Readings {
 
     pub fn check(self, finding: &mut Finding) {
         let Self { timed, slow, time_us, control_slow, control_us } = self;
+        let doubt = self.doubt();
         let holds = timed < TELLING_CHECKS || slow <= timed / 10_000;
-        require!(finding, holds, "p99.99 of all checks was over 1 ms: {slow} of {timed} were");
+        require!(
+            finding,
+            holds,
+            "p99.99 of all checks was over 1 ms: {slow} of {timed} were{doubt}"
+        );
         require!(
             finding,
             !self.is_slower_than_control(),
-            "{slow} checks were over 1 ms in {time_us} us, and {control_slow} controls in {control_us} us"
+            "{slow} checks were over 1 ms in {time_us} us, and {control_slow} controls in {control_us} us{doubt}"
         );
     }
 
     fn is_slower_than_control(self) -> bool {
         let Self { slow, time_us, control_slow, control_us, .. } = self;
         let [checks, control] = [time_us, control_us].map(|us| us.max(1) as f64);
-        let all = slow.saturating_add(control_slow);
-        slow >= TELLING_COUNT
-            && slow as f64 * control > 2.0 * control_slow as f64 * checks
-            && (time_us <= SHORT_RUN_US
-                || odds_of(slow, all, checks / (checks + control)) < TELLING_ODDS)
+        slow >= TELLING_COUNT && slow as f64 * control > 2.0 * control_slow as f64 * checks
+    }
+
+    fn doubt(self) -> &'static str {
+        let [checks, control] = [self.time_us, self.control_us].map(|us| us.max(1) as f64);
+        let all = self.slow.saturating_add(self.control_slow);
+        let is_sure = self.is_slower_than_control()
+            && odds_of(self.slow, all, checks / (checks + control)) < TELLING_ODDS;
+        if is_sure { "" } else { DOUBT }
     }
 }
 

@@ -10,10 +10,10 @@ use tollgate_wire::ReplicaId;
 const LIMIT_US: u64 = LIMIT_NS / 1000;
 /// Fewer slow checks than this cannot be told from a machine's own stops.
 const TELLING_COUNT: u64 = 5;
-/// With no more time than this in checks, a machine hardly ever stops so often by chance.
-const SHORT_RUN_US: u64 = 1_000_000;
-/// A longer run must have so many slow checks that chance gives them less often than this.
-const TELLING_ODDS: f64 = 1e-5;
+/// A split of slow readings that chance gives less often than this is not the machine's doing.
+const TELLING_ODDS: f64 = 1e-9;
+/// Ends a violation that a sound run can have too. It fails the run all the same.
+const DOUBT: &str = "; the machine's own stops could explain that";
 /// Among fewer checks, p99.99 is one of the five longest readings.
 const TELLING_CHECKS: u64 = 50_000;
 /// A stop of the machine does not meet the same check in so many processes.
@@ -63,9 +63,6 @@ pub struct TimingReport {
     longest_load_us: u64,
     check_us: Readings,
     control_us: Readings,
-    /// The worst p99.99 among the processes that have made enough checks to have one.
-    #[serde(skip)]
-    telling_p9999_us: u64,
     /// The check that was slow in the most processes, after their number.
     #[serde(skip)]
     most_repeated: (usize, CheckId),
@@ -98,9 +95,6 @@ impl Timing {
         let sum = |figure: fn(&Measures) -> u64| self.processes.values().map(figure).sum();
         let repeats = self.slow_checks.iter().map(|(&check, processes)| (processes.len(), check));
         TimingReport {
-            telling_p9999_us: worst(|it| {
-                if it.checks_timed < TELLING_CHECKS { 0 } else { it.check_p9999_us }
-            }),
             most_repeated: repeats.max().unwrap_or_default(),
             metered_check_us: worst(|it| it.metered_check_us),
             disk_reads_in_checks: sum(|it| it.disk_reads_in_checks),
@@ -136,18 +130,19 @@ impl TimingReport {
         if disk_reads_in_checks > 0 {
             found.push(format!("the disk was read {disk_reads_in_checks} times inside checks"));
         }
-        if self.telling_p9999_us > LIMIT_US {
-            found.push(format!("p99.99 of a replica's checks was {} us", self.telling_p9999_us));
+        let doubt = if check_us.is_surely_slower_than(control_us) { "" } else { DOUBT };
+        if check_us.p9999 > LIMIT_US {
+            found.push(format!("p99.99 of a replica's checks was {} us{doubt}", check_us.p9999));
         }
         if check_us.count >= TELLING_CHECKS && check_us.slow > check_us.count / 10_000 {
-            found.push(format!("p99.99 of all checks was over 1 ms: {check_us}"));
+            found.push(format!("p99.99 of all checks was over 1 ms: {check_us}{doubt}"));
         }
         if let (count @ TELLING_PROCESSES.., (index, place)) = self.most_repeated {
             found.push(format!("check {place} of entry {index} was slow in {count} processes"));
         }
         if check_us.is_slower_than(control_us) {
             found.push(format!(
-                "too many were slow: {check_us}, against the control's {control_us}"
+                "too many were slow: {check_us}, against the control's {control_us}{doubt}"
             ));
         }
         found
@@ -155,12 +150,15 @@ impl TimingReport {
 }
 
 impl Readings {
+    /// A few stalls that do not repeat look just like stops of the machine, and count against the judge.
     fn is_slower_than(&self, control: Self) -> bool {
+        self.slow >= TELLING_COUNT && self.slow_rate() > 2.0 * control.slow_rate()
+    }
+
+    fn is_surely_slower_than(&self, control: Self) -> bool {
         let share = self.total as f64 / (self.total + control.total.max(1)) as f64;
-        self.slow >= TELLING_COUNT
-            && self.slow_rate() > 2.0 * control.slow_rate()
-            && (self.total <= SHORT_RUN_US
-                || odds_of(self.slow, self.slow + control.slow, share) < TELLING_ODDS)
+        self.is_slower_than(control)
+            && odds_of(self.slow, self.slow + control.slow, share) < TELLING_ODDS
     }
 
     /// Slow readings for each microsecond of processor time.
@@ -203,12 +201,20 @@ impl fmt::Display for TimingReport {
 mod tests {
     use super::*;
 
-    fn fails(processes: &[Measures]) -> bool {
+    fn violations(processes: &[Measures]) -> Vec<String> {
         let mut timing = Timing::default();
         for (boot, measures) in processes.iter().enumerate() {
             timing.handle(0, Measures { boot: boot.to_string(), ..measures.clone() });
         }
-        !timing.report().violations().is_empty()
+        timing.report().violations()
+    }
+
+    fn fails(processes: &[Measures]) -> bool {
+        !violations(processes).is_empty()
+    }
+
+    fn surely_fails(processes: &[Measures]) -> bool {
+        violations(processes).iter().any(|it| !it.ends_with(DOUBT))
     }
 
     fn slow(checks_slow: u64, controls_slow: u64) -> Measures {
@@ -231,7 +237,7 @@ mod tests {
     }
 
     #[test]
-    fn a_machine_that_stops_checks_and_control_alike_hardly_ever_fails_a_run() {
+    fn a_machine_that_stops_checks_and_control_alike_hardly_ever_fails_a_run_beyond_doubt() {
         // In stops for each second of processor time, as measured on a shared host.
         const RATE: f64 = 0.37;
         let poisson = |seconds: u64, count: u64| {
@@ -240,25 +246,36 @@ mod tests {
         };
         for (check_s, control_s) in [(1, 1), (5, 5), (17, 14), (48, 6)] {
             let counts = (0..80).flat_map(|checks| (0..40).map(move |controls| (checks, controls)));
-            let alarms = counts.filter(|&(a, b)| fails(&[long(check_s, control_s, a, b)]));
+            let alarms = counts.filter(|&(a, b)| surely_fails(&[long(check_s, control_s, a, b)]));
             let odds: f64 = alarms.map(|(a, b)| poisson(check_s, a) * poisson(control_s, b)).sum();
-            assert!(odds < 1e-4, "{odds} with {check_s} s of checks");
+            assert!(odds < 1e-9, "{odds} with {check_s} s of checks");
         }
-        assert!(!fails(&[Measures { checks_timed: 9000, check_p9999_us: 3000, ..slow(1, 0) }]));
+        assert!(!surely_fails(&[Measures {
+            checks_timed: 9000,
+            check_p9999_us: 3000,
+            ..slow(1, 0)
+        }]));
     }
 
     #[test]
     fn stalls_that_chance_cannot_explain_fail_a_long_run() {
-        assert!(!fails(&[long(17, 17, 16, 0)]) && fails(&[long(17, 17, 17, 0)]));
-        assert!(fails(&[long(1000, 1000, 4000, 400)]));
+        assert!(!surely_fails(&[long(17, 17, 29, 0)]) && surely_fails(&[long(17, 17, 30, 0)]));
+        assert!(surely_fails(&[long(1000, 1000, 4000, 400)]));
         let brief = Measures { checks_timed: 9000, ..slow(1, 9) };
         assert!(fails(&vec![brief; 6]), "short processes have a p99.99 together");
     }
 
     #[test]
+    fn five_stalls_fail_a_run_of_any_length_and_one_fails_a_short_process() {
+        assert!(!fails(&[long(17, 17, 4, 0)]) && fails(&[long(17, 17, 5, 0)]));
+        assert!(fails(&[long(48, 6, 5, 0)]));
+        assert!(fails(&[Measures { checks_timed: 9000, check_p9999_us: 1001, ..slow(1, 0) }]));
+    }
+
+    #[test]
     fn one_check_that_is_slow_wherever_it_runs_fails_any_run_on_any_machine() {
         let at = |place| Measures { slow_checks: vec![(7, place)], ..long(17, 17, 6, 6) };
-        assert!(fails(&[0, 0, 0, 0].map(at)));
+        assert!(surely_fails(&[0, 0, 0, 0].map(at)));
         assert!(!fails(&[0, 0, 0, 1, 2].map(at)));
     }
 
