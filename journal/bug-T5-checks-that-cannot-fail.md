@@ -1,8 +1,59 @@
-# T5: checks that cannot fail, and tests that CI never runs
+# T5: checks that could not fail, and tests that CI never ran
 
-Open. `guaranteed-batch` looks for a refusal that the judge no longer sends. `load` prints its longest freeze of log time, and holds it to nothing.
-`sim` has excuses that it does not need, and CI runs none of the ignored fault tests.
+Fixed, but for four fault tests that CI still leaves out.
 
-**Done so far.** CI runs `bedlam`, a random test of every kind of act against the rules.
+**How it showed.** By reading. `guaranteed-batch` looked for a refusal that the judge no longer sends. `load` printed its longest freeze of log time, and held it to nothing.
+`sim` had excuses that it did not need, and lacked the faults behind W1 to W4. CI ran no ignored test.
 
-**Test.** check `a_move_that_waits_for_seconds_of_log_time_is_caught` is expected to fail.
+## Real runs
+
+| Check | The rule | A planted fault |
+|---|---|---|
+| `guaranteed-batch` | Log time passes over a waiting move or challenge only as fast as its process's others are served: 1 MB a second, and a tick for each batch ahead. A response window, or at most 3 s, is allowed for the way there and back | Every replica stopped reading batches for 5 s, and kept its clock going. Nobody forfeited. The run failed: "waited 4972 ms of log time, for 63 ms of service" |
+| A freeze | `load` fails a run in which log time took over `max_freeze_s` to gain a second. That is 5 s, or 10 with faults, plus the time for which parties are silenced | The ticker stood still for 5 s: "log time took 6.7 s to gain one, and may take 5" |
+
+The two surges get 2 s more, since the README already gave 6 s for a surge. The default tests get 20 s, since they share their machine.
+On four cores of a host at a load of 80 to 130, `smoke.json`, `every-fault.json` and `flood.json` kept both rules, with freezes of 2.0, 3.2 and 2.0 s. The other workloads have not been run under them.
+
+A history names processes and not connections, so one party can hide behind the service of another in its process. A client that is itself stopped for a whole window, by no fault of the workload's, can fail a sound judge.
+
+Tests: check `a_move_that_waits_for_seconds_of_log_time_is_caught`, which was an expected failure, and `a_move_may_wait_behind_its_partys_own`; tollgate `a_run_in_which_log_time_freezes_for_too_long_fails`.
+
+## The simulator's excuses
+
+| It let through | Now |
+|---|---|
+| Any forfeit or missed lie, once a party's cut-offs over the whole run had passed the allowance | Only cut-offs since that answer's claim excuse one |
+| Any freeze, while any replica was under any fault | The bound holds while three sound replicas can talk, none is slow, and no link has just changed |
+| A lie that a watcher in a timed run never found | Not in a siege, nor with ample stake and two cores |
+| One purchase that paid for two answers, or for one that its buyer was told was refunded | Checked with the books |
+
+No run of the default tests needed any of them. A restarted gateway now also asks for a stream only if it did the first time.
+
+## New kinds of run
+
+No seed has one of these unless `--kind` asks for it, so the other kinds' faults are as they were. `sim` already had one-way partitions, and `links` loses large messages between replicas.
+
+| Kind | What happens |
+|---|---|
+| `hangs` | For 24 s a replica's disk hangs, or nobody can call it, or parties' large batches to up to four replicas are lost |
+| `reads` | Up to four replicas take 8 to 16 s over every query, or all five over transcripts. The server restarts meanwhile |
+| `steered` | Two orders in three are steered by arbitrary words, in a run of another kind |
+| `restores` | The operator takes a backup in the midst of trade. All five disks are lost, and one is restored. Parties run on, and start again when they hear of the epoch. All that was known when the backup began must survive |
+
+Four planted patches take the fixes out. These runs had the same changes behind a switch, from seed 0:
+
+| Bug | Patch | Caught |
+|---|---|---|
+| W1 | `deaf-leader-runs-the-clock` | `hangs`, seed 37: an honest watcher lost by timeout |
+| W2 | `late-work-goes-no-other-way` | `hangs`, seed 11: an honest server did |
+| W3 | `hung-follower-looks-well` | `hangs`, when that had only hung disks, seed 12: a watcher did. It takes out W2's fix too, which covered for W3's in 12 runs |
+| W4 | `slow-query-is-given-up` | `reads`, seed 0: the server did |
+
+A simulated replica has one thread. So a hung disk stops its flushes and not its pings, which is milder than W3 was. The simulator still has no door, so it does not cover attendance or W24.
+
+## CI
+
+It now runs the longer searches of the rejoin and ticker models. It also runs `bedlam`, a random test of every kind of act, and 84 runs of the new kinds.
+
+It leaves out `a_flipped_bit_in_any_file`, `replicas_rejoin_in_a_flood`, and the two long workloads of `load`. They run real processes against the wall clock or on files that differ each time, so one could fail by chance.

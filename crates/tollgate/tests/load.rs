@@ -49,6 +49,9 @@ impl Bench {
     }
 
     fn load(&self, workload: &Value) -> Command {
+        // The tests share their machine, which may hold up five disks for seconds.
+        let mut workload = workload.clone();
+        workload.as_object_mut().unwrap().entry("max_freeze_s").or_insert(20.into());
         fs::write(self.path("workload.json"), workload.to_string()).unwrap();
         let mut command = self.tollgate();
         command.args("load workload.json --report report.json --history history.jsonl".split(' '));
@@ -73,7 +76,7 @@ impl Bench {
     }
 
     /// A busy host bills a run this short for five stops now and then, while the control meets none. So
-    /// counts of slow checks fail it only far beyond that. A check that is slow wherever it runs always does.
+    /// a few slow checks pass if chance could explain them. One that is slow wherever it runs never does.
     fn assert_promises_kept(&self, output: Output) -> String {
         const BY_THE_CLOCK: [&str; 3] =
             ["check: p99.99", "check: too many were slow", "check-readings:"];
@@ -88,7 +91,7 @@ impl Bench {
         let may_be_the_host = |it: &String| {
             are_few
                 && BY_THE_CLOCK.iter().any(|start| it.starts_with(start))
-                && !it.contains("was slow in")
+                && it.ends_with("the machine's own stops could explain that")
         };
         assert!(violations.iter().all(may_be_the_host), "{said}{summary}");
         assert_eq!(
@@ -225,6 +228,19 @@ fn a_run_that_misses_its_limit_fails_and_its_verdicts_take_for_ever() {
     let report = bench.report();
     assert!(report["violations"].to_string().contains("limit"), "{report}");
     assert_eq!(report["verdict_s"]["p50"], json!(f64::MAX));
+}
+
+#[test]
+fn a_run_in_which_log_time_freezes_for_too_long_fails() {
+    let bench = Bench::new();
+    // No new leader is elected so soon.
+    let faults = json!([{ "at_s": 0.5, "do": "pause", "on": "leader", "for_s": 2 }]);
+    let workload = smoke_with(json!({
+        "faults": faults, "storms": [], "rate": [[3, 10]], "challenge_window_s": 60, "max_freeze_s": 1,
+    }));
+    assert!(!bench.load(&workload).output().unwrap().status.success());
+    let report = bench.report();
+    assert!(report["violations"].to_string().contains("freeze: log time"), "{report}");
 }
 
 #[test]

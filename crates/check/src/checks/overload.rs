@@ -3,13 +3,23 @@
 use std::collections::BTreeMap;
 
 use crate::dossier::Attempt;
-use crate::evidence::Evidence;
-use crate::line::{AnswerNo, Batch, Deed, Name, Outcome, Refusal, Response, Status};
+use crate::evidence::{Absence, Evidence};
+use crate::line::{
+    AnswerNo, Batch, Deed, Name, Outcome, Refusal, Response, Role, Settings, Status,
+};
 use crate::report::{Finding, require};
-use crate::time::{Micros, Span};
+use crate::time::{LogTime, Micros, Span};
 
 /// What was sent this long before the run ended is not merely delayed.
 pub const PATIENCE_US: Micros = 10_000_000;
+
+/// The guaranteed rate, in bytes for each millisecond of log time. An act counts as at least
+/// [`LEAST_BYTES`], and each batch that is ahead of another may take a tick more.
+const GUARANTEED_BYTES: u64 = 1000;
+const LEAST_BYTES: u32 = 1024;
+/// The log time that may pass while a batch and its answer are on their way, and in a busy client,
+/// unless the response window is shorter.
+const TRANSIT_MS: LogTime = 3000;
 
 /// Every claim and challenge is, in the end, acknowledged or refused.
 pub fn answered(evidence: &Evidence, finding: &mut Finding) {
@@ -58,9 +68,17 @@ fn has_game_or_fell(evidence: &Evidence, answer: AnswerNo, challenger: &Name) ->
 }
 
 fn is_disturbed(evidence: &Evidence, batch: &Batch) -> bool {
+    disturbances(evidence, batch)
+        .any(|it| batch.span.overlaps(Span { sent_us: it.from_us, returned_us: it.until_us }))
+}
+
+/// The faults of either end of `batch`, at any time.
+fn disturbances<'a>(
+    evidence: &'a Evidence,
+    batch: &'a Batch,
+) -> impl Iterator<Item = &'a Absence<'a>> {
     let replica = format!("judge-{}", batch.replica);
-    let mut absences = evidence.absences_of(&replica).chain(evidence.absences_of(&batch.client));
-    absences.any(|it| batch.span.overlaps(Span { sent_us: it.from_us, returned_us: it.until_us }))
+    evidence.absences.iter().filter(move |it| it.process == replica || it.process == batch.client)
 }
 
 /// Each party's claims and challenges, with every attempt at them. Attempts at one challenge may differ
@@ -103,9 +121,69 @@ pub fn refusals_hold(evidence: &Evidence, finding: &mut Finding) {
     }
 }
 
-/// A bonded party with nothing else in flight is never too much for the judge, if it sends only
-/// moves and challenges.
+/// A bonded party's moves and challenges are served at the guaranteed rate, and are never refused as
+/// too much for the judge.
 pub fn guaranteed_batch(evidence: &Evidence, finding: &mut Finding) {
+    lone_batches_are_taken(evidence, finding);
+    let mut lanes = BTreeMap::<_, Vec<_>>::new();
+    for batch in evidence.log.batches.iter().filter(|batch| is_urgent(batch)) {
+        let Some(first) = batch.acts.first() else { continue };
+        let is_challenge = matches!(first.deed, Deed::Challenge { .. });
+        lanes.entry((&batch.client, is_challenge)).or_default().push(batch);
+    }
+    lanes.values().for_each(|batches| rate_is_kept(evidence, batches, finding));
+}
+
+/// Log time passes over a waiting batch only as fast as others of its lane are served. A history does
+/// not name connections, so all the `batches` of one process count as one party's.
+fn rate_is_kept(evidence: &Evidence, batches: &[&Batch], finding: &mut Finding) {
+    let is_served = |it: &&Batch| matches!(it.response, Response::Outcomes | Response::Refused);
+    let mut served = Vec::from_iter(batches.iter().copied().filter(is_served));
+    served.sort_by_key(|batch| batch.span.returned_us);
+    let sent_us =
+        Vec::from_iter(batches.iter().filter(|it| is_served(it)).map(|it| it.span.sent_us));
+    let mut running_bytes = vec![0];
+    let mut first_served_us = BTreeMap::new();
+    for batch in &served {
+        let bytes: u64 = batch.acts.iter().map(|it| u64::from(it.bytes.max(LEAST_BYTES))).sum();
+        running_bytes.push(running_bytes[running_bytes.len() - 1] + bytes);
+        for act in &batch.acts {
+            first_served_us.entry((batch.signer, &act.deed)).or_insert(batch.span.returned_us);
+        }
+    }
+    let served_by = |at_us| served.partition_point(|it| it.span.returned_us <= at_us);
+    let Settings { max_tick_ms, response_window_ms, .. } = evidence.settings;
+    let service_ms = |from_us, until_us| {
+        let (before, after) = (served_by(from_us), served_by(until_us));
+        let ahead = sent_us.partition_point(|&at_us| at_us <= from_us).saturating_sub(before);
+        let bytes = running_bytes[after].saturating_sub(running_bytes[before]);
+        max_tick_ms.saturating_mul(ahead as i64).saturating_add((bytes / GUARANTEED_BYTES) as i64)
+    };
+
+    for batch in batches.iter().filter(|it| is_served(it) || it.response == Response::Waiting) {
+        let role = batch.signer.and_then(|signer| evidence.role(&signer));
+        if !matches!(role, Some(Role::Server | Role::Standby | Role::Watcher)) {
+            continue;
+        }
+        // A copy that went another way will do.
+        let ends = batch.acts.iter().map(|act| first_served_us.get(&(batch.signer, &act.deed)));
+        let ends = ends.map(|at_us| at_us.copied().unwrap_or(Micros::MAX));
+        let until_us = ends.max().unwrap_or(Micros::MAX).min(batch.span.returned_us);
+        let faults = disturbances(evidence, batch).filter(|it| it.from_us <= until_us);
+        let from_us = faults.map(|it| it.until_us).fold(batch.span.sent_us, Micros::max);
+        let began_ms = evidence.latest(Span::until(from_us));
+        let waited_ms = evidence.reached.before(until_us).unwrap_or(0).saturating_sub(began_ms);
+        let due_ms = service_ms(from_us, until_us);
+        let (client, at) = (&batch.client, batch.span.sent_us);
+        require!(
+            finding,
+            waited_ms <= due_ms.saturating_add(TRANSIT_MS.min(response_window_ms)),
+            "{client}'s batch of {at} us waited {waited_ms} ms of log time, for {due_ms} ms of service"
+        );
+    }
+}
+
+fn lone_batches_are_taken(evidence: &Evidence, finding: &mut Finding) {
     let mut by_signer = BTreeMap::<_, Vec<_>>::new();
     for batch in evidence.log.batches.iter().filter(|batch| is_urgent(batch)) {
         if let Some(signer) = batch.signer.filter(|signer| evidence.is_fully_recorded(signer)) {

@@ -26,9 +26,7 @@ fn refusing_a_partys_only_batch_is_caught() {
     history.breaks("guaranteed-batch");
 }
 
-/// Known issue T5. The check looks only for a refusal, which the judge no longer sends.
 #[test]
-#[should_panic(expected = "nothing holds a history to the guaranteed rate")]
 fn a_move_that_waits_for_seconds_of_log_time_is_caught() {
     let mut history = History::real();
     let picks = history.0.iter_mut().filter(|line| line["acts"][0]["act"] == "pick");
@@ -36,6 +34,27 @@ fn a_move_that_waits_for_seconds_of_log_time_is_caught() {
     let checks = history.report().checks;
     let finding = checks.iter().find(|finding| finding.name == "guaranteed-batch").unwrap();
     assert!(finding.broken > 0, "nothing holds a history to the guaranteed rate");
+}
+
+/// The last pick is sent at the start, and so many full batches of its client are served meanwhile.
+fn with_a_late_pick(batches_ahead: usize) -> History {
+    let mut history = History::real();
+    let picks = history.0.iter_mut().filter(|line| line["acts"][0]["act"] == "pick");
+    let pick = picks.max_by_key(|line| line["sent_us"].as_i64()).unwrap();
+    let prompt = pick.clone();
+    pick["sent_us"] = 0.into();
+    let mut full = prompt.clone();
+    full["acts"][0]["round"] = 99.into();
+    full["acts"] = vec![full["acts"][0].clone(); 250].into();
+    full["returned_us"] = (prompt["returned_us"].as_i64().unwrap() - 1).into();
+    history.0.extend(vec![full; batches_ahead]);
+    history
+}
+
+#[test]
+fn a_move_may_wait_behind_its_partys_own_at_the_guaranteed_rate_and_no_longer() {
+    with_a_late_pick(1).breaks("guaranteed-batch");
+    assert!(with_a_late_pick(60).keeps("guaranteed-batch"));
 }
 
 #[test]
@@ -77,12 +96,25 @@ fn with_slow(processes: &[(u64, u64)]) -> History {
     with_processes(processes.iter().map(|&slow| counts(slow, (400, 50))))
 }
 
+/// Whether `history` fails, and not only in ways that it says the machine could explain.
+fn surely_fails(history: History) -> bool {
+    history.report().violations.iter().any(|it| !it.ends_with("could explain that"))
+}
+
 #[test]
-fn stops_of_the_machine_are_not_taken_for_slow_checks() {
-    for (slow, times) in [((18, 5), (32_000, 23_000)), ((6, 2), (46_000, 31_000))] {
-        assert!(with_processes([counts(slow, times)]).keeps("check-readings"));
+fn stops_of_the_machine_are_not_taken_for_slow_checks_beyond_doubt() {
+    for (slow, times) in
+        [((18, 5), (32_000, 23_000)), ((6, 2), (46_000, 31_000)), ((5, 2), (450, 390))]
+    {
+        assert!(!surely_fails(with_processes([counts(slow, times)])));
     }
-    assert!(measured(json!({ "check_p9999_us": 3000, "checks_slow": 1 })).keeps("check-readings"));
+    assert!(!surely_fails(measured(json!({ "check_p9999_us": 3000, "checks_slow": 1 }))));
+    assert!(surely_fails(with_processes([counts((30, 0), (17_000, 17_000))])));
+}
+
+#[test]
+fn one_stall_in_a_short_run_is_caught() {
+    measured(json!({ "check_p9999_us": 1001, "checks_slow": 1 })).breaks("check-readings");
 }
 
 #[test]
@@ -101,7 +133,6 @@ fn stalls_that_do_not_repeat_are_caught_in_a_long_run_or_in_a_set_of_runs() {
     let long = |slow| counts(slow, (17_000, 17_000));
     let set_fails = |runs: usize, measures: Value| {
         let run = with_processes([measures]).report();
-        assert_eq!(run.violations, [""; 0]);
         Report::pool(&vec![run; runs]).violations.iter().any(|it| it.starts_with("pooled-readings"))
     };
     with_processes([long((17, 0))]).breaks("check-readings");
@@ -113,13 +144,12 @@ fn stalls_that_do_not_repeat_are_caught_in_a_long_run_or_in_a_set_of_runs() {
 
 /// The check that stalls is another one each time, and the machine has not stopped the control once.
 #[test]
-#[should_panic(expected = "the stalls were taken for the machine's")]
 fn five_stalls_that_do_not_repeat_are_caught_in_one_long_run_on_a_quiet_machine() {
     let is_kept = with_processes([counts((5, 0), (17_000, 17_000))]).keeps("check-readings");
     assert!(!is_kept, "the stalls were taken for the machine's");
 }
 
-/// A busy host has had ten stops a second. One sound run of `smoke.json` in six is then like this, or worse.
+/// Known issue T1. A busy host has had ten stops a second. One sound run of `smoke.json` in six is then like this, or worse.
 #[test]
 #[should_panic(expected = "the machine's stops were taken for stalls")]
 fn a_short_run_on_a_busy_machine_is_not_failed_for_its_stops() {

@@ -73,7 +73,13 @@ impl Run {
         mirror: Option<MirrorReport>,
         findings: Findings,
     ) -> Report {
+        let freeze_s = self.monitor.lock().clock.longest_freeze_s(zero, ended);
+        let most_s = self.plan.workload.max_freeze().as_secs_f64();
         let mut tally = self.tally.lock();
+        if freeze_s > most_s {
+            let what = format!("log time took {freeze_s:.1} s to gain one, and may take {most_s}");
+            tally.violations.add(Broken::Freeze, what);
+        }
         let missing = self.unfinished_purchases(&tally, zero, ended);
         note_violations(&mut tally, &judge, missing.len());
         let tally = &*tally;
@@ -118,7 +124,7 @@ impl Run {
             purchase_ms: Spread::of(purchases.map(ms)),
             reconnect_s: Spread::of(self.reconnections(tally, zero, ended).map(Wait::seconds)),
             longest_outage_s: Figure(longest_outage_s(&claims)),
-            longest_freeze_s: Figure(self.monitor.lock().clock.longest_freeze_s(zero, ended)),
+            longest_freeze_s: Figure(freeze_s),
             transfers: tally.transfers,
             judge,
             mirror,

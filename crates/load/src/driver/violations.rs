@@ -9,6 +9,7 @@ const LISTED_OF_A_KIND: usize = 10;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Broken {
     Check,
+    Freeze,
     HonestForfeit,
     Mirror,
     Party,
@@ -52,6 +53,7 @@ impl Broken {
     fn name(self) -> &'static str {
         match self {
             Self::Check => "check",
+            Self::Freeze => "freeze",
             Self::HonestForfeit => "honest forfeit",
             Self::Mirror => "mirror",
             Self::Party => "party",

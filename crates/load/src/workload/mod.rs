@@ -35,6 +35,8 @@ pub struct Workload {
     #[serde(default)]
     pub(crate) audit_share: f64,
     pub(crate) limit_s: Seconds,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_freeze_s: Option<Seconds>,
     #[serde(default)]
     pub(crate) storms: Vec<Storm>,
     #[serde(default)]
@@ -174,7 +176,24 @@ impl Fault {
     }
 }
 
+/// The longest that log time may take to gain a second, however busy the judge is.
+const LONGEST_FREEZE: Duration = Duration::from_secs(5);
+/// What a fault may add: a restart, or an election and the wait for parties that have just come back.
+const RECOVERY: Duration = Duration::from_secs(5);
+
 impl Workload {
+    /// The longest freeze of log time that a run may have. The judge rightly holds its clock for
+    /// parties that have fallen silent.
+    pub(crate) fn max_freeze(&self) -> Duration {
+        let faults = || self.faults.iter().filter(|fault| fault.harm != Harm::Transfer);
+        let silences = faults()
+            .filter(|fault| !fault.is_on_judge() && matches!(fault.harm, Harm::Pause | Harm::Cut))
+            .filter_map(|fault| Some(fault.for_s?.0));
+        let recovery = faults().next().map_or(Duration::ZERO, |_| RECOVERY);
+        let usual = silences.fold(LONGEST_FREEZE + recovery, Duration::saturating_add);
+        self.max_freeze_s.map_or(usual, |given| given.0)
+    }
+
     /// Reads and checks a workload file.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let read = || Self::parse(&std::fs::read_to_string(path)?);
