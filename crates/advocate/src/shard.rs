@@ -216,7 +216,9 @@ impl<D: Docket + 'static> Shard<D> {
                 }
                 Request::Reread(..) | Request::Report(..) => Some(request),
             };
-            requests.into_iter().filter_map(plan).collect()
+            let rest = requests.into_iter().filter_map(plan).collect();
+            to_fetch.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
+            rest
         });
         for answers in to_fetch.chunks(TRANSCRIPTS_AT_ONCE).map(<[_]>::to_vec) {
             let (client, solver) = (self.shared.client.clone(), self.shared.solver.clone());

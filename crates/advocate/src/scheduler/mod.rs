@@ -15,6 +15,7 @@
 //! if that means replaying an answer that another worker has in hand. Without that, challengers who
 //! scatter over one answer would hold the party to the speed of one thread.
 
+mod fetches;
 mod hands;
 mod pace;
 mod turns;
@@ -30,6 +31,7 @@ use tollgate_protocol::{
     AnswerNo, Duty, FloorSpeed, Interval, LogTime, SequenceNo, Speed, Transcript, Turn,
 };
 
+use self::fetches::Fetches;
 pub(crate) use self::hands::Hands;
 use self::hands::{Hand, HandNo};
 use self::pace::Pace;
@@ -46,7 +48,8 @@ const WAITING_FOR_SHORT: usize = 8;
 /// So many audits are remembered, for checks that come to their answers later.
 const REMEMBERED_AUDITS: usize = 1 << 16;
 
-/// Beyond this much memory for transcripts, an answer keeps its own only while it has duties.
+/// Beyond this much memory for transcripts, an answer keeps its own only while it has duties. Those
+/// whose moves wait for a worker have this much too.
 const TRANSCRIPT_BYTES: usize = 64 << 20;
 
 /// An answer that a worker could take up, after its most urgent move.
@@ -66,6 +69,7 @@ pub(crate) struct Scheduler {
     turns: Turns,
     /// The memory of the transcripts that the entries have.
     transcript_bytes: usize,
+    fetches: Fetches,
     pace: Pace,
     hands: Hands,
     cache: Cache,
@@ -75,9 +79,11 @@ pub(crate) struct Scheduler {
 #[derive(Default)]
 struct Entry {
     transcript: Option<Arc<Transcript>>,
+    /// The memory that it takes when it is here. 0 if it never was.
+    known_bytes: usize,
     /// In order of [`rank`]. Nearly always there is one at most, for which a map would be large.
     duties: VecDeque<(Line, Duty)>,
-    /// Its urgency in `fresh`, `begun` or `occupied`, if it is there.
+    /// Its urgency in `fresh`, `begun` or `occupied`, or among the wanted transcripts, if it is there.
     listed_at: Option<Urgency>,
     begun_at: Option<LogTime>,
     in_hand: Vec<InHand>,
@@ -116,6 +122,7 @@ impl Entry {
         *total -= self.transcript_bytes();
         self.transcript = transcript;
         *total += self.transcript_bytes();
+        self.known_bytes = self.known_bytes.max(self.transcript_bytes());
     }
 
     fn has_audit(&self) -> bool {
@@ -146,7 +153,7 @@ impl Scheduler {
     pub fn new(hands: Hands, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
         let (entries, fresh, begun, occupied, in_check, audited, stats) = Default::default();
         let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
-        let (turns, transcript_bytes) = Default::default();
+        let (turns, transcript_bytes, fetches) = Default::default();
         Self {
             entries,
             fresh,
@@ -156,6 +163,7 @@ impl Scheduler {
             audited,
             turns,
             transcript_bytes,
+            fetches,
             pace,
             hands,
             cache,
@@ -195,7 +203,7 @@ impl Scheduler {
         (!can_wait || self.pace.needs_all_workers()) && self.has_job()
     }
 
-    /// Adds a duty. Says whether the answer's transcript must be fetched.
+    /// Adds a duty. Says whether the answer's transcript must be fetched now, and not [later](Self::poll_fetch).
     pub fn add(&mut self, line: Line, duty: Duty) -> bool {
         let (answer, new) = (duty.answer, (line, duty));
         let entry = self.entries.entry(answer).or_default();
@@ -203,10 +211,23 @@ impl Scheduler {
             entry
                 .set_transcript(self.cache.transcript(answer).cloned(), &mut self.transcript_bytes);
         }
-        let must_fetch = entry.transcript.is_none() && entry.duties.is_empty();
         self.stats.backlog += usize::from(entry.insert(new));
         self.relist(answer);
-        must_fetch
+        self.begin_fetch(answer)
+    }
+
+    /// The next answer whose transcript must be fetched, now that there is room for it.
+    pub fn poll_fetch(&mut self) -> Option<AnswerNo> {
+        let &(_, answer) = self.fetches.wanted.first()?;
+        self.begin_fetch(answer).then_some(answer)
+    }
+
+    fn begin_fetch(&mut self, answer: AnswerNo) -> bool {
+        let entry = &self.entries[&answer];
+        let wanted = entry.listed_at.filter(|_| entry.transcript.is_none());
+        let Some(wanted) = wanted.map(|urgency| (urgency, answer)) else { return false };
+        self.fetches.wanted.contains(&wanted)
+            && self.fetches.begin(wanted, entry.known_bytes, self.least_urgent())
     }
 
     /// Takes in who owes an answer's moves, in a process with several keys.
@@ -253,8 +274,10 @@ impl Scheduler {
     /// Supplies a transcript, if its answer has an entry.
     pub fn supply(&mut self, transcript: Arc<Transcript>) {
         let answer = transcript.answer;
+        self.unlist(answer);
         if let Some(entry) = self.entries.get_mut(&answer) {
             entry.set_transcript(Some(transcript), &mut self.transcript_bytes);
+            self.fetches.handle_arrival(answer, entry.known_bytes);
             self.relist(answer);
         }
     }
@@ -309,6 +332,7 @@ impl Scheduler {
     pub fn abandon(&mut self, answer: AnswerNo) -> Option<Box<dyn Trace>> {
         self.unlist(answer);
         self.turns.forget(answer);
+        self.fetches.end(answer);
         if let Some(entry) = self.entries.remove(&answer) {
             self.transcript_bytes -= entry.transcript_bytes();
             entry.in_hand.into_iter().for_each(InHand::abandon);
@@ -432,6 +456,11 @@ impl Scheduler {
         self.first_counted().map(|first| self.turns.next(first))
     }
 
+    /// Of the answers that have their transcripts and no worker.
+    fn least_urgent(&self) -> Option<Candidate> {
+        self.fresh.last().max(self.begun.last()).copied()
+    }
+
     fn first_counted(&self) -> Option<Candidate> {
         let occupied = self.occupied.first().filter(|_| self.pace.needs_all_workers());
         [self.fresh.first(), self.begun.first(), occupied].into_iter().flatten().min().copied()
@@ -454,7 +483,10 @@ impl Scheduler {
             && let Some(urgency) = entry.listed_at.take()
         {
             let list = if entry.begun_at.is_some() { &mut self.begun } else { &mut self.fresh };
-            list.remove(&(urgency, answer));
+            if list.remove(&(urgency, answer)) {
+                self.fetches.waiting_bytes -= entry.known_bytes;
+            }
+            self.fetches.wanted.remove(&(urgency, answer));
             self.occupied.remove(&(urgency, answer));
             self.turns.unlist((urgency, answer));
         }
@@ -462,6 +494,18 @@ impl Scheduler {
 
     fn relist(&mut self, answer: AnswerNo) {
         self.unlist(answer);
+        self.list(answer);
+        while self.fetches.waiting_bytes > TRANSCRIPT_BYTES
+            && let Some((_, last)) = self.least_urgent()
+        {
+            self.unlist(last);
+            let entry = self.entries.get_mut(&last).expect("it was listed");
+            entry.set_transcript(None, &mut self.transcript_bytes);
+            self.list(last);
+        }
+    }
+
+    fn list(&mut self, answer: AnswerNo) {
         if self.transcript_bytes > TRANSCRIPT_BYTES
             && let Some(entry) = self.entries.get_mut(&answer)
             && entry.duties.is_empty()
@@ -469,15 +513,20 @@ impl Scheduler {
         {
             entry.set_transcript(None, &mut self.transcript_bytes);
         }
-        if let Some(entry) = self.entries.get_mut(&answer)
-            && let Some((urgency, ..)) = entry.duties.front().map(rank)
-            && entry.transcript.is_some()
-            && !(entry.has_audit() && self.in_check.contains(&answer))
+        let Some(entry) = self.entries.get_mut(&answer) else { return };
+        let Some((urgency, ..)) = entry.duties.front().map(rank) else { return };
+        if entry.transcript.is_none() {
+            if !self.fetches.is_under_way(answer) {
+                entry.listed_at = Some(urgency);
+                self.fetches.wanted.insert((urgency, answer));
+            }
+        } else if !(entry.has_audit() && self.in_check.contains(&answer))
             && (entry.in_hand.is_empty() || self.pace.is_above_floor())
         {
             entry.listed_at = Some(urgency);
             if entry.in_hand.is_empty() {
                 self.turns.list((urgency, answer));
+                self.fetches.waiting_bytes += entry.known_bytes;
             }
             let list = match entry.begun_at {
                 None => &mut self.fresh,

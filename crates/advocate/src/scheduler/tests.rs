@@ -108,8 +108,8 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
 }
 
 /// A pick, which has no deadline. With no `sequence` it is not owed.
-fn expect_pick(scheduler: &mut Scheduler, answer: u64, sequence: Option<u64>) {
-    let duty = Duty {
+fn pick(answer: u64, sequence: Option<u64>) -> Duty {
+    Duty {
         is_lodged: false,
         is_following: false,
         answer: AnswerNo(answer),
@@ -118,8 +118,11 @@ fn expect_pick(scheduler: &mut Scheduler, answer: u64, sequence: Option<u64>) {
         turn: Turn::Pick([].into()),
         deadline: None,
         sequence: sequence.map(SequenceNo),
-    };
-    if scheduler.add(Line::default(), duty) {
+    }
+}
+
+fn expect_pick(scheduler: &mut Scheduler, answer: u64, sequence: Option<u64>) {
+    if scheduler.add(Line::default(), pick(answer, sequence)) {
         scheduler.supply(transcript(answer));
     }
 }
@@ -518,9 +521,7 @@ fn transcripts_of_lies_that_wait_keep_to_a_budget_and_are_fetched_when_a_move_is
     assert_eq!(scheduler.transcript_bytes, 0);
 }
 
-/// Known issue C6.
 #[test]
-#[should_panic(expected = "every owed move has its transcript at once")]
 fn transcripts_of_moves_that_are_owed_keep_to_the_budget_too() {
     let mut scheduler = scheduler(1, 0);
     let kept = kept_bytes(|transcript| {
@@ -528,4 +529,35 @@ fn transcripts_of_moves_that_are_owed_keep_to_the_budget_too() {
         scheduler.supply(transcript);
     });
     assert!(kept <= TRANSCRIPT_BYTES, "every owed move has its transcript at once");
+}
+
+#[test]
+fn moves_whose_transcripts_do_not_fit_are_all_made_in_order_and_few_are_fetched_twice() {
+    const MOVES: u64 = 20_000;
+    let mut scheduler = scheduler(1, 0);
+    // The judge lists duties by answer, which here is the least urgent first.
+    let mut asked = Vec::new();
+    for answer in 0..MOVES {
+        let duty = pick(answer, Some(MOVES - answer));
+        asked.extend(scheduler.add(Line::default(), duty).then_some(AnswerNo(answer)));
+    }
+    let (mut fetched, mut made) = (0, Vec::new());
+    while !asked.is_empty() || scheduler.has_job() {
+        assert!(asked.len() <= 4096, "{} are asked for at once", asked.len());
+        fetched += asked.len() as u64;
+        asked.drain(..).for_each(|answer| scheduler.supply(steered(answer.0)));
+        assert!(scheduler.fetches.waiting_bytes <= TRANSCRIPT_BYTES);
+        asked.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
+        if asked.is_empty() {
+            for _ in 0..100 {
+                let answer = work(&mut scheduler);
+                scheduler.abandon(AnswerNo(answer));
+                made.push(answer);
+            }
+            asked.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
+        }
+    }
+    assert!(made.into_iter().eq((0..MOVES).rev()));
+    assert!(fetched <= MOVES + 4096, "{fetched} were fetched");
+    assert_eq!((scheduler.transcript_bytes, scheduler.fetches.waiting_bytes), (0, 0));
 }
