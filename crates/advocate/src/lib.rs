@@ -14,12 +14,13 @@ mod inboxes;
 mod scheduler;
 mod setup;
 mod shard;
+mod slowness;
 mod solver;
 mod spare;
 mod speeds;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -113,8 +114,12 @@ impl Advocate<Prosecution> {
         self.0.shared.solver.audit_of(answer)
     }
 
-    /// Has each of `challengers` challenge an answer, and keep trying while its window is open.
+    /// Has each of `challengers` challenge an answer, and keep trying while its window is open. While it
+    /// [is too slow](Self::is_too_slow), that waits.
     pub fn challenge(&self, transcript: Arc<Transcript>, challengers: Vec<PartyNo>) {
+        if self.puts_off(transcript.answer, &challengers) {
+            return;
+        }
         let (answer, solver) = (transcript.answer, self.0.shared.solver.clone());
         let call = move |docket: &mut Prosecution| {
             docket.challenge(&transcript, &challengers);
@@ -153,6 +158,7 @@ impl<D: Docket + 'static> Advocate<D> {
             inboxes,
             query_permits: Semaphore::new(MAX_QUERIES),
             open_answers: AtomicUsize::new(0),
+            put_off: Mutex::default(),
         });
         for (number, messages) in messages.into_iter().enumerate() {
             tasks.spawn(Shard::new(shared.clone(), number, docket()).run(messages));

@@ -1,10 +1,10 @@
 //! The task for one share of the answers: it tells its docket all that happens, and does what the
 //! docket asks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, mpsc};
@@ -13,7 +13,7 @@ use tokio::time::MissedTickBehavior;
 use tollgate_client::{Client, Listener, News, Party};
 use tollgate_player::{Arrival, Docket, PartyNo, Request};
 use tollgate_protocol::{
-    Act, AnswerRef, Duty, Event, LogTime, Outcome, PartyKey, Scope, Status, Turn,
+    Act, AnswerNo, AnswerRef, Duty, Event, LogTime, Outcome, PartyKey, Scope, Status, Turn,
 };
 
 use crate::inboxes::{Inbox, Inboxes, Message};
@@ -26,7 +26,7 @@ use crate::{Notice, Setup};
 const MESSAGES_AT_ONCE: usize = 128;
 
 /// Transcripts are fetched this many at a time, so that work starts before the last has come.
-const TRANSCRIPTS_AT_ONCE: usize = 128;
+pub(crate) const TRANSCRIPTS_AT_ONCE: usize = 128;
 
 /// Passes the outcomes of one party's acts to a shard.
 struct Forwarder<D> {
@@ -53,6 +53,8 @@ pub(crate) struct Shared<D> {
     pub inboxes: Arc<Inboxes<D>>,
     pub query_permits: Semaphore,
     pub open_answers: AtomicUsize,
+    /// The challenges that wait until it is fast enough again.
+    pub put_off: Mutex<BTreeMap<AnswerNo, Vec<PartyNo>>>,
 }
 
 pub(crate) struct Shard<D> {
@@ -190,6 +192,7 @@ impl<D: Docket + 'static> Shard<D> {
         let (mut to_fetch, mut discarded) = (Vec::new(), Vec::new());
         let rest: Vec<_> = self.shared.solver.plan(|scheduler| {
             scheduler.handle_time(now);
+            self.shared.solver.review_lag(scheduler);
             // These go first, so that none is noted for an answer that a request has since closed.
             arrivals.into_iter().for_each(|arrival| scheduler.handle_arrival(arrival));
             let plan = |request| match request {

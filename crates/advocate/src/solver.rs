@@ -34,6 +34,8 @@ pub(crate) struct Solver {
     notify: Arc<dyn Fn(Notice) + Send + Sync>,
     state: Mutex<State>,
     busy: watch::Sender<bool>,
+    /// Raised when a move is late, and lowered by whoever finds the speed to be back.
+    pub too_slow: watch::Sender<bool>,
 }
 
 struct State {
@@ -85,6 +87,7 @@ impl Solver {
                 is_busy: false,
             }),
             busy: watch::Sender::new(false),
+            too_slow: watch::Sender::new(false),
         })
     }
 
@@ -94,6 +97,13 @@ impl Solver {
         let result = change(&mut state.scheduler);
         self.release(state);
         result
+    }
+
+    /// Raises [`too_slow`](Self::too_slow) if a move is late.
+    pub fn review_lag(&self, scheduler: &Scheduler) {
+        if scheduler.is_late() {
+            self.too_slow.send_if_modified(|too_slow| !mem::replace(too_slow, true));
+        }
     }
 
     /// Takes the transcript of an answer that is about to be challenged.

@@ -27,12 +27,14 @@ pub struct Speeds {
     /// What it has by processor time, which a busy start cannot lower. It takes on nothing new while
     /// it is held to more.
     pub measured: Speed,
+    /// What it had just then by the wall clock. None is less than the floor.
+    pub by_clock: Option<Speed>,
 }
 
 impl Speeds {
     /// Those of a party that declares `speed` and has no more.
     pub fn exactly(speed: Speed) -> Self {
-        Self { opening: speed, most: speed, measured: speed }
+        Self { opening: speed, most: speed, measured: speed, by_clock: Some(speed) }
     }
 
     /// Those of a cheater, who wants the longest deadlines and does not mean to keep them.
@@ -67,7 +69,13 @@ impl Speeds {
             (true, Side::Challenger) => (together / 2, 0),
         };
         let measured = Speed::new(together.max(by_threads));
-        Self { opening: Speed::new(together / 4), most: Speed::new(together / 3), measured }
+        let by_clock = (together > 0).then(|| Speed::new(together));
+        Self {
+            opening: Speed::new(together / 4),
+            most: Speed::new(together / 3),
+            measured,
+            by_clock,
+        }
     }
 
     /// What the owner of `account` should declare, if its load calls for `needed`.

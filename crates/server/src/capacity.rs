@@ -29,6 +29,12 @@ pub enum Full {
         /// The most that it declares.
         most: Speed,
     },
+    /// Its machine has slowed down since it started.
+    #[error(
+        "this machine has become too slow for its deadlines, and its pending answers are at risk; \
+         it sells again once it has its processors back"
+    )]
+    Lagging,
     /// It has been started on a slower machine.
     #[error(
         "it has declared a speed of {declared}, and measures only {measured}; its pending answers \
@@ -155,7 +161,9 @@ impl Capacity {
 
     fn admit(&self, declared: Speed, needed: Speed) -> Result<(), Full> {
         let Speeds { most, measured, .. } = *self.speeds.lock();
-        if declared > measured {
+        if self.advocate.is_too_slow() {
+            Err(Full::Lagging)
+        } else if declared > measured {
             Err(Full::Slowed { declared, measured })
         } else if needed > declared {
             Err(Full::AtCap { needed, most })

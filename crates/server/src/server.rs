@@ -172,9 +172,10 @@ impl Server {
         self.0.sales.borrow().len()
     }
 
-    /// Why a provider has just turned an order away for the judge's cap, if one has.
+    /// Why a provider has just turned an order away for the judge's cap, if one has, or why all would.
     pub fn why_full(&self) -> Option<Full> {
-        self.0.providers.values().find_map(|provider| provider.capacity.why_full())
+        let lagging = self.0.config.advocate.is_too_slow().then_some(Full::Lagging);
+        lagging.or_else(|| self.0.providers.values().find_map(|it| it.capacity.why_full()))
     }
 
     /// Has `measure` say again what the providers may declare, whenever that has held one back. An

@@ -6,6 +6,7 @@
 
 use tollgate_protocol::Lengths;
 
+use super::lag::Reading;
 use super::urgency::Urgency;
 
 pub(crate) struct Hands {
@@ -30,6 +31,7 @@ pub(super) struct Hand {
     pub lengths: Lengths,
     pub is_out_of_order: bool,
     pub is_short: bool,
+    pub owed_since: Option<Reading>,
 }
 
 impl Hands {
@@ -70,6 +72,10 @@ impl Hands {
     /// Whether a worker is on a move that the deadline of a `waiting` one allows for.
     pub(super) fn excuse(&self, waiting: Urgency) -> bool {
         self.hands.iter().flatten().any(|hand| waiting.can_wait_for(hand.urgency))
+    }
+
+    pub(super) fn owed_since(&self) -> impl Iterator<Item = Reading> {
+        self.hands.iter().flatten().filter_map(|hand| hand.owed_since)
     }
 
     pub fn taken(&self) -> usize {

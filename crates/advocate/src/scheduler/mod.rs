@@ -17,6 +17,7 @@
 
 mod fetches;
 mod hands;
+mod lag;
 mod pace;
 mod turns;
 mod urgency;
@@ -28,12 +29,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tollgate_player::{Arrival, Line, Trace};
 use tollgate_protocol::{
-    AnswerNo, Duty, FloorSpeed, Interval, LogTime, SequenceNo, Speed, Transcript, Turn,
+    AnswerNo, Duty, FloorSpeed, Interval, LogTime, SequenceNo, Speed, Transcript, Turn, Work,
 };
 
 use self::fetches::Fetches;
 pub(crate) use self::hands::Hands;
 use self::hands::{Hand, HandNo};
+use self::lag::{Lag, Reading};
 use self::pace::Pace;
 pub(crate) use self::turns::MOST_KEYS;
 use self::turns::Turns;
@@ -71,6 +73,7 @@ pub(crate) struct Scheduler {
     transcript_bytes: usize,
     fetches: Fetches,
     pace: Pace,
+    lag: Lag,
     hands: Hands,
     cache: Cache,
     stats: Stats,
@@ -86,6 +89,8 @@ struct Entry {
     /// Its urgency in `fresh`, `begun` or `occupied`, or among the wanted transcripts, if it is there.
     listed_at: Option<Urgency>,
     begun_at: Option<LogTime>,
+    /// From when its first duty was owed, and lacked only a worker.
+    waits_since: Option<Reading>,
     in_hand: Vec<InHand>,
 }
 
@@ -153,7 +158,7 @@ impl Scheduler {
     pub fn new(hands: Hands, cache_bytes: usize, floor: FloorSpeed, window_ms: u64) -> Self {
         let (entries, fresh, begun, occupied, in_check, audited, stats) = Default::default();
         let (pace, cache) = (Pace::new(floor, window_ms), Cache::new(cache_bytes));
-        let (turns, transcript_bytes, fetches) = Default::default();
+        let (turns, transcript_bytes, fetches, lag) = Default::default();
         Self {
             entries,
             fresh,
@@ -165,6 +170,7 @@ impl Scheduler {
             transcript_bytes,
             fetches,
             pace,
+            lag,
             hands,
             cache,
             stats,
@@ -177,10 +183,28 @@ impl Scheduler {
 
     pub fn handle_time(&mut self, now: LogTime) {
         self.pace.handle_time(now, self.most_urgent().is_none() && self.occupied.is_empty());
+        self.lag.handle_time(now, self.stats.backlog == 0);
+    }
+
+    /// From now on a move [is late](Self::is_late) once it is further behind than `margin`.
+    pub fn mind_lag(&mut self, margin: Work) {
+        self.lag.margin = Some(margin);
+    }
+
+    /// Whether the workers have left an owed move far behind the declared speed.
+    pub fn is_late(&self) -> bool {
+        let waiting = || self.entries[&self.first_counted()?.1].waits_since;
+        self.lag.margin.is_some()
+            && self.hands.owed_since().chain(waiting()).any(|since| self.lag.is_late(since))
+    }
+
+    pub fn declared(&self) -> Speed {
+        self.lag.speed
     }
 
     pub fn keep_up_with(&mut self, speed: Speed) {
         self.pace.keep_up_with(speed);
+        self.lag.speed = speed;
         for answer in Vec::from_iter(self.entries.keys().copied()) {
             self.relist(answer);
         }
@@ -368,7 +392,10 @@ impl Scheduler {
         let (trace, form) = self.cache.take(answer).unzip();
         self.stats.replays += u64::from(form != Some(Form::Whole));
         let is_short = form == Some(Form::Whole) && self.pace.is_short(lengths);
-        let hand = self.hands.take(Hand { urgency: place, lengths, is_out_of_order, is_short });
+        let now = self.lag.begin(self.pace.work(&duty, lengths));
+        let owed_since = urgency.is_owed().then_some(entry.waits_since.take().unwrap_or(now));
+        let hand = Hand { urgency: place, lengths, is_out_of_order, is_short, owed_since };
+        let hand = self.hands.take(hand);
         entry.in_hand.push(InHand {
             hand,
             line,
@@ -430,6 +457,9 @@ impl Scheduler {
     fn give_back(&mut self, job: Job, is_unfinished: bool) {
         self.hands.release(job.hand);
         self.stats.backlog -= 1;
+        if !is_unfinished || job.is_abandoned() {
+            self.lag.credit(self.pace.work(&job.duty, job.transcript.lengths()));
+        }
         let answer = job.duty.answer;
         // An abandoned answer may have a new entry by now, which is not this job's.
         if job.is_abandoned() {
@@ -514,7 +544,9 @@ impl Scheduler {
             entry.set_transcript(None, &mut self.transcript_bytes);
         }
         let Some(entry) = self.entries.get_mut(&answer) else { return };
-        let Some((urgency, ..)) = entry.duties.front().map(rank) else { return };
+        let waited_since = entry.waits_since.take();
+        let Some((_, duty)) = entry.duties.front() else { return };
+        let urgency = Urgency::of(duty);
         if entry.transcript.is_none() {
             if !self.fetches.is_under_way(answer) {
                 entry.listed_at = Some(urgency);
@@ -524,6 +556,10 @@ impl Scheduler {
             && (entry.in_hand.is_empty() || self.pace.is_above_floor())
         {
             entry.listed_at = Some(urgency);
+            if let Some(transcript) = entry.transcript.as_ref().filter(|_| urgency.is_owed()) {
+                let now = self.lag.begin(self.pace.work(duty, transcript.lengths()));
+                entry.waits_since = waited_since.or(Some(now));
+            }
             if entry.in_hand.is_empty() {
                 self.turns.list((urgency, answer));
                 self.fetches.waiting_bytes += entry.known_bytes;

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::mem;
 
-use tollgate_protocol::{AnswerNo, FloorSpeed, Lengths, LogTime, Side, Speed, Work};
+use tollgate_protocol::{
+    AnswerNo, Duty, FloorSpeed, Interval, Lengths, LogTime, Side, Speed, Turn, Work,
+};
 
 /// Few enough that each game is over before its followers have to move. Half as many left the judge
 /// waiting on round trips.
@@ -91,6 +93,16 @@ impl Pace {
     /// What the judge allows a challenger for a replay.
     pub fn replay(&self, lengths: Lengths) -> Work {
         self.floor.work(Side::Challenger, lengths, 0)
+    }
+
+    /// What the judge allows for working out the move of `duty`.
+    pub fn work(&self, duty: &Duty, lengths: Lengths) -> Work {
+        let side = if duty.turn == Turn::Dissect { Side::Server } else { Side::Challenger };
+        let steps = match duty.interval {
+            Interval::Nodes { .. } => 0,
+            Interval::Steps { end, .. } => end.0,
+        };
+        self.floor.work(side, lengths, steps)
     }
 
     /// Whether the response window can spare a run of such moves, even at floor speed from nothing.

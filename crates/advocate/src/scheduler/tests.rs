@@ -561,3 +561,49 @@ fn moves_whose_transcripts_do_not_fit_are_all_made_in_order_and_few_are_fetched_
     assert!(fetched <= MOVES + 4096, "{fetched} were fetched");
     assert_eq!((scheduler.transcript_bytes, scheduler.fetches.waiting_bytes), (0, 0));
 }
+
+const MARGIN_MS: u64 = 5000;
+
+/// Owes 2,000 moves, and makes one in every `move_ms` but for one pause of `pause_ms`. Says when one was late.
+fn late_at_ms(declared: u64, move_ms: u64, pause_ms: u64) -> Option<u64> {
+    let mut scheduler = scheduler(1, 0);
+    scheduler.mind_lag(Work(1000 * MARGIN_MS));
+    scheduler.keep_up_with(Speed::new(declared));
+    (0..2000).for_each(|answer| expect_pick(&mut scheduler, answer, Some(answer)));
+    let mut now = LogTime(0);
+    while let Some(job) = scheduler.take() {
+        now = now.after(if job.duty.answer.0 == 1000 { move_ms + pause_ms } else { move_ms });
+        scheduler.handle_time(now);
+        if scheduler.is_late() {
+            return Some(now.0);
+        }
+        scheduler.finish(job);
+    }
+    None
+}
+
+#[test]
+fn workers_are_late_only_by_being_slower_than_declared_and_not_by_a_backlog_or_a_pause() {
+    assert_eq!(late_at_ms(1, MOVE_MS, 0), None);
+    assert_eq!(late_at_ms(1, MOVE_MS, 100 * MARGIN_MS), None);
+    assert_eq!(late_at_ms(5, MOVE_MS / 5, 0), None);
+    for (declared, move_ms) in [(1, 2 * MOVE_MS), (2, MOVE_MS)] {
+        let at_ms = late_at_ms(declared, move_ms, 0).expect("half the speed is too slow");
+        assert!((2 * MARGIN_MS..2 * MARGIN_MS + 100).contains(&at_ms), "at {at_ms} ms");
+    }
+}
+
+#[test]
+fn a_fast_spell_buys_no_time_for_a_worker_that_then_hangs() {
+    let mut scheduler = scheduler(1, 0);
+    scheduler.mind_lag(Work(1000 * MARGIN_MS));
+    (0..2000).for_each(|answer| expect_pick(&mut scheduler, answer, Some(answer)));
+    work_while_allowed(&mut scheduler);
+    expect_pick(&mut scheduler, 2000, Some(2000));
+    let _job = scheduler.take().unwrap();
+    let is_late = |&s: &u64| {
+        scheduler.handle_time(LogTime(1000 * s));
+        scheduler.is_late()
+    };
+    assert_eq!((0..100).find(is_late), Some(MARGIN_MS / 1000 + 1));
+}

@@ -12,6 +12,7 @@ use anyhow::Context;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tollgate_advocate::{Advocate, Defence, Speeds, check_fitness};
 use tollgate_client::Client;
 use tollgate_client::Party;
@@ -71,6 +72,12 @@ impl Sales {
             sales.wait_until_fit().await?;
             let measurer = sales.clone();
             let speeds = tokio::task::spawn_blocking(move || measurer.measure()).await?;
+            let mut minder = JoinSet::new();
+            if sales.speeds.is_none() {
+                let (engine, setup) = (sales.engine.clone(), sales.advocate.setup().clone());
+                let trial = move || Speeds::measure(&engine, &setup, Side::Server).by_clock;
+                minder.spawn(sales.advocate.clone().mind_speed(trial));
+            }
             while sales.engine.device_failure().is_none() {
                 let selling = sales.clone().sell(speeds, stop.clone());
                 let sold = in_bulkhead("sales", threads, selling).await;

@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
+use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 use tollgate_advocate::{Advocate, Notice, PartyNo, Prosecution, Speeds};
@@ -146,6 +147,14 @@ async fn start(
     let speeds = block_in_place(|| Speeds::measure(&engine, advocate.setup(), Side::Challenger));
     adjust(&party, &advocate, &seat, speeds).await;
     account.refresh();
+    // After a slow spell it declares by what it has measured since.
+    let latest = Arc::new(watch::Sender::new(speeds));
+    let (timed, setup, remeasured) = (engine.clone(), advocate.setup().clone(), latest.clone());
+    tokio::spawn(advocate.mind_speed(move || {
+        let speeds = Speeds::measure(&timed, &setup, Side::Challenger);
+        remeasured.send_replace(speeds);
+        speeds.by_clock
+    }));
 
     let (accuser, accused) = (advocate.clone(), bookmark.clone());
     let (judged, unchallenged) = (soundness.clone(), Arc::new(AtomicU64::new(0)));
@@ -180,6 +189,7 @@ async fn start(
         loop {
             sleep(RETRY).await;
             // What it measured of a device says nothing of the processor that has taken over.
+            let speeds = *latest.borrow();
             let speeds = engine.device_failure().map_or(speeds, |_| Speeds::exactly(Speed::FLOOR));
             adjust(&party, &advocate, &held, speeds).await;
         }
@@ -197,7 +207,7 @@ async fn start(
     Ok((obligations, seat, watching))
 }
 
-/// Declares what its games and audits call for, and sees to its seat. It challenges whatever its speed: a lie must not go free.
+/// Declares what its games and audits call for, and sees to its seat.
 async fn adjust(party: &Party, advocate: &Advocate<Prosecution>, seat: &Seat, speeds: Speeds) {
     let Some(account) = party.client().account(party.key()).await else { return };
     let needed = party.client().genesis().settings.least_speed(account.load);
@@ -212,7 +222,7 @@ async fn adjust(party: &Party, advocate: &Advocate<Prosecution>, seat: &Seat, sp
             "its games are at risk: it is held to a speed of {speed}, and has {measured}"
         );
     }
-    seat.review(&AccountView { speed, ..account }, speeds.measured).await;
+    seat.review(&AccountView { speed, ..account }, speeds.measured, advocate.is_too_slow()).await;
 }
 
 /// A game on an answer before `first_new` is an earlier process's, if it was open at the start or this process
@@ -310,7 +320,7 @@ fn publish(
     let (backlog, lag_ms) = (read(|it| it.backlog), read(|it| it.lag_ms));
     probes.gauge("watcher_backlog", "Answers not yet dealt with", move || backlog() as f64);
     probes.gauge("watcher_lag_seconds", "The age of the oldest", move || lag_ms() as f64 / 1e3);
-    let [games, replays] = [(); 2].map(|()| advocate.clone());
+    let [games, replays, minded] = [(); 3].map(|()| advocate.clone());
     probes.gauge("watcher_open_games", "Games in play", move || games.stats().open_answers as f64);
     probes
         .counter("watcher_replays", "Runs made again for a game", move || replays.stats().replays);
@@ -319,6 +329,13 @@ fn publish(
     probes.ready_when(move || {
         if let Some(why) = soundness.fault() {
             return Err(format!("playing its games, but not challenging: {why}"));
+        }
+        if minded.is_too_slow() {
+            return Err(
+                "playing its games, but not challenging: this machine has become too slow \
+                for its deadlines; it challenges again once it has its processors back"
+                    .to_owned(),
+            );
         }
         account.readiness()?;
         progress

@@ -50,11 +50,11 @@ impl Seat {
     }
 
     /// Takes the seat or leaves it, as `account` and the `measured` speed call for.
-    pub async fn review(&self, account: &AccountView, measured: Speed) {
+    pub async fn review(&self, account: &AccountView, measured: Speed, is_too_slow: bool) {
         if self.is_stopping.load(Ordering::Relaxed) {
             return;
         }
-        let mut absence = self.objection(account, measured).map(str::to_owned);
+        let mut absence = self.objection(account, measured, is_too_slow).map(str::to_owned);
         let is_taken = account.seats.iter().any(|seat| seat.model == self.model && seat.is_taken);
         if is_taken != absence.is_none()
             && let Err(refusal) = self.party.seat(self.model, !is_taken).await
@@ -76,12 +76,17 @@ impl Seat {
         *last = absence;
     }
 
-    fn objection(&self, account: &AccountView, measured: Speed) -> Option<&'static str> {
+    fn objection(
+        &self,
+        account: &AccountView,
+        measured: Speed,
+        is_too_slow: bool,
+    ) -> Option<&'static str> {
         if !self.is_wanted {
             Some("it was started with --no-seat")
         } else if self.has_lost_a_step.load(Ordering::Relaxed) {
             Some("it has lost a game on a step; check this machine, and start it again")
-        } else if account.speed > measured {
+        } else if is_too_slow || account.speed > measured {
             Some("it is slower than the speed that it is held to")
         } else if account.speed.time_for(account.load).ms() > MOST_SEAT_LOAD_MS {
             Some("it has days of work in hand, and no audit is given more than a week")
