@@ -9,13 +9,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tollgate_model::Engine;
-use tollgate_player::make_trial_move;
+use tollgate_player::{Trial, make_trial_move};
 use tollgate_protocol::{AccountView, Side, Speed};
 
 use crate::{Setup, thread_time};
 
-/// Each thread makes moves for this long, and at least one.
-const TRIAL: Duration = Duration::from_millis(100);
+/// Each thread makes moves of each kind for this long, and at least one.
+const TRIAL: Duration = Duration::from_millis(50);
 
 /// The speeds that a party is willing to declare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,13 +46,48 @@ impl Speeds {
     /// clock, so that shared cores and shared memory count against it. It blocks meanwhile. The
     /// machine must have passed [`check_fitness`](crate::check_fitness).
     pub fn measure(engine: &Engine, setup: &Setup, side: Side) -> Self {
+        Self::slowest(|kind| Self::time(engine, setup, side, kind))
+    }
+
+    /// As [`measure`](Self::measure), for a party that declares the result. A declaration cannot be taken
+    /// back, and a device can fail at any moment. So it vouches only for what its processor could do,
+    /// unless it `has_standby` to play on for it.
+    pub fn to_declare(engine: &Engine, setup: &Setup, side: Side, has_standby: bool) -> Self {
+        Self::outlasting_device(engine, has_standby, |engine| Self::measure(engine, setup, side))
+    }
+
+    fn outlasting_device(
+        engine: &Engine,
+        has_standby: bool,
+        measure: impl Fn(&Engine) -> Self,
+    ) -> Self {
+        let own = measure(engine);
+        if has_standby || !engine.is_on_device() {
+            return own;
+        }
+        let Self { opening, most, .. } = measure(&Engine::single_threaded(engine.model().clone()));
+        Self { opening: opening.min(own.opening), most: most.min(own.most), ..own }
+    }
+
+    /// Opponents choose the kind of work.
+    fn slowest(time: impl Fn(Trial) -> Self) -> Self {
+        let [plain, steered] = [Trial::Plain, Trial::Steered].map(time);
+        Self {
+            opening: plain.opening.min(steered.opening),
+            most: plain.most.min(steered.most),
+            measured: plain.measured.min(steered.measured),
+            by_clock: plain.by_clock.min(steered.by_clock),
+        }
+    }
+
+    fn time(engine: &Engine, setup: &Setup, side: Side, kind: Trial) -> Self {
         let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let start = Instant::now();
         let work = || {
             let before = thread_time();
-            let mut done = make_trial_move(engine, &setup.manifest);
+            let mut done = make_trial_move(engine, &setup.manifest, kind);
             while start.elapsed() < TRIAL {
-                done += make_trial_move(engine, &setup.manifest);
+                done += make_trial_move(engine, &setup.manifest, kind);
             }
             (done, done.div_duration_f64(thread_time() - before))
         };
@@ -83,5 +118,38 @@ impl Speeds {
         let wanted = needed.clamp(self.opening, self.most);
         let must_lower = account.speed > self.most && account.obligations.is_empty();
         if must_lower { wanted } else { wanted.max(account.speed) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tollgate_model::{Kernels, Model, Processor};
+
+    use super::*;
+
+    fn speeds(floors: u64) -> Speeds {
+        Speeds::exactly(Speed::new(floors))
+    }
+
+    #[test]
+    fn a_party_has_the_speed_of_the_work_that_it_is_slowest_at() {
+        for slow in [Trial::Plain, Trial::Steered] {
+            let slowest = Speeds::slowest(|kind| speeds(if kind == slow { 25 } else { 900 }));
+            assert_eq!(slowest, speeds(25));
+        }
+    }
+
+    #[test]
+    fn a_party_with_no_standby_declares_no_more_than_it_would_have_if_its_device_failed() {
+        let model = Arc::new(Model::tiny());
+        let device = Arc::new(Processor::new(model.clone(), Kernels::best(), 1));
+        let engine = Engine::single_threaded(model).with_device(device);
+        let measure = |engine: &Engine| speeds(if engine.is_on_device() { 900 } else { 30 });
+        let Speeds { opening, most, measured, .. } =
+            Speeds::outlasting_device(&engine, false, measure);
+        assert_eq!([opening, most, measured].map(Speed::floors), [30, 30, 900]);
+        assert_eq!(Speeds::outlasting_device(&engine, true, measure), speeds(900));
     }
 }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tollgate_model::spec::automaton::{CLASS_WORDS, END, FIRST_CLASS, START, SYMBOL_BITS};
 use tollgate_model::spec::layout::{CacheLayout, ScratchLayout};
+use tollgate_model::spec::steering::{self, Steering};
 use tollgate_model::{Engine, Model, Replay, Shape, ShapeError};
 use tollgate_protocol::{
     Course, FloorSpeed, Interval, Lengths, Manifest, NodeIndex, Root, Sampling, Side, StepIndex,
@@ -37,6 +39,15 @@ const TRIAL_NS: u64 = 50_000_000;
 
 /// The costliest that a user can order. A greedy draw skips nine tenths of the sampler's steps.
 const TRIAL_SAMPLING: Sampling = Sampling { temperature_q16: 1 << 16, top_p_q16: 65_535, seed: 0 };
+
+/// The work that a trial is made of. A device speeds up the first, and leaves much of the second to the host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trial {
+    /// A long prompt.
+    Plain,
+    /// A long output, every token of which is steered.
+    Steered,
+}
 
 /// The manifest with which the operator registers `model`. It depends on the model alone, and not on
 /// the machine that works it out. It names no tokenizer, which a model that is sold as text needs too.
@@ -116,7 +127,8 @@ pub fn check_fitness(
     let mut allowed = Duration::ZERO;
     for _ in 0..3 {
         let start = clock();
-        allowed = make_trial_move(&Engine::single_threaded(model.clone()), registered);
+        allowed =
+            make_trial_move(&Engine::single_threaded(model.clone()), registered, Trial::Plain);
         took = took.min(clock().saturating_sub(start));
         if took <= allowed {
             return Ok(allowed.div_duration_f64(took));
@@ -127,28 +139,56 @@ pub fn check_fitness(
 
 /// Makes one move from nothing, on this thread and on any device that `engine` has, and says how long it takes at floor speed.
 /// `registered` must describe `model`.
-pub fn make_trial_move(engine: &Engine, registered: &Manifest) -> Duration {
+pub fn make_trial_move(engine: &Engine, registered: &Manifest, kind: Trial) -> Duration {
     let engine = engine.clone().with_threads(1).with_prefixes(0).with_own_count();
     let model = engine.model();
-    let lengths = trial_lengths(model.shape(), registered.context);
+    let lengths = trial_lengths(model.shape(), registered.context, kind);
     let steps = Course::new(model.graph(), 2).most_steps(lengths);
     std::hint::black_box(trial(&engine, lengths, steps));
     Duration::from_micros(registered.floor.work(Side::Challenger, lengths, steps).0)
 }
 
-fn trial_lengths(shape: &Shape, context: u32) -> Lengths {
+fn trial_lengths(shape: &Shape, context: u32, kind: Trial) -> Lengths {
+    if kind == Trial::Steered {
+        let FloorSpeed { decode_ns, steer_ns, .. } = floor_speed(shape);
+        let output = (TRIAL_NS / (decode_ns + steer_ns)).clamp(4, 256) as u32;
+        let steering = trial_steering().len() as u32;
+        return Lengths { prompt: 1, steering, output: output.min(context - 1) };
+    }
     let output = 2.min(context - 1);
     let prompt = (TRIAL_NS / floor_speed(shape).prefill_ns).clamp(8, 256) as u32;
     Lengths::plain(prompt.min(context - output), output)
 }
 
+/// Every setting is on. The automaton takes any text that has no two bytes of the second class in a row, so
+/// it lives through most of the vocabulary, and no processor can foresee where it will not.
+fn trial_steering() -> Vec<u32> {
+    const AFTER_SECOND: u32 = 4;
+    let class = |byte: usize| u8::from(byte.count_ones().is_multiple_of(3));
+    let classes = |word| u32::from_le_bytes(std::array::from_fn(|at| class(4 * word + at)));
+    let entry = |symbol, next: u32| next << SYMBOL_BITS | symbol;
+    let (end, first) = (entry(END, START), entry(FIRST_CLASS, START));
+    let table = [0, end, first, entry(FIRST_CLASS + 1, AFTER_SECOND), 0, end, first];
+    let automaton = Vec::from_iter((0..CLASS_WORDS).map(classes).chain(table));
+    let settings = steering::Settings {
+        repetition_q16: 70_000,
+        presence: 1,
+        frequency: 1,
+        top_k: 100,
+        reach: 1 << 20,
+        ..steering::Settings::default()
+    };
+    Steering::encode(settings, &[], &automaton)
+}
+
 /// The costliest move of a game: a replay, and then all through the longest node of its last position.
 fn trial(engine: &Engine, lengths: Lengths, steps: u32) -> Vec<Root> {
     let model = engine.model();
-    let (prompt, guess) = (vec![0; lengths.prompt as usize], vec![0; lengths.output as usize]);
+    let (mut prompt, guess) = (vec![0; lengths.prompt as usize], vec![0; lengths.output as usize]);
+    prompt.extend(trial_steering().into_iter().take(lengths.steering as usize));
     let task = Task {
         prompt_len: lengths.prompt,
-        steering_len: 0,
+        steering_len: lengths.steering,
         prompt_root: tokens_root(&prompt),
         sampling: TRIAL_SAMPLING,
         stop: Vec::new(),
@@ -178,12 +218,21 @@ mod tests {
         assert!(engine.replay_positions() <= FloorSpeed::BATCH_POSITIONS as usize);
     }
 
-    /// Known issue W9.
     #[test]
-    #[should_panic(expected = "buyers can choose work that is never measured")]
     fn the_trial_of_a_machine_includes_steered_work() {
-        let lengths = trial_lengths(&Shape::TINY, Shape::TINY.context as u32);
+        let lengths = trial_lengths(&Shape::TINY, Shape::TINY.context as u32, Trial::Steered);
         assert!(lengths.steering_tokens() > 0, "buyers can choose work that is never measured");
+        // It runs every position that it is allowed time for.
+        let engine = Engine::single_threaded(Arc::new(Model::tiny()));
+        trial(&engine, lengths, Course::new(engine.model().graph(), 2).most_steps(lengths));
+        assert!(engine.positions_run() >= u64::from(lengths.positions()));
+        let words = trial_steering();
+        let steering = Steering::new(&words).unwrap();
+        let lives = |text: &[u8]| {
+            let automaton = steering.automaton().unwrap();
+            automaton.accepts(automaton.read(START, text))
+        };
+        assert!(lives(&[1, 7, 1, 1, 7]) && !lives(&[1, 7, 7]));
     }
 
     /// A clock by which each trial takes `trial`.

@@ -13,7 +13,7 @@ mod trace;
 mod vouching;
 
 pub use docket::{Arrival, Defence, Docket, PartyNo, Prosecution, Request, Standby};
-pub use floor::{Unfit, check_fitness, make_trial_move, manifest, outline};
+pub use floor::{Trial, Unfit, check_fitness, make_trial_move, manifest, outline};
 pub use strategy::{Honest, Line, Preparation, Strategy, respond};
 pub use trace::Trace;
 pub use vouching::Vouching;

@@ -125,6 +125,7 @@ pub fn run(args: Args, hooks: Arc<dyn Hooks>) -> anyhow::Result<()> {
             account,
             endpoint,
             speeds,
+            has_standby: args.standby.is_some(),
             soundness: soundness.clone(),
             hooks,
         });

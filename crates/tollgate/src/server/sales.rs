@@ -46,6 +46,7 @@ pub struct Sales {
     pub meters: Meters,
     /// What it declares, if that is not what it measures.
     pub speeds: Option<Speeds>,
+    pub has_standby: bool,
     pub soundness: Arc<Soundness>,
     pub hooks: Arc<dyn Hooks>,
 }
@@ -129,7 +130,7 @@ impl Sales {
             return speeds;
         }
         let speeds @ Speeds { measured, most, .. } =
-            Speeds::measure(&self.engine, self.advocate.setup(), Side::Server);
+            Speeds::to_declare(&self.engine, self.advocate.setup(), Side::Server, self.has_standby);
         tracing::info!("measured {measured} times the floor speed, and declares at most {most}");
         speeds
     }

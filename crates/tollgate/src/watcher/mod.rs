@@ -144,14 +144,15 @@ async fn start(
 
     fitness(&model, &manifest, probes).await?;
     stake(&party, args.stake.map(Credits), REFUND_PERCENT, probes).await;
-    let speeds = block_in_place(|| Speeds::measure(&engine, advocate.setup(), Side::Challenger));
+    let speeds =
+        block_in_place(|| Speeds::to_declare(&engine, advocate.setup(), Side::Challenger, false));
     adjust(&party, &advocate, &seat, speeds).await;
     account.refresh();
     // After a slow spell it declares by what it has measured since.
     let latest = Arc::new(watch::Sender::new(speeds));
     let (timed, setup, remeasured) = (engine.clone(), advocate.setup().clone(), latest.clone());
     tokio::spawn(advocate.mind_speed(move || {
-        let speeds = Speeds::measure(&timed, &setup, Side::Challenger);
+        let speeds = Speeds::to_declare(&timed, &setup, Side::Challenger, false);
         remeasured.send_replace(speeds);
         speeds.by_clock
     }));
