@@ -48,6 +48,23 @@ enum Rule {
     NoLag,
     /// The party crashes once more than its deadlines allow for.
     TwoCrashes,
+    /// It crashes so many times, and has a move's work on its disk after every [`CHECKPOINT_STEPS`].
+    Checkpoints(u8),
+    /// It crashes so many times, and the work that all but the first lose counts as time cut off.
+    LostWorkCounts(u8),
+}
+
+/// The least that leaves a crash any work to lose.
+const CHECKPOINT_STEPS: u64 = 2;
+
+impl Rule {
+    fn crashes(self) -> u8 {
+        match self {
+            Self::TwoCrashes => 2,
+            Self::Checkpoints(crashes) | Self::LostWorkCounts(crashes) => crashes,
+            _ => 1,
+        }
+    }
 }
 
 struct Scope {
@@ -174,7 +191,7 @@ impl Model for Scope {
             owed: vec![],
             moves_left: self.siege.moves,
             cutoff_steps_left: ALLOWANCE_STEPS,
-            crashes_left: 1 + u8::from(self.rule == Rule::TwoCrashes),
+            crashes_left: self.rule.crashes(),
             distracted: 0,
         }]
     }
@@ -204,10 +221,19 @@ impl Model for Scope {
             Action::Demand { answer, steps } => self.demand(&mut world, answer, steps),
             Action::Distract => world.distracted += 1,
             Action::Crash => {
+                if matches!(self.rule, Rule::LostWorkCounts(all) if world.crashes_left < all) {
+                    let lost = world.owed.iter().map(|it| it.steps_done).sum();
+                    world.cutoff_steps_left = world.cutoff_steps_left.checked_sub(lost)?;
+                }
                 world.crashes_left -= 1;
                 world.distracted = 0;
                 // A move that waits for the wire is lost as well.
-                world.owed.iter_mut().for_each(|it| it.steps_done = 0);
+                for owed in &mut world.owed {
+                    owed.steps_done -= match self.rule {
+                        Rule::Checkpoints(_) => owed.steps_done % CHECKPOINT_STEPS,
+                        _ => owed.steps_done,
+                    };
+                }
             }
             Action::CutOff => {
                 world.cutoff_steps_left -= 1;
@@ -270,6 +296,22 @@ fn every_term_of_the_rule_is_needed_and_so_are_all_threads_and_the_order() {
 #[test]
 fn a_schedule_that_forgets_how_far_a_cut_off_has_left_its_server_behind_makes_it_late() {
     assert!(forfeit(LONG, Side::Server, Rule::NoLag, 1, 1).is_some());
+}
+
+#[test]
+fn a_party_is_never_late_while_its_time_away_and_the_work_of_its_later_crashes_fit_the_allowance() {
+    for (side, threads) in [(Side::Challenger, 1), (Side::Challenger, 2), (Side::Server, 1)] {
+        assert_eq!(forfeit(UNEVEN, side, Rule::LostWorkCounts(3), threads, 0), None);
+    }
+}
+
+/// However often work is saved, a crash can come just before the next time.
+#[test]
+fn saving_the_work_of_a_move_would_allow_for_more_crashes_but_not_for_any_number() {
+    let siege = Siege { sizes: &[3], moves: 1, ..UNEVEN };
+    let is_late =
+        |crashes| forfeit(siege, Side::Challenger, Rule::Checkpoints(crashes), 1, 0).is_some();
+    assert_eq!([3, 5].map(is_late), [false, true]);
 }
 
 /// Known issue W13. The judge cannot count crashes, and a cheater could claim any number.
