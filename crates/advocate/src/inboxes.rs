@@ -42,6 +42,10 @@ impl<D> Inboxes<D> {
         _ = self.0[self.shard_of(answer)].send(message);
     }
 
+    pub fn call_all(&self, call: impl FnOnce(&mut D) + Clone + Send + 'static) {
+        self.0.iter().for_each(|inbox| _ = inbox.send(Message::Call(Box::new(call.clone()))));
+    }
+
     /// Gives each shard its part of all that a party owes.
     pub fn send_duties(&self, party: PartyNo, scope: &Scope, duties: Vec<Duty>) {
         for (inbox, duties) in iter::zip(&self.0, self.sort(duties, |duty| duty.answer)) {

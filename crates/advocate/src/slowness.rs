@@ -44,7 +44,9 @@ impl Advocate<Prosecution> {
         async move {
             loop {
                 advocate.until_too_slow().await;
+                advocate.0.shared.inboxes.call_all(|docket| docket.keep_parked(true));
                 advocate.recover(&trial).await;
+                advocate.0.shared.inboxes.call_all(|docket| docket.keep_parked(false));
                 advocate.take_up_challenges().await;
             }
         }

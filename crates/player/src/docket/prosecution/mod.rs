@@ -97,6 +97,11 @@ impl Prosecution {
         self.enter(self.shuffle.place(transcript, self.planner.now), whole, parties);
     }
 
+    /// Whether challenges that have been refused for want of stake stay where they are, whatever comes free.
+    pub fn keep_parked(&mut self, is_shut: bool) {
+        self.parked.iter_mut().for_each(|parked| parked.is_shut = is_shut);
+    }
+
     /// Queues a challenge for each of `parties` that has no game on the answer.
     fn enter(&mut self, waiting: Waiting, whole: Interval, parties: &[PartyNo]) {
         let (answer, now) = (waiting.answer, self.planner.now);

@@ -21,6 +21,8 @@ pub(super) struct Parked {
     /// Where the turn has got to.
     last_tried: (Credits, AnswerNo),
     look_at: Option<LogTime>,
+    /// Nothing is let out while this is set.
+    pub is_shut: bool,
 }
 
 impl Parked {
@@ -32,6 +34,9 @@ impl Parked {
 
     /// Drops any cheaper one that is no longer open.
     pub fn take_cheapest(&mut self, is_open: impl Fn(AnswerNo) -> bool) -> Option<AnswerNo> {
+        if self.is_shut {
+            return None;
+        }
         iter::from_fn(|| self.answers.pop_first()).map(|(_, answer)| answer).find(|&it| is_open(it))
     }
 
@@ -42,7 +47,7 @@ impl Parked {
         next_look: LogTime,
         is_open: impl Fn(AnswerNo) -> bool,
     ) -> Vec<AnswerNo> {
-        if self.look_at.take_if(|at| *at <= now).is_none() {
+        if self.is_shut || self.look_at.take_if(|at| *at <= now).is_none() {
             return Vec::new();
         }
         let mut due = Vec::from_iter(self.take_cheapest(is_open));
