@@ -8,12 +8,11 @@
 The budgets heed `memory.max` of the process's control group and of those above it.
 
 **Tests.** advocate `transcripts_of_lies_that_wait_keep_to_a_budget_and_are_fetched_when_a_move_is_owed` and `the_least_limit_on_a_service_or_on_a_group_above_it_counts`;
-adversary `orders_with_long_steering_keep_to_the_memory_for_sales`. The floods on real processes were not run again, and no real `MemoryMax=` was tried.
+adversary `orders_with_long_steering_keep_to_the_memory_for_sales`. The second failed when only the process's own group was read. No real `MemoryMax=` was tried.
 
 **Cost.** Past the budget, a move waits for one more read. A server takes fewer heavily steered orders at once.
 
-**What is left.** The transcripts of all moves that are owed are still fetched at once. Each costs an opponent a bond or a collateral, and the party's stake bounds their number:
-`transcripts_of_moves_that_are_owed_keep_to_the_budget_too` is expected to fail. A watcher also keeps a few hundred bytes for each lie that waits.
+**Limits.** A watcher keeps a few hundred bytes for each lie that waits.
 
 ## An independent review
 
@@ -23,3 +22,21 @@ This was by reading alone. A transcript is dropped only when its answer has no d
 
 The room that is kept apart for one steering was read, and not attacked. The longest run still fits beside the longest steering when it is alone. Steering that does not fit there takes from
 the room for runs, and is declined as busy if that is full.
+
+## The transcripts of owed moves
+
+They were all fetched at once, so an opponent who paid for many games chose the party's memory. Now the most urgent moves have theirs, up to another 64 MiB, and the rest are fetched as those are made.
+A more urgent move pushes the least urgent transcript out. At most 4,096 are asked for at a time.
+
+advocate `transcripts_of_moves_that_are_owed_keep_to_the_budget_too` and `moves_whose_transcripts_do_not_fit_are_all_made_in_order_and_few_are_fetched_twice` failed without it.
+
+**Cost.** Past the budget, some transcripts are fetched twice, since a size is known only once it has come. A process with several keys keeps transcripts in the judge's one order, so past the budget one key can wait behind another.
+
+## The floods again
+
+On real processes with four cores, in the optimised build for tests. Every answer or order has 64 KiB of steering.
+
+| Flood | Before | After |
+|---|---|---|
+| 8,000 lies at a watcher with little stake | 638 MiB, and growing | 231 MiB at 2,000 lies, and 240 MiB at 8,000 |
+| 8,000 challenged answers at a server that restarts | Not run | 613 MiB, and every move made within 4 s |

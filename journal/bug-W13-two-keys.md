@@ -23,3 +23,19 @@ Both failed with the turns taken out. So does seed 910012251, which passes with 
 
 The change to `deadlines` eases no run that failed. Runs that had two keys, such as seed 910012251, keep their cores. Only runs that had one key now have two, with twice the cores,
 and the other watcher still has one key on the plain machine. That seed and the 99 after it broke no promise. Reading `turns.rs` found no fault.
+
+## Why repeated crashes have no fix
+
+The wish is that a party is never late while its time away fits the allowance, however often it crashes. Compare two parties that owe the same move.
+
+- An honest one is killed again and again, each time just before it would send the move or save its work. It is back almost at once, so its time away stays under the allowance for as long as its opponent likes.
+- A cheater does no work, and sends whatever the first sends: reconnections, or reports of crashes and of progress. Progress cannot be checked, since the judge cannot run the model.
+
+The judge sees the same log for both. It must never time out the first, and must time out the second, or its lie stands. A least time for a restart bounds the loss,
+but only as a multiple of the allowance, and every cheater would get that multiple too. That is a longer allowance, which the operator can set already.
+
+**Saving a move's work** was tried in the model of the deadline rule, with a checkpoint after every two thirds of the move. The party then survives three crashes, and is late with five:
+`saving_the_work_of_a_move_would_allow_for_more_crashes_but_not_for_any_number`. It moves the bound and does not remove it. It was not built, since it would write every trace to a disk that games do not need today.
+
+**What does hold** is now checked in the same model, for three crashes. A party is never late while its time away, and the work that its crashes after the first lose, fit the allowance together:
+`a_party_is_never_late_while_its_time_away_and_the_work_of_its_later_crashes_fit_the_allowance`.

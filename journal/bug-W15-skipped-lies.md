@@ -12,19 +12,35 @@ After the fix none of the ten lies stood, and a restart replayed 1 answer where 
 **Cost.** An older bookmark is ignored once. A restart still reads the transcripts from the oldest lie in play. A watcher that is behind gives a third of its work to the lot, or half if nobody
 has been caught, and holds 16 MiB more for it.
 
-**Limits.** The lot makes no place safe, but a watcher that is slower than a flood still misses most of it. Only audits keep their share. Suspects are still forgotten at a restart.
+**Limits.** The lot makes no place safe, but a watcher that is slower than a flood still misses most of it. Only audits keep their share.
 
 ## An independent review
 
 The seal, the exceptions and the audits were read, and no way past them was found. No new attack was run, but for three restores under a running watcher. The worklist's tests only gained a watcher's
 key and one more assertion, and the bookmark's older test asserts what it did.
 
-## Still open
+## Restarts while it is behind
 
-The [outside check](ninth-check.md#later-runs) showed the second row again after the fix. A lone watcher was wiped, and then restarted five times in 26 s, with pauses. Most of its lives lasted about a second.
-Its backlog never fell, and 80 lies of 735 became final. Of 499 answers that it found wrong after the wipe, it had found 368 before.
+The [outside check](ninth-check.md#later-runs) showed the second row again, in two runs of two. A lone watcher was wiped, and then restarted five times in 26 s, with pauses. Most of its lives lasted about a second.
+Its backlog never fell, and 80 lies of 735 became final, and then 42 of 751. Its logs show three kinds of repeated work. All three are fixed.
 
-Two causes are likely, and neither has had a fix tried.
+| What it repeated | Fix | Test |
+|---|---|---|
+| Whatever it had checked beyond its frontier. A watcher that is behind checks out of order, and one audit holds the frontier too | The bookmark has a bit for each such answer, under the same seal | watcher `a_watcher_that_is_behind_keeps_what_it_has_checked_through_restarts`; tollgate `what_was_checked_beyond_the_frontier` |
+| Answers that were overturned already, since a transcript does not say so | With each page of transcripts it asks the judge which are. Their servers become suspects at once | adversary `a_watcher_with_an_empty_disk_replays_no_answer_that_is_overturned_already` |
+| Lies on which its key had a game | It skips the games that the judge lists at its start. A key can have only one game on an answer | adversary `a_restarted_watcher_finds_again_only_the_lies_that_the_judge_has_not_heard_of` |
 
-- The bookmark keeps a frontier, so what a watcher that is behind checks out of order is lost at each restart. The lot adds to that. `a_watcher_that_is_behind_keeps_what_it_has_checked_through_restarts` shows it, and is expected to fail.
-- A watcher that reads old claims cannot see which are overturned already, and replays them too. This one is inferred from its log.
+Each test failed with its fix taken out. The scenario was then run once with each old seed, and once with a new one.
+
+| Seed | Lies that stood, before and after | Lies found again in a later life | Of those, overturned already |
+|---|---|---|---|
+| 406100 | 80, 0 | 1,017, 260 | 407, 0 |
+| 612748 | 42, 0 | 853, 172 | 355, 0 |
+| 733019 | not run, 0 | not run, 389 | not run, 0 |
+
+With the first seed, 253 of the 260 came after the two restarts under a paused judge, where the challenges had not got through. Those are checked again on purpose, since the last process's weights may have been bad.
+
+**Cost.** The judge has a new query, `overturned`, so replicas must be upgraded before watchers. It reads up to 512 answers beside each page of transcripts.
+The bookmark grows by about 25 bytes for each 64 answers of backlog. Saving it takes at most a twentieth of a core, so a very large one is saved less often.
+
+**Limits.** A watcher that loses its disk must check every right answer that is still open again. In each of the three runs that left it a whole window behind for a moment, and some windows closed unchecked, though none on a lie.

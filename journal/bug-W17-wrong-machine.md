@@ -10,12 +10,11 @@ If the loss can only be its own doing, it also stakes nothing more, plays out wh
 - a server, after an answer that this process claimed falls on a step, unless a standby can have taken it over.
 
 **Tests.** tollgate `a_server_whose_answer_falls_on_a_step_stops_selling_and_goes_on_defending`, `a_watcher_that_loses_a_game_on_a_step_challenges_nothing_more` and
-`each_doubt_has_the_weights_hashed_until_they_are_found_to_have_changed`. The first two failed without the fix. No test in CI changes a real file of weights. By hand, with smollm2, the watcher and the server each lost once and then stopped.
+`each_doubt_has_the_weights_hashed_until_they_are_found_to_have_changed`. The first two failed without the fix. The third failed when the loop was made to end after one hashing. No test in CI changes a real file of weights. By hand, with smollm2, the watcher and the server each lost once and then stopped.
 
 **Cost.** After losses, hashing takes up to a twentieth of the time. A role whose weights have changed stays down unless a supervisor starts it.
 
-**What is left.** A party learns of bad weights only by losing once. One that has become too slow is not found out: `a_watcher_that_has_become_too_slow_starts_no_new_game` is expected to fail.
-A timeout alone does not show slowness, since an absence ends the same way, and a watcher that stopped for it could be disarmed.
+**Limits.** A party learns of bad weights only by losing once.
 
 ## An independent review
 
@@ -29,3 +28,28 @@ By reading, no opponent can make a sound watcher lose on a step. A lying standby
 
 By reading only. No way was found for a faulty process to escape on a game of its own. But a sound one may still be stopped in one case: the earlier process picked wrongly in a game on a true lie,
 and this one accuses that lie too, so that the loss counts as its own. `/readyz` then says so, and a restart cures it. The start also makes one more read before it plays, which adds to [X7](bug-X7-slow-start-in-a-flood.md).
+
+That case was then reproduced, and is fixed. A game that the judge lists at a watcher's start is never its own, and to lose it no longer costs the seat either.
+tollgate `a_watcher_that_loses_a_game_on_a_true_lie_that_its_last_process_spoiled_goes_on_challenging` failed without that.
+
+## A party that has become too slow
+
+**How it showed.** A watcher whose workers got no processor lost a game by timeout, and staked on the next.
+
+**Cause.** Speed was measured only at the start. A timeout does not show slowness, since an absence ends the same way. Nor does a low share of the processor, and a watcher that stopped for either would let lies stand.
+
+**Fix.** The scheduler keeps the judge's own sum. While an owed move lacks only a worker, time counts against it, and finished work counts for it at the declared speed.
+The party is too slow once a move is behind by half of a response window and half of an allowance. One pause counts for a third of that at most.
+
+- A watcher then leaves its seat, and holds back new challenges and those that wait for stake. It goes on checking and playing.
+- A server declines all orders. It also times itself each minute, since all its answers can be challenged at once, and stops after four failed trials in half a minute.
+- Both say so in `/readyz`. They start again when no move is late and a trial shows the declared speed. The watcher then sends the challenges that it held back.
+
+**Tests.** adversary `a_watcher_that_has_become_too_slow_starts_no_new_game`, `a_server_that_has_become_too_slow_sells_nothing_and_says_so_until_it_has_recovered` and `stake_that_comes_free_is_not_used_while_the_watcher_is_too_slow`;
+advocate `workers_are_late_only_by_being_slower_than_declared_and_not_by_a_backlog_or_a_pause`, `a_fast_spell_buys_no_time` and `an_idle_server_is_found_out_once_it_stays_slow_and_not_for_a_busy_spell`.
+The first failed with the finding taken out, and the fourth when a pause counted in full.
+By hand, a real server was stopped for 200 ms in every 203. It said that it was too slow, and sold again 1.2 s after it was let go.
+
+**Cost.** A server spends a tenth of a second in each minute on trials, and a large model's are rarer. A lie whose window closes while the watcher is too slow stands, unless another watcher finds it.
+
+**Limits.** What is open when a party slows down may still be lost. A watcher that owes no move does not know that it is slow. A standby takes on nothing by itself, and still measures its speed only at its start.
