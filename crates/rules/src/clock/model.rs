@@ -59,11 +59,10 @@ const CHECKPOINT_STEPS: u64 = 2;
 
 impl Rule {
     fn crashes(self) -> u8 {
-        match self {
-            Self::TwoCrashes => 2,
-            Self::Checkpoints(crashes) | Self::LostWorkCounts(crashes) => crashes,
-            _ => 1,
+        if let Self::Checkpoints(crashes) | Self::LostWorkCounts(crashes) = self {
+            return crashes;
         }
+        1 + u8::from(self == Self::TwoCrashes)
     }
 }
 
@@ -228,11 +227,9 @@ impl Model for Scope {
                 world.crashes_left -= 1;
                 world.distracted = 0;
                 // A move that waits for the wire is lost as well.
-                for owed in &mut world.owed {
-                    owed.steps_done -= match self.rule {
-                        Rule::Checkpoints(_) => owed.steps_done % CHECKPOINT_STEPS,
-                        _ => owed.steps_done,
-                    };
+                let saves = matches!(self.rule, Rule::Checkpoints(_));
+                for Move { steps_done, .. } in &mut world.owed {
+                    *steps_done -= if saves { *steps_done % CHECKPOINT_STEPS } else { *steps_done };
                 }
             }
             Action::CutOff => {
