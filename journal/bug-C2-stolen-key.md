@@ -23,7 +23,7 @@ A new key for each replacement was the other way to make a retired disk harmless
 
 ## What is left
 
-[security.md](../docs/security.md#a-stolen-key) has the list. A key alone still signs receipts. A thief who also holds the replica's address is a member, and can fork the log or send a false snapshot.
+[security.md](../docs/security.md#a-stolen-key) has the list. A thief who also holds the replica's address is a member, and can fork the log or send a false snapshot.
 
 Making a leader show signed votes was considered and not built: a member can win them, by lying about its log. Nor can followers settle what is committed by asking each other, since two
 quorums of three may share only the thief. Quorums of four would do, and would give up surviving two crashes.
@@ -63,7 +63,7 @@ A call from anyone who is not known for a replica is now charged to its connecti
 orders a hash at most once a second, and a new leader hands over no sooner than 3 s after the last did (`pacing.rs`). A false relocation is warned of once.
 `a_key_file_that_leaves_many_calls_open`, `a_key_file_that_keeps_moving_the_lead` and `a_key_file_has_the_state_hashed` each failed with its limit taken out.
 
-That costs an operator who repeats `hand-over` up to 3 s, and one who repeats `hashes` or `backup` up to 1 s. A thief can still crowd out the operator's own calls. To have the operator sign hand-overs would end more of it, and was not tried.
+That costs an operator who repeats `hand-over` up to 3 s, and one who repeats `hashes` or `backup` up to 1 s.
 
 **What held.** Followers that had lagged by seconds or been away for a minute held back no sound leader's ticks, with no witnesses to ask (`followers_that_have_lagged_or_been_away`). Links cut one way across a restart were only read, not tried.
 The fix changed no assertion of an existing test.
@@ -87,3 +87,19 @@ though the thief also answers at its replica's address.
 
 **What it cost.** Each purchase makes one more linearizable read, which takes a round trip to a follower and one from there to the leader. The read asks for no games, and so weighs as little as any.
 A gateway keeps a second connection while it buys. If it reaches only the signer, or the judge stops just after the receipt, the purchase waits, and after 30 s fails as it does when the judge is away. It is paid for, and a retry gets it.
+
+## The operator's calls, and a peer's memory
+
+| A thief could | Because | Now |
+|---|---|---|
+| Have the operator hung up on | Both opened connections under a replica's key, so the oldest went first | The operator's ticket is under its own key. It has its own share of the port, and waits for no visitor's turn |
+| Make a hash or a backup wait a second for each of its own calls | Each call had a turn of its own | All who are waiting share the next hash |
+| Have a backup's hash forgotten while it was copied | A replica kept 8, and one could be ordered each second | It keeps 8,192 |
+| Undo each hand-over | Any key file could move the lead | Only the operator's ticket can |
+| As a member, use up a peer's memory | Calls, connections and lists were not counted | Each peer has 288 MiB and nine connections (`os/members.rs`). A message has at most 131,072 fields (`codec.rs`), and only a snapshot's may pass 4 MiB |
+
+Each row has a test that failed with its fix switched off: `a_key_file_that_fills_the_port`, `the_operators_hash_waits_behind_no_crowd` (two rows), `only_the_operators_key_moves_the_lead`,
+`a_member_that_announces_more_than_its_allowance` and `a_message_of_many_empty_items`. The older `nothing_lies_unread_behind_a_visitors_first_message` has now been seen to fail too, without either of its two limits.
+The allowance is an estimate from the sizes of messages. No member's flood was run against a process with a limit on its memory.
+
+`hand-over` now needs `operator.key`. The other commands use it if it is there. A replica can work out any ticket that is meant for it, so the thief can still pass for the operator at the one replica whose key it has.

@@ -4,5 +4,6 @@
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let files = protox::compile(["peer.proto"], ["proto"])?;
-    Ok(tonic_prost_build::configure().bytes(".").compile_fds(files)?)
+    let config = tonic_prost_build::configure().bytes(".").codec_path("crate::codec::Bounded");
+    Ok(config.compile_fds(files)?)
 }

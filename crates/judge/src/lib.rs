@@ -35,6 +35,7 @@
 mod abdication;
 mod attendance;
 mod backup;
+mod codec;
 mod comparison;
 mod config;
 mod contradiction;

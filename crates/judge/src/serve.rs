@@ -12,6 +12,7 @@ use openraft::storage::{Snapshot, SnapshotMeta};
 use tollgate_protocol::encode;
 
 use crate::host::{Caller, Export};
+use crate::intake::MOST_FORWARDED;
 use crate::peer::snapshot::{self, Received};
 use crate::peer::{Footing, Peers, refuse, unexpected};
 use crate::proto::request::Kind as Asked;
@@ -155,8 +156,7 @@ impl Replica {
             }
             Asked::Barrier(_) => self.commit(Commands::default()).await?,
             Asked::HashState(_) => {
-                self.pacing.wait_to_hash(&self.machine).await;
-                self.commit(Commands(encode(&Command::HashState).into())).await?
+                Answer::Committed(raft::log_id(self.commit_hash().await?).encode())
             }
             Asked::WantSnapshot(_) => {
                 self.publisher.want_snapshot();
@@ -284,13 +284,17 @@ impl Replica {
     async fn order_hash(&self) -> io::Result<u64> {
         let leader = self.leadership.borrow().leader;
         match leader.ok_or_else(|| io::Error::other("there is no leader"))? {
-            leader if leader == self.id => {
-                self.pacing.wait_to_hash(&self.machine).await;
-                let commands = Commands(encode(&Command::HashState).into());
-                Ok(self.raft.client_write(commands).await.map_err(io::Error::other)?.log_id.index)
-            }
+            leader if leader == self.id => Ok(self.commit_hash().await?.index),
             leader => Peers::new(self.host.network.clone()).hash_state(leader).await,
         }
+    }
+
+    async fn commit_hash(&self) -> io::Result<Position> {
+        let (raft, commands) = (self.raft.clone(), Commands(encode(&Command::HashState).into()));
+        let order = async move {
+            Ok(raft::position(raft.client_write(commands).await.map_err(io::Error::other)?.log_id))
+        };
+        self.pacing.share_hash(self.machine.clone(), &self.halt, order).await
     }
 
     async fn export(&self) -> io::Result<Answers> {
@@ -328,8 +332,7 @@ impl Replica {
                 Ok(Answer::Forwarded(Forwarded { id, fate }))
             }
         });
-        // The follower bounds these.
-        fates.buffer_unordered(usize::MAX).boxed()
+        fates.buffer_unordered(MOST_FORWARDED).boxed()
     }
 }
 

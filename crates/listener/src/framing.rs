@@ -1,7 +1,7 @@
 //! Finding the records in a stream of bytes, without keeping it.
 
 /// Follows records that each have a header of a fixed size, which gives the length of the rest.
-pub(crate) struct Framing {
+pub struct Framing {
     header: Vec<u8>,
     to_skip: usize,
     /// The length that a header gives, once it is whole.

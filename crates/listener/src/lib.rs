@@ -24,6 +24,7 @@ mod tables;
 pub use books::Owner;
 pub use by_owner::{ByOwner, OfOwner};
 pub use connection::Connection;
+pub use framing::Framing;
 pub use listener::Listener;
 pub use one_task::{Calls, Executor, in_one_task};
 pub use room::{CONNECTION_BYTES, Room};

@@ -21,6 +21,12 @@ pub struct Tab {
     number: TabNo,
 }
 
+impl PartialEq for Tab {
+    fn eq(&self, other: &Self) -> bool {
+        self.number == other.number && Arc::ptr_eq(&self.books, &other.books)
+    }
+}
+
 impl Tab {
     pub(crate) fn open(books: &SharedBooks, owner: Owner) -> (Self, Arc<Eviction>) {
         let eviction = Arc::<Eviction>::default();

@@ -9,6 +9,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tollgate_protocol::encode;
 
 use super::checked::{Checked, Fate};
+use super::pipeline::BATCH_WEIGHT;
 use super::queue::FairQueue;
 use crate::ReplicaId;
 use crate::host::Link;
@@ -19,6 +20,8 @@ use crate::raft::Leadership;
 /// The most [weight](Checked::weight) that the leader has from one follower. It cannot be withdrawn
 /// from there, so its sessions' credit does not bound it.
 const FORWARDED_WEIGHT: u64 = 8 << 20;
+/// The most batches that this comes to.
+pub const MOST_FORWARDED: usize = (FORWARDED_WEIGHT / BATCH_WEIGHT) as usize + 1;
 
 pub type Errand = (Checked, oneshot::Sender<Fate>);
 

@@ -30,6 +30,7 @@ mod sequencer;
 mod session;
 mod stages;
 
+pub(crate) use self::forward::MOST_FORWARDED;
 pub(crate) use self::origin::Origin;
 pub(crate) use self::session::Session;
 pub(crate) use self::stages::Intake;

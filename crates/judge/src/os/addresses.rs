@@ -13,13 +13,14 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
+use tollgate_protocol::Identity;
 use tollgate_wire::{Addresses, Cluster, Directory, ReplicaSecrets};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 
 use super::gossip;
 use super::pass::Passes;
-use super::route::{Route, connect};
+use super::route::{Route, connect, connect_as};
 use crate::host::{Caller, Link};
 use crate::peer::others;
 use crate::{ReplicaId, Stopped};
@@ -45,9 +46,19 @@ pub struct AddressBook {
 impl AddressBook {
     /// The connections will be driven by the calling runtime.
     pub fn new(cluster: &Cluster, secrets: &ReplicaSecrets) -> io::Result<Self> {
+        Self::with_tickets(cluster, secrets, &secrets.identity())
+    }
+
+    /// The same, with tickets under the key of `caller`.
+    pub fn with_tickets(
+        cluster: &Cluster,
+        secrets: &ReplicaSecrets,
+        caller: &Identity,
+    ) -> io::Result<Self> {
         let peers = 0..cluster.replicas.len() as ReplicaId;
-        let routes =
-            peers.map(|peer| connect(cluster, secrets, peer)).collect::<io::Result<_>>()?;
+        let routes = peers
+            .map(|peer| connect_as(cluster, secrets, caller, peer))
+            .collect::<io::Result<_>>()?;
         Ok(Self {
             routes: watch::Sender::new(routes),
             turned_away: Mutex::default(),

@@ -10,6 +10,7 @@ mod generation;
 mod gossip;
 mod inspection;
 mod log;
+mod members;
 mod network;
 mod pass;
 mod peer_port;

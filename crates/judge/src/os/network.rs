@@ -6,12 +6,14 @@ use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Once};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tollgate_listener::{Listener, Owner, Tab};
-use tollgate_wire::{Cluster, Directory, ReplicaSecrets};
+use tollgate_protocol::Identity;
+use tollgate_wire::{Cluster, Directory, REPLICAS, ReplicaSecrets};
 use tonic::body::Body;
 use tonic::metadata::MetadataMap;
 use tonic::server::NamedService;
@@ -20,14 +22,17 @@ use tonic::{Code, Status, Streaming};
 
 use super::addresses::{AddressBook, CALLER};
 use super::gossip;
+use super::members::{Allowance, Call};
 use super::peer_port;
 use super::route::{MAX_FRAME_BYTES, PING, PING_TIMEOUT, Route, WINDOW_BYTES};
 use super::visitors::{self, Identified};
+use crate::codec::SMALL_MESSAGE_BYTES;
 use crate::host::{Caller, Link, Network};
 use crate::pacing::Pace;
 use crate::peer::Peers;
 use crate::proto::peer_client::PeerClient;
 use crate::proto::peer_server::{Peer, PeerServer};
+use crate::proto::request::Kind;
 use crate::proto::{Asker, PassHash, Relocations, Request, Response};
 use crate::{Replica, ReplicaId};
 
@@ -56,7 +61,17 @@ impl GrpcNetwork {
 impl Peers {
     /// The replicas of `cluster`, over mutual TLS as the holder of `secrets`. Needs a runtime.
     pub fn dial(cluster: &Cluster, secrets: &ReplicaSecrets) -> io::Result<Self> {
-        let book = AddressBook::new(cluster, secrets)?;
+        Self::dial_as(cluster, secrets, &secrets.identity())
+    }
+
+    /// The same for `caller`. If that is the operator, it waits behind no other holder of a key file,
+    /// and may move the lead.
+    pub fn dial_as(
+        cluster: &Cluster,
+        secrets: &ReplicaSecrets,
+        caller: &Identity,
+    ) -> io::Result<Self> {
+        let book = AddressBook::with_tickets(cluster, secrets, caller)?;
         Ok(Self::new(Arc::new(GrpcNetwork::new(Arc::new(book), None))))
     }
 }
@@ -86,16 +101,19 @@ impl Network for GrpcNetwork {
             }
             io::Error::other(status.message())
         };
-        let responses = call(channels[link as usize].clone(), request).try_flatten_stream();
+        let responses = call(channels[link as usize].clone(), link, request).try_flatten_stream();
         responses.take_until(self.book.vacated(at.parties)).map_err(explain).boxed()
     }
 }
 
 async fn call(
     channel: Channel,
+    link: Link,
     request: tonic::Request<Outgoing>,
 ) -> Result<Streaming<Response>, Status> {
-    let mut peer = PeerClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let max_bytes =
+        if matches!(link, Link::Bulk) { MAX_MESSAGE_BYTES } else { SMALL_MESSAGE_BYTES };
+    let mut peer = PeerClient::new(channel).max_decoding_message_size(max_bytes);
     Ok(peer.exchange(request).await?.into_inner())
 }
 
@@ -119,7 +137,16 @@ pub async fn serve_peers(
     tls: ServerTlsConfig,
     listener: Listener,
 ) -> Result<(), tonic::transport::Error> {
-    let (cluster, visitors) = (directory.cluster(), Pace::new(visitors::PAUSE));
+    let cluster = directory.cluster();
+    let service = Service {
+        replica,
+        book,
+        directory,
+        operator: Owner::Party(cluster.genesis.operator),
+        operators_pace: Pace::new(Duration::ZERO),
+        visitors: Pace::new(visitors::PAUSE),
+        members: Default::default(),
+    };
     Server::builder()
         .tls_config(tls)?
         .http2_keepalive_interval(Some(PING))
@@ -127,7 +154,7 @@ pub async fn serve_peers(
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
-        .add_service(Porter(Arc::new(Service { replica, book, directory, visitors })))
+        .add_service(Porter(Arc::new(service)))
         .serve_with_incoming(peer_port::admitted(listener, &cluster, &secrets))
         .await
 }
@@ -157,25 +184,31 @@ impl tower::Service<hyper::Request<Body>> for Porter {
         let mut charge = known.is_none().then(|| tab.charge(visitors::CALL_BYTES));
         async move {
             let identify = service.book.identify(&headers);
-            let (caller, body): (Identified, _) = match known {
+            let is_operator = known.is_none() && tab.owner() == Some(service.operator);
+            let pace = if is_operator { &service.operators_pace } else { &service.visitors };
+            let (caller, mut body): (Identified, _) = match known {
                 Some(replica) => (Ok(replica), body),
-                None => match visitors::receive(&service.visitors, identify, body).await {
+                None => match visitors::receive(pace, identify, body).await {
                     Ok(received) => received,
                     Err(refusal) => return Ok(refusal.into_http()),
                 },
             };
-            if let Ok(Caller::Replica(_)) = caller {
+            if let Ok(Caller::Replica(peer)) = caller {
+                let call = match service.members[peer as usize].open(&tab) {
+                    Ok(call) => call,
+                    Err(refusal) => return Ok(refusal.into_http()),
+                };
                 charge = None;
                 tab.identify(Owner::Peer);
+                body = call.meter(body);
+                head.extensions.insert(call);
             }
+            let call = head.extensions.get::<Arc<Call>>().cloned();
             head.extensions.insert(caller);
             let server = PeerServer::from_arc(service.clone());
             let mut server = server.max_decoding_message_size(MAX_MESSAGE_BYTES);
             let response = server.call(hyper::Request::from_parts(head, body)).await?;
-            Ok(match charge {
-                Some(charge) => response.map(|body| visitors::keep_until_sent(body, charge)),
-                None => response,
-            })
+            Ok(response.map(|body| visitors::keep_until_sent(body, (charge, call))))
         }
         .boxed()
     }
@@ -185,7 +218,11 @@ struct Service {
     replica: Replica,
     book: Arc<AddressBook>,
     directory: Directory,
+    /// Who answers for a connection that was opened with the operator's ticket.
+    operator: Owner,
+    operators_pace: Pace,
     visitors: Pace,
+    members: [Arc<Allowance>; REPLICAS],
 }
 
 #[tonic::async_trait]
@@ -220,7 +257,16 @@ impl Peer for Service {
             requests.extensions().get::<Identified>().cloned().expect("it has come by `Porter`")?;
         let address = requests.metadata().get(CALLER).and_then(|it| it.to_str().ok());
         let vacated = address.map(|address| self.book.vacated(address.to_owned()));
-        let requests = requests.into_inner().scan((), |(), request| ready(request.ok()));
+        let is_operator = Tab::of(requests.extensions()).owner() == Some(self.operator);
+        let call = requests.extensions().get::<Arc<Call>>().cloned();
+        let admit = move |request: Request| {
+            if matches!(request.kind, Some(Kind::HandOver(_))) && !is_operator {
+                return Err(Status::permission_denied("only the operator's key moves the lead"));
+            }
+            call.as_ref().map_or(Ok(()), |call| call.hold(&request)).map(|()| request)
+        };
+        let requests = requests.into_inner().map(move |request| request.and_then(&admit));
+        let requests = requests.scan((), |(), request| ready(request.ok()));
         let requests = match vacated {
             Some(vacated) => requests.take_until(vacated).boxed(),
             None => requests.boxed(),
@@ -242,14 +288,17 @@ async fn a_caller_of_another_format_is_turned_away() {
     {
         let mut request = tonic::Request::new(Outgoing(stream::empty().boxed()));
         request.metadata_mut().insert(FORMAT, format.into());
-        assert_eq!(call(channel.clone(), request).await.err().map(|it| it.code()), refusal);
+        assert_eq!(
+            call(channel.clone(), Link::Control, request).await.err().map(|it| it.code()),
+            refusal
+        );
     }
 }
 
 /// The thief has every key file, and every address that is in the cluster file.
 #[tokio::test]
 async fn a_key_file_alone_gets_only_the_operators_calls_whatever_address_it_gives() {
-    use crate::proto::{Nothing, request::Kind};
+    use crate::proto::Nothing;
 
     let directory = tempfile::tempdir().unwrap();
     let judge = crate::LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
@@ -267,4 +316,45 @@ async fn a_key_file_alone_gets_only_the_operators_calls_whatever_address_it_give
     let news = Relocations { relocations: vec![<_>::default(); 16 << 10] };
     let [channel, ..] = book.route(0).unwrap().channels;
     assert_eq!(PeerClient::new(channel).gossip(news).await.unwrap_err().code(), Code::OutOfRange);
+}
+
+/// The thief has a replica's address too.
+#[tokio::test]
+async fn a_member_that_announces_more_than_its_allowance_is_refused() {
+    use bytes::Bytes;
+    use tower::ServiceExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let judge = crate::LocalJudge::start(directory.path(), <_>::default(), <_>::default()).unwrap();
+    judge.ready().await;
+    // A second port of replica 0, which calls replica 1 back at a second port of the thief's.
+    let (mut cluster, mut sockets, mut books) = (judge.cluster().clone(), vec![], vec![]);
+    for at in &mut cluster.replicas[..2] {
+        sockets.push(tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        at.peers = sockets.last().unwrap().local_addr().unwrap().to_string();
+    }
+    for (id, socket) in (0..).zip(sockets) {
+        let (replica, secrets) = (judge.replica(id).unwrap().clone(), judge.secrets(id).clone());
+        let book = Arc::new(AddressBook::new(&cluster, &secrets).unwrap());
+        let (tls, listener) = (secrets.peer_tls(&cluster), Listener::for_few(socket));
+        let directory = cluster.clone().into();
+        books.push(book.clone());
+        tokio::spawn(serve_peers(replica, book, directory, secrets, tls, listener));
+    }
+    let [channel, ..] = books[1].route(0).unwrap().channels;
+    // The start of a message of 200 MiB. It is held until the call ends.
+    let announce = async || {
+        let mut head = books[1].as_replica(0, ());
+        head.metadata_mut().insert(FORMAT, OUR_FORMAT.into());
+        let prefix = Bytes::from([&[0][..], &(200u32 << 20).to_be_bytes()].concat());
+        let frames = stream::iter([Ok::<_, Status>(prefix)]).chain(stream::pending());
+        let body = Body::new(axum::body::Body::from_stream(frames));
+        let mut request = hyper::Request::post("/tollgate.peer.Peer/Exchange").body(body).unwrap();
+        *request.headers_mut() = head.into_parts().0.into_headers();
+        let response = channel.clone().oneshot(request).await.ok()?;
+        http_body_util::BodyExt::collect(response.into_body()).await.ok().map(drop)
+    };
+    let either = futures::future::select(announce().boxed_local(), announce().boxed_local());
+    let ended = tokio::time::timeout(Duration::from_secs(60), either).await;
+    assert!(ended.is_ok(), "both are held");
 }

@@ -2,6 +2,7 @@
 //!
 //! The port is served by the threads that run Raft, and a handshake is dear to them and free to
 //! ask for. So a replica opens with a ticket under its own key, which the genesis lists.
+//! The operator opens with one under the operator's key, so that a key file cannot crowd it out.
 //! Anyone else gets one of a few handshakes a second, enough to be told what is wrong.
 
 use std::future::ready;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tollgate_listener::{Connection, Listener, Owner};
+use tollgate_protocol::Identity;
 use tollgate_wire::{Cluster, Opening, ReplicaSecrets, TicketKey};
 
 use crate::ReplicaId;
@@ -21,10 +23,10 @@ const STRANGERS_PAUSE: Duration = Duration::from_millis(20);
 
 pub(super) fn ticket_key(
     cluster: &Cluster,
-    secrets: &ReplicaSecrets,
+    caller: &Identity,
     peer: ReplicaId,
 ) -> Option<TicketKey> {
-    TicketKey::of_party(&secrets.identity(), cluster.genesis.replicas[peer as usize])
+    TicketKey::of_party(caller, cluster.genesis.replicas[peer as usize])
 }
 
 /// The connections that may go on to a handshake.
@@ -35,7 +37,13 @@ pub(super) fn admitted(
 ) -> impl Stream<Item = io::Result<Connection>> + use<> {
     let key = |&peer| TicketKey::of_replica(&secrets.identity(), peer);
     let gate = Arc::new(Gate {
-        keys: cluster.genesis.replicas.iter().filter_map(key).collect(),
+        keys: cluster
+            .genesis
+            .replicas
+            .iter()
+            .chain([&cluster.genesis.operator])
+            .filter_map(key)
+            .collect(),
         replica: secrets.replica,
         next_stranger_at: Instant::now().into(),
     });
@@ -74,16 +82,18 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn strangers_get_few_handshakes_and_every_replica_gets_its_own() {
+    fn founding() -> Founding {
         let at = |n| Addresses {
             parties: format!("a:{n}"),
             peers: format!("b:{n}"),
             http: format!("c:{n}"),
         };
-        let founding =
-            tollgate_wire::found((1..=5).map(at).collect(), <_>::default(), <_>::default());
-        let Founding { cluster, replicas, .. } = founding.unwrap();
+        tollgate_wire::found((1..=5).map(at).collect(), <_>::default(), <_>::default()).unwrap()
+    }
+
+    #[tokio::test]
+    async fn strangers_get_few_handshakes_and_every_replica_gets_its_own() {
+        let Founding { cluster, replicas, .. } = founding();
         let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = socket.local_addr().unwrap();
         let listener = Listener::for_few(socket);
@@ -100,12 +110,38 @@ mod tests {
             stream.write_all(opening).await.unwrap();
             stream.read_u8().await.is_ok_and(|echo| echo == b'h')
         };
-        let (key, mut strangers) = (ticket_key(&cluster, &replicas[1], 0).unwrap(), 0);
+        let (key, mut strangers) = (ticket_key(&cluster, &replicas[1].identity(), 0).unwrap(), 0);
         for _ in 0..100 {
             strangers += u32::from(is_admitted(b"hello").await);
             strangers += u32::from(is_admitted(&key.open_with(3, b"hello")).await);
             assert!(is_admitted(&key.open_with(0, b"hello")).await);
         }
         assert!(strangers > 0 && STRANGERS_PAUSE * (strangers - 1) <= began.elapsed());
+    }
+
+    #[tokio::test]
+    async fn a_key_file_that_fills_the_port_does_not_have_the_operator_hung_up_on() {
+        let Founding { cluster, replicas, operator } = founding();
+        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = socket.local_addr().unwrap();
+        let connections = admitted(Listener::for_few(socket), &cluster, &replicas[0]);
+        tokio::spawn(connections.for_each_concurrent(None, async |connection| {
+            let (mut from, mut to) = tokio::io::split(connection.unwrap());
+            let _ = tokio::io::copy(&mut from, &mut to).await;
+        }));
+        let open = async |caller: &Identity| {
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            let opening = ticket_key(&cluster, caller, 0).unwrap().open_with(0, b"h");
+            stream.write_all(&opening).await.unwrap();
+            stream.read_u8().await.unwrap();
+            stream
+        };
+        let (mut operators, mut thiefs) = (open(&operator).await, vec![]);
+        for _ in 0..150 {
+            thiefs.push(open(&replicas[1].identity()).await);
+        }
+        assert!(thiefs[0].read_u8().await.is_err());
+        operators.write_u8(7).await.unwrap();
+        assert_eq!(operators.read_u8().await.unwrap(), 7);
     }
 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use tollgate_protocol::Identity;
 use tollgate_wire::{Addresses, Cluster, ReplicaSecrets, peer_channel};
 use tonic::transport::{Channel, Endpoint};
 
@@ -27,6 +28,16 @@ pub struct Route {
 }
 
 pub fn connect(cluster: &Cluster, secrets: &ReplicaSecrets, peer: ReplicaId) -> io::Result<Route> {
+    connect_as(cluster, secrets, &secrets.identity(), peer)
+}
+
+/// The same, with tickets under the key of `caller`.
+pub fn connect_as(
+    cluster: &Cluster,
+    secrets: &ReplicaSecrets,
+    caller: &Identity,
+    peer: ReplicaId,
+) -> io::Result<Route> {
     let at = cluster.replicas[peer as usize].clone();
     let tune = |endpoint: Endpoint| {
         endpoint
@@ -39,7 +50,7 @@ pub fn connect(cluster: &Cluster, secrets: &ReplicaSecrets, peer: ReplicaId) -> 
             .initial_connection_window_size(2 * WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES)
     };
-    let key = peer_port::ticket_key(cluster, secrets, peer);
+    let key = peer_port::ticket_key(cluster, caller, peer);
     let channel = || peer_channel(cluster, secrets, peer, key.clone(), tune);
     let channels = [channel()?, channel()?, channel()?];
     Ok(Route { at, channels, pass: Expected::default() })

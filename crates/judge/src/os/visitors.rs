@@ -10,7 +10,6 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
-use tollgate_listener::Charge;
 use tollgate_listener::grpc::{PREFIX_BYTES, whole_messages};
 use tonic::Status;
 use tonic::body::Body;
@@ -66,10 +65,10 @@ async fn read_ahead(
 }
 
 /// The same `body`, which keeps `charge` until the last of it has gone to the socket.
-pub fn keep_until_sent(body: Body, charge: Charge) -> Body {
+pub fn keep_until_sent(body: Body, charge: impl Send + Sync + 'static) -> Body {
     struct Unsent {
         bytes: Bytes,
-        _charge: Arc<Charge>,
+        _charge: Arc<dyn Send + Sync>,
     }
     impl AsRef<[u8]> for Unsent {
         fn as_ref(&self) -> &[u8] {

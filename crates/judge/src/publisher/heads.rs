@@ -12,6 +12,9 @@ use super::Publisher;
 /// So many take less than half a millisecond to sign.
 const PART_HEADS: usize = 16;
 
+/// How many of the snapshots from before its call a reader is told of.
+const FIRST_SNAPSHOTS: usize = 8;
+
 impl Publisher {
     pub(super) fn heads(self: Arc<Self>, from: u64) -> impl Stream<Item = LogPart> {
         let from = from.min(self.machine.heads().borrow().latest());
@@ -34,7 +37,9 @@ impl Publisher {
 
     /// In the order of the log, though a later one may be hashed first.
     fn snapshots(self: Arc<Self>) -> impl Stream<Item = LogPart> {
-        stream::unfold((self, 0), |(publisher, from)| async move {
+        let hashes = self.machine.hashes();
+        let first = hashes.borrow().snapshots.keys().nth_back(FIRST_SNAPSHOTS - 1).copied();
+        stream::unfold((self, first.unwrap_or(0)), |(publisher, from)| async move {
             let mut hashes = publisher.machine.hashes();
             let snapshot = loop {
                 let next =

@@ -12,7 +12,8 @@ use tollgate_protocol::{Head, Root, RowHasher, Snapshot};
 use super::Machine;
 use crate::host::{Export, Pool};
 
-const KEPT_SNAPSHOTS: usize = 8;
+/// A key file can order one a second, and a backup asks for its own once it has been copied.
+const KEPT_SNAPSHOTS: usize = 8192;
 /// How much is hashed in one job, so that checkpoints get a turn in between.
 const HASHED_AT_ONCE_BYTES: u64 = 1 << 20;
 

@@ -271,3 +271,18 @@ async fn a_key_file_that_leaves_many_calls_open_is_hung_up_on() {
     drop(calls);
     bench.sell(0).await;
 }
+
+#[tokio::test]
+async fn only_the_operators_key_moves_the_lead() {
+    let Bench { judge, _directory, .. } = Bench::new().await;
+    let leader = judge.ready().await;
+    let secrets = judge.secrets((leader + 1) % 5);
+    let thief = Peers::dial(judge.cluster(), secrets).unwrap();
+    for replica in 0..5 {
+        assert!(thief.hand_over(replica, None).await.is_err());
+    }
+    let operator = Peers::dial_as(judge.cluster(), secrets, judge.operator()).unwrap();
+    // On a busy machine the lead may move by itself.
+    let moving = async { while operator.hand_over(judge.ready().await, None).await.is_err() {} };
+    tokio::time::timeout(Duration::from_secs(120), moving).await.unwrap();
+}

@@ -24,6 +24,7 @@ struct Report {
 }
 
 pub async fn execute(Args { to }: Args, office: &Office, output: Output) -> anyhow::Result<()> {
+    office.operator()?;
     let from = status::survey(&office.cluster).leader()?;
     let leader = patiently(office.peers()?.hand_over(from, to)).await??;
     let is_as_asked = to.map_or(leader != from, |to| leader == to);

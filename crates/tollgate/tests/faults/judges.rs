@@ -214,7 +214,9 @@ impl Judges {
 
     /// The replicas' own port, as the operator reaches it.
     pub fn peers(&self) -> Peers {
-        Peers::dial(&self.cluster(), &self.secrets(0)).unwrap()
+        let operator =
+            tollgate_wire::read_key(&Founding::operator_path(self.layout.dir())).unwrap();
+        Peers::dial_as(&self.cluster(), &self.secrets(0), &operator).unwrap()
     }
 
     pub fn secrets(&self, replica: usize) -> ReplicaSecrets {

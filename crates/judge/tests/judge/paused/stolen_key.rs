@@ -255,6 +255,35 @@ async fn a_key_file_has_the_state_hashed_at_most_once_a_second() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_operators_hash_waits_behind_no_crowd_of_others_and_outlasts_them() {
+    let bench = Bench::new().await;
+    let [leader, ..] = bench.roles();
+    let ask = |kind| {
+        let request = stream::iter([Request { kind: Some(kind), ..Request::default() }]);
+        let mut responses = leader.replica.exchange(Caller::Operator, request.boxed());
+        async move { responses.next().await?.ok()?.kind }
+    };
+    let hash = || ask(Kind::HashState(Nothing {}));
+    let crowd = futures::future::join_all((0..50).map(|_| async {
+        loop {
+            hash().await;
+        }
+    }));
+    let backup = async {
+        sleep(SECOND).await;
+        let hashed = timeout(3 * SECOND, hash()).await.expect("it waited behind the crowd");
+        let Some(proto::response::Kind::Committed(entry)) = hashed else { panic!("{hashed:?}") };
+        sleep(20 * SECOND).await;
+        assert!(ask(Kind::StateHash(entry.index)).await.is_some(), "its hash was forgotten");
+    };
+    tokio::select! {
+        biased;
+        _ = crowd => {}
+        () = backup => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_entry_that_does_not_decode_is_not_blamed_on_the_disk() {
     let bench = Bench::new().await;
     let [leader, .., follower] = bench.roles();
