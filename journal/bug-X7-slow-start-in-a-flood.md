@@ -1,19 +1,26 @@
-# X7: a start is slow in a flood of queries
-
-This bug is open, and no fix was tried.
+# X7: a start was slow in a flood of queries
 
 **How it showed.** In [the ninth check](ninth-check.md), 100 bonded keys kept 500 large queries open at each follower. A server or watcher that was restarted took 5 to 9 s to get back to work,
 where it takes under one with no flood. It spent 1.2 to 2.5 s of its allowance. No game was lost in three runs.
 
-**A likely cause.** The link to those runs is inferred: no slow start was traced. A start makes several reads in a row, and log time does not wait for reads.
-A replica serves first the owner that has had least ([W4](bug-W4-slow-reads.md)). A newcomer is put level with the owner that was let in last, and so behind all others who stand there.
-Flooders who start together stand level, so its query waits for a page of each.
+**The cause.** It was first put down to the line for the rules. A run that timed each read showed otherwise. A starting party's reads took 0.3 to 1.7 s at a flooded follower, and 0.05 s at the leader.
+The line for the rules took at most 0.05 s of that. Waiting to become current took 0.17 to 0.38 s (medians), and the rest passed before the call's handler began or after it ended.
 
-**Test.** judge `a_party_that_starts_is_not_held_up_by_flooders_who_started_together` is marked as expected to fail. In paused time, 100 owners keep 500 pages of 14 ms in the line.
-Five small reads in a row take 1.4 s each.
+That is the port's scheduler. A heavy owner that has waited 80 ms for a thread runs anyway, so that a leader's clock slows down with the round. A follower has no clock to slow.
+There all 100 flooders ran in every round, and each step of a read waited for a round. The party that started was itself heavy, from its handshake on.
 
-**What speaks against it.** Each read waits a whole round only while the pages cost exactly the same. When they differed by up to a microsecond, two of the five did, and by up to a millisecond, one.
-Three seconds into that last flood, no read waited for more than one page. So this may explain only a part of what was seen. Slow connections to a flooded follower, and the flood's share of the
-four cores, are not ruled out.
+**The fix.** At a follower, an owner that has run for 32 ms more than a light one may is a hog. Hogs wait in a line of their own, which they never give up (`listener::scheduler`). The leader is as it was.
 
-**What to try.** Time each connection and read of a start under the flood. If the line is the cause, let an owner with nothing waiting go ahead of those who stand level with it and have more.
+The line for the rules could hold a start up too, in two ways. An owner with less waiting now goes ahead of those who stand level with it. And an idle owner saves up 50 ms, so that one page does not cost it a round of everybody's.
+
+**Tests.** listener `at_a_follower_a_party_that_starts_waits_for_no_round_of_hogs`: without the fix, five turns waited for 1,496 of the hogs'.
+judge `a_party_that_starts_is_not_held_up_by_flooders_who_started_together` and `a_party_that_starts_reads_a_few_pages_in_a_row_ahead_of_a_flood` fail without theirs.
+
+**Runs** of `query-flood`, with seed 6228, in optimised debug builds on four cores of a busy machine.
+
+| Build | Result | The watcher's first audit | The server sold again |
+|---|---|--:|--:|
+| Before | Broke `allowance-kept` | 5.8 s | 6.4 s |
+| With no savings in the line | Held | 0.7 s | 2.7 s |
+
+**What it cost.** Nothing that was measured. A port forgets an owner that has no connection, so a flooder that hangs up after every 32 ms of work is never a hog. That was not run.

@@ -4,7 +4,7 @@
 //! a party with a few small questions is served almost at once, however many others keep asking large
 //! ones. A query's cost is known only once it has run, so it delays its owner's next.
 //!
-//! Nothing is saved up while an owner is idle, and nothing is owed for service that nobody else wanted.
+//! An idle owner saves up only enough for a start, and nothing is owed for service that nobody else wanted.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +17,13 @@ use tollgate_protocol::PartyKey;
 
 /// What each unit of a query's weight is charged in advance, so that owners take turns in any case.
 const LEAST_COST: Duration = Duration::from_micros(1);
+/// The most that an idle owner saves up. Without it, each of a start's reads would cost it a hundred times
+/// its length in waiting, among a hundred flooders.
+const SAVINGS: Duration = Duration::from_millis(50);
+/// An owner stands so much further back for each query that it has waiting, up to a few. So one that asks
+/// one thing at a time passes a crowd that has had the same service and is asking more.
+const WAITING_COST: Duration = Duration::from_micros(100);
+const MOST_COUNTED: usize = 4;
 
 /// None is the replica itself.
 pub(crate) type Owner = Option<PartyKey>;
@@ -32,12 +39,12 @@ struct State {
     accounts: BTreeMap<Owner, Account>,
     /// The owners that have a query waiting.
     order: BTreeMap<Rank, Owner>,
-    /// The service of the owner that was let in last.
+    /// The most service that an owner has had when it was let in.
     served: Duration,
     tickets: u64,
 }
 
-/// An owner's service, and the ticket of its oldest query.
+/// An owner's service with the [cost of waiting](WAITING_COST), and the ticket of its oldest query.
 type Rank = (Duration, u64);
 
 #[derive(Default)]
@@ -67,7 +74,7 @@ impl Turns {
         let (call, called) = oneshot::channel();
         let turn = {
             let state = &mut *self.0.lock();
-            let (ticket, served) = (state.tickets, state.served);
+            let (ticket, served) = (state.tickets, state.served.saturating_sub(SAVINGS));
             state.tickets += 1;
             state.edit(owner, |account| {
                 account.served = account.served.max(served);
@@ -105,7 +112,10 @@ impl State {
     /// Changes an account, and keeps its place in the order right.
     fn edit<T>(&mut self, owner: Owner, change: impl FnOnce(&mut Account) -> T) -> T {
         let account = self.accounts.entry(owner).or_default();
-        let rank = |it: &Account| it.waiting.keys().next().map(|&ticket| (it.served, ticket));
+        let rank = |it: &Account| {
+            let waiting = it.waiting.len().min(MOST_COUNTED) as u32;
+            Some((it.served + waiting * WAITING_COST, *it.waiting.keys().next()?))
+        };
         if let Some(rank) = rank(account) {
             self.order.remove(&rank);
         }
@@ -115,11 +125,11 @@ impl State {
     }
 
     fn let_in(&mut self) {
-        while let Some((&(served, ticket), &owner)) = self.order.first_key_value() {
+        while let Some((&(_, ticket), &owner)) = self.order.first_key_value() {
             let weight = self.accounts[&owner].waiting[&ticket].0;
             let Some(room) = self.room.checked_sub(weight) else { return };
             self.room = room;
-            self.served = self.served.max(served);
+            self.served = self.served.max(self.accounts[&owner].served);
             self.edit(owner, |account| {
                 account.served += weight * LEAST_COST;
                 // One that has stopped listening is about to drop its turn.
@@ -185,7 +195,6 @@ mod tests {
 
     /// X7. A party that starts makes several reads in a row, and log time does not wait for them.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "a start's reads took")]
     async fn a_party_that_starts_is_not_held_up_by_flooders_who_started_together() {
         let turns = Turns::new(1);
         let flooder = |number: u16| {
@@ -204,6 +213,16 @@ mod tests {
         }
         let in_all: Duration = took.iter().sum();
         assert!(in_all < Duration::from_secs(1), "a start's reads took {took:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_party_that_starts_reads_a_few_pages_in_a_row_ahead_of_a_flood() {
+        let turns = Turns::new(1);
+        let _flood = flood(&turns).await;
+        for _ in 0..3 {
+            let took = ask(&turns, owner(0), PAGE).await;
+            assert!(took < 4 * PAGE, "it took {took:?}");
+        }
     }
 
     #[tokio::test]

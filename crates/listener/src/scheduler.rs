@@ -10,6 +10,10 @@
 //! slices long. So owners who have lately run for more than a small share are **heavy**, and wait in
 //! one line for a thread. Everything else, from a light owner's claim to the judge's tick, then
 //! waits for only a slice or two.
+//!
+//! That line is given up when it grows long, so that the judge's clock slows down. But a follower has no
+//! clock to slow. There, owners who go on being heavy are **hogs**, and wait in a line that is never given up.
+//! A party that has just started is heavy for a moment, and does not wait behind them.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -29,6 +33,8 @@ use crate::{ByOwner, Owner};
 const SLICE: Duration = Duration::from_millis(1);
 /// A light owner runs for one part in so many of the time, beyond a first slice.
 const LIGHT_PART: u32 = 500;
+/// A hog has run for so many slices more than a light owner may. A party's start takes fewer.
+const HOGS_SLICES: u32 = 32;
 /// After so long a heavy owner runs beside the light ones. Its moves are then as late as they may
 /// be, and it is right that the rounds grow longer and the judge's clock slows down.
 ///
@@ -47,6 +53,8 @@ pub struct Scheduler {
     strangers: Line,
     holders: Line,
     heavy: Line,
+    hogs: Line,
+    keeps_time: Box<dyn Fn() -> bool + Send + Sync>,
 }
 
 /// Owners that share a few threads.
@@ -62,6 +70,8 @@ struct Usage {
     used: Duration,
     /// When a light owner would have earned all that this one has used.
     earned_at: Option<Instant>,
+    /// The same, but it remembers more.
+    all_earned_at: Option<Instant>,
 }
 
 impl Usage {
@@ -69,16 +79,31 @@ impl Usage {
         self.earned_at.is_some_and(|at| at > Instant::now() + LIGHT_PART * SLICE)
     }
 
+    fn is_hog(&self) -> bool {
+        self.all_earned_at.is_some_and(|at| at > Instant::now() + LIGHT_PART * HOGS_SLICES * SLICE)
+    }
+
     /// No owner stays heavy for more than a second after its last turn.
     fn charge(&mut self, began: Instant, took: Duration) {
-        let earned_at = self.earned_at.map_or(began, |at| at.max(began)) + LIGHT_PART * took;
-        self.earned_at = Some(earned_at.min(began + LIGHT_PART * 3 * SLICE));
+        for (at, most_slices) in
+            [(&mut self.earned_at, 3), (&mut self.all_earned_at, 2 * HOGS_SLICES)]
+        {
+            let earned_at = at.map_or(began, |at| at.max(began)) + LIGHT_PART * took;
+            *at = Some(earned_at.min(began + LIGHT_PART * most_slices * SLICE));
+        }
     }
 }
 
 impl Default for Scheduler {
     /// For the calling runtime.
     fn default() -> Self {
+        Self::new(|| true)
+    }
+}
+
+impl Scheduler {
+    /// For the calling runtime. `keeps_time` says whether log time slows down when this runtime does.
+    pub fn new(keeps_time: impl Fn() -> bool + Send + Sync + 'static) -> Self {
         let line = |threads| Line { threads: Semaphore::new(threads), used: Mutex::default() };
         let threads = Handle::current().metrics().num_workers();
         Self {
@@ -86,11 +111,11 @@ impl Default for Scheduler {
             strangers: line(1),
             holders: line(1),
             heavy: line(threads),
+            hogs: line(threads),
+            keeps_time: Box::new(keeps_time),
         }
     }
-}
 
-impl Scheduler {
     /// Runs `work`, each time in a turn of whoever `owner` then names.
     pub async fn run<F: Future>(&self, owner: impl Fn() -> Owner, work: F) -> F::Output {
         let (mut work, ready) = (pin!(work), Arc::new(Ready::default()));
@@ -114,6 +139,8 @@ impl Scheduler {
         let (line, _thread) = if owner.is_stranger() {
             let line = if let Owner::Holder(_) = owner { &self.holders } else { &self.strangers };
             (Some(line), Some(line.threads.acquire().await))
+        } else if usage.is_heavy() && usage.is_hog() && !(self.keeps_time)() {
+            (Some(&self.hogs), Some(self.hogs.threads.acquire().await))
         } else if usage.is_heavy() {
             (
                 Some(&self.heavy),
@@ -253,5 +280,47 @@ mod tests {
         };
         let rounds = tokio::spawn(count_rounds).await.unwrap();
         assert!(rounds > 300 / 20 * 2, "only {rounds} rounds");
+    }
+
+    /// An owner that has just run for so many `slices`, and stays as heavy as that makes it.
+    async fn take_turn(scheduler: &Scheduler, number: u32, slices: u32, work: impl FnOnce()) {
+        let mut usage = Usage::default();
+        let long = Instant::now() + Duration::from_secs(3600);
+        usage.charge(Instant::now(), slices * SLICE);
+        usage.earned_at = Some(long);
+        usage.all_earned_at = usage.is_hog().then_some(long);
+        scheduler.in_turn(party(number), &mut usage, work).await;
+    }
+
+    #[tokio::test]
+    async fn at_a_follower_a_party_that_starts_waits_for_no_round_of_hogs() {
+        let (scheduler, turns) =
+            (Arc::new(Scheduler::new(|| false)), Arc::new(AtomicUsize::new(0)));
+        let hog = |number| {
+            let (scheduler, turns) = (scheduler.clone(), turns.clone());
+            async move {
+                loop {
+                    let work = || {
+                        turns.fetch_add(1, Relaxed);
+                        std::thread::sleep(SLICE);
+                    };
+                    take_turn(&scheduler, number, 1000, work).await;
+                }
+            }
+        };
+        let _hogs: tokio::task::JoinSet<()> = (1..=200).map(hog).collect();
+        while turns.load(Relaxed) < 400 {
+            yield_now().await;
+        }
+        let start = tokio::spawn(async move {
+            let before = turns.load(Relaxed);
+            for _ in 0..5 {
+                take_turn(&scheduler, 0, 3, || {}).await;
+                yield_now().await;
+            }
+            turns.load(Relaxed) - before
+        });
+        let waited = start.await.unwrap();
+        assert!(waited < 50, "five turns waited for {waited} of the hogs'");
     }
 }

@@ -83,6 +83,8 @@ impl Door {
         room_bytes: usize,
     ) -> io::Result<Arc<Self>> {
         let room = Room::new(room_bytes, room_bytes / STRANGERS_PART);
+        let id = replica.id;
+        let leadership = replica.leadership.clone();
         Ok(Arc::new(Self {
             replica: replica.clone(),
             directory,
@@ -90,7 +92,7 @@ impl Door {
             tls: secrets.party_tls()?,
             shares: Shares::new(room.capacity()),
             seats: Seats::new(room.capacity() * SEATS_EIGHTHS / 8),
-            scheduler: Scheduler::default(),
+            scheduler: Scheduler::new(move || leadership.borrow().leader == Some(id)),
             handshakes: Semaphore::new(HANDSHAKES_A_ROUND),
             room,
             tickets: Tickets::new(replica),
