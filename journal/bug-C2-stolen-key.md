@@ -34,7 +34,7 @@ A false snapshot is now [refused on the other replicas' hashes](bug-L4-journal-r
 
 In judge `paused::stolen_key`: `a_leader_logs_nothing_from_a_follower`, `a_follower_stores_no_entry_that_is_forged`, `a_leader_cannot_move_log_time_faster`, `nobody_leads_or_campaigns_in_anothers_name` and
 `an_entry_that_does_not_decode`. Over real TLS, `a_key_file_alone_gets_only_the_operators_calls`. Each fails with its check switched off.
-Three expected failures in `stolen_key` show what is left.
+The expected failures in `stolen_key` show what is left.
 
 The script does none of its three things now. Nor does a copy that gives the follower's listed address, which does all three to the old release.
 
@@ -103,3 +103,25 @@ Each row has a test that failed with its fix switched off: `a_key_file_that_fill
 The allowance is an estimate from the sizes of messages. No member's flood was run against a process with a limit on its memory.
 
 `hand-over` now needs `operator.key`. The other commands use it if it is there. A replica can work out any ticket that is meant for it, so the thief can still pass for the operator at the one replica whose key it has.
+
+## A member can still fork the log
+
+**What no design can do.** Call the thief T, and the others A, B, C and D. The judge must commit while any two are down.
+
+1. C and D are down. A, B and T commit an entry, and a party is told so.
+2. A and B go down, and C and D come back. T tells them that it holds no such entry.
+
+To C and D, this is the same as a history in which T is honest and the entry never existed. There the judge must go on, with two replicas down. So it goes on here too, and a confirmed entry is lost.
+A cut between the pairs does as well as the crashes, and then both sides go on. Signatures do not help, since T only keeps quiet about what it has signed.
+Two quorums must share an honest replica, so surviving two crashes and one liar takes six replicas and quorums of four. Five can have quorums of four, and then survive one crash.
+
+**What that leaves.** The argument needs two honest replicas that do not hear the other two. Today the thief needs no such help: it names itself leader of a new term, and says what is committed.
+A fork while all four hear each other is therefore not shown to be unavoidable. It is open.
+
+**What was tried.** A follower believed a leader's commit index only once another follower reported a log that long. That made `a_follower_applies_nothing_that_no_quorum_holds` pass, and did not stop the fork.
+The thief sent one entry to A and B and another to C and D, and each had its witness: `a_leader_cannot_have_two_pairs_of_followers_apply_different_entries`, which is a new expected failure.
+Comparing contents, or asking for signed votes and acknowledgements, would fail in the same way, since each pair and the thief are a true quorum.
+The check also cost availability. It broke `distance_causes_no_election_and_no_wait_for_a_quorums_call` and `followers_that_hear_the_leader_and_cannot_call_it_are_passed_over_until_they_can`. It was undone.
+
+**What would work.** A follower must hear from all three other followers, by the entries' hashes, and go on without some only after a timeout. An election must do the same, and must not take one voter's word for its log.
+That is safe while the liar and those who are down or late number at most two. It is another consensus protocol, and `openraft` has no place for its election. It was not built.

@@ -310,6 +310,36 @@ async fn a_follower_applies_nothing_that_no_quorum_holds() {
     assert!(follower.reading("acts") == before, "one replica's word committed an entry");
 }
 
+/// Each pair and the thief are a quorum, so no check among three replicas can refuse either entry.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two pairs applied different entries")]
+async fn a_leader_cannot_have_two_pairs_of_followers_apply_different_entries() {
+    let bench = Bench::new().await;
+    sleep(SECOND).await;
+    let [a, b, c, d, thief] = bench.roles();
+    let before = a.reading("acts");
+    let entry = |count| acts(issue(&identity(98)).for_the_log()).repeat(count);
+    let appends = [(a, 1), (b, 1), (c, 2), (d, 2)]
+        .map(|(node, count)| (node, node.append(thief.id, entry(count))));
+    for is_committed in [false, true] {
+        let send = |(node, append): &(&Node, Append)| {
+            let committed = append.committed.filter(|_| is_committed);
+            (node.id, Kind::Append(Append { committed, ..append.clone() }))
+        };
+        let sent = appends
+            .iter()
+            .map(send)
+            .map(|(id, kind)| bench.nodes[id as usize].answers(Caller::Replica(thief.id), kind));
+        futures::future::join_all(sent).await;
+    }
+    sleep(MOMENT / 10).await;
+    let applied = [a, b, c, d].map(|node| node.reading("acts") - before);
+    assert!(
+        !(applied.contains(&1) && applied.contains(&2)),
+        "two pairs applied different entries: {applied:?}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed() {
     let bench = Bench::new().await;
