@@ -32,6 +32,9 @@ const ASKING_PAUSE: Duration = Duration::from_millis(500);
 const LEAST_PAUSE: Duration = Duration::from_secs(10);
 /// or than so many times what that one took.
 const PAUSE_FACTOR: u32 = 10;
+/// In a storm, the checkpoint stops the rules while it saves every open dispute. So a snapshot waits for
+/// calm, but only this long, or whoever kept disputes changing would keep every late mirror out.
+const LONGEST_DELAY: Duration = Duration::from_secs(60);
 /// One is made unasked after this much log, or as much as the state if that is more. So a mirror can
 /// let go of older entries, and hashing costs no more than a pass over the log.
 const LEAST_LOG_BYTES: u64 = 128 << 20;
@@ -47,11 +50,16 @@ impl Publisher {
     /// Has snapshots made while this replica leads.
     pub async fn order_snapshots(self: Arc<Self>, raft: Raft) {
         let (mut heads, started_at) = (self.machine.heads(), self.machine.applied().index);
+        let mut put_off_since = None;
         while heads.changed().await.is_ok() {
+            let is_calm = self.machine.is_calm();
             let is_wanted = self.is_snapshot_wanted.swap(false, Ordering::Relaxed);
             let last = self.machine.hashes().borrow().snapshots.keys().next_back().copied();
             let is_old = self.machine.applied().index >= last.unwrap_or(started_at) + MOST_ENTRIES;
-            if self.leads() && self.is_snapshot_due(is_wanted || is_old) {
+            let is_due = self.leads() && self.is_snapshot_due(is_wanted || is_old);
+            put_off_since = put_off_since.or(is_due.then(Instant::now)).filter(|_| !is_calm);
+            if is_due && put_off_since.is_none_or(|since| since.elapsed() >= LONGEST_DELAY) {
+                put_off_since = None;
                 let _ = raft.client_write(Commands(encode(&Command::HashState).into())).await;
             }
         }
@@ -69,8 +77,7 @@ impl Publisher {
         let due_at_bytes =
             last.map_or(LEAST_LOG_BYTES, |it| it.log_bytes + it.state_bytes.max(LEAST_LOG_BYTES));
         let is_due = is_wanted || self.machine.meters.log_bytes.get() >= due_at_bytes;
-        // In a storm, the checkpoint would stop the rules while it saved every open dispute.
-        is_due && has_rested && !is_hashing && self.machine.is_calm()
+        is_due && has_rested && !is_hashing
     }
 
     pub(super) fn snapshot(self: Arc<Self>) -> impl Stream<Item = LogPart> {

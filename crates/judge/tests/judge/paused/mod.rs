@@ -96,6 +96,18 @@ async fn boot_at(
     log: Log,
     state: Arc<State>,
 ) -> Node {
+    boot_keeping(RETENTION_BYTES, genesis, delays, switch, id, log, state).await
+}
+
+async fn boot_keeping(
+    log_retention_bytes: u64,
+    genesis: Genesis,
+    delays: Delays,
+    switch: &Switch,
+    id: ReplicaId,
+    log: Log,
+    state: Arc<State>,
+) -> Node {
     let (log, cpu) = (Arc::new(log), Arc::new(Processor::default()));
     let is_mute = Arc::<AtomicBool>::default();
     let loss = links::Loss::default();
@@ -114,12 +126,7 @@ async fn boot_at(
         started_us: STARTS.fetch_add(1, Ordering::Relaxed),
         relocation: None,
     };
-    let config = Config {
-        id,
-        genesis,
-        identity: replica_identity(id),
-        log_retention_bytes: RETENTION_BYTES,
-    };
+    let config = Config { id, genesis, identity: replica_identity(id), log_retention_bytes };
     let replica = Replica::start(config, host).await.unwrap();
     switch.send_modify(|plugged| _ = plugged.insert(id, replica.clone()));
     Node { id, replica, log, state, cpu, is_mute, loss }

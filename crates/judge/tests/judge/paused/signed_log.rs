@@ -185,6 +185,30 @@ async fn strangers_who_keep_asking_get_one_snapshot_in_ten_seconds_and_never_hol
 }
 
 #[tokio::test(start_paused = true)]
+async fn open_disputes_put_a_snapshot_off_for_a_minute_at_most() {
+    let mut bench = Bench::new().await;
+    // A log that is kept short forces checkpoints, which would save the disputes.
+    for node in &mut bench.nodes {
+        node.replica.stop();
+        let (log, state) = (node.log.after_power_cut(), node.state.clone());
+        let delays = Delays::default();
+        *node = boot_keeping(1 << 30, genesis(), delays, &bench.switch, node.id, log, state).await;
+    }
+    let watcher = bench.booth.party(&bench.client, 2).await;
+    let answers = futures::future::join_all((0..4000).map(|nonce| bench.sell(nonce))).await;
+    let dispute = async |answer| {
+        watcher.act(Act::challenge(answer)).await.unwrap();
+        bench.server.act(bench.booth.dissection(answer, bench.booth.path[0])).await.unwrap();
+    };
+    futures::future::join_all(answers.into_iter().map(dispute)).await;
+
+    let mut parts = bench.roles()[1].replica.log(LogRequest::Snapshot);
+    assert!(timeout(30 * SECOND, parts.next()).await.is_err(), "a short storm is waited out");
+    let first = timeout(35 * SECOND, parts.next()).await.expect("the snapshot is still put off");
+    assert!(matches!(first, Some(LogPart::Start(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn those_who_ask_for_a_snapshot_and_do_not_read_it_lose_their_places() {
     let bench = Bench::new().await;
     let [_, follower, ..] = bench.roles();

@@ -1,0 +1,13 @@
+# C13: open disputes put every signed snapshot off
+
+Fixed.
+
+**How it showed.** By reading, and then on five replicas in memory. With 4,000 disputes open, a reader that asked for a snapshot got none. So a new mirror could not start, and one that the log had left behind could not go on (promise 155).
+
+**Cause.** The leader ordered a snapshot only while under 4 MiB of open disputes was unsaved, since the checkpoint stops the rules while it saves them. Anyone who kept that many changing put it off for good.
+
+**Fix.** A snapshot is put off for a minute at most.
+
+**Test.** judge `open_disputes_put_a_snapshot_off_for_a_minute_at_most` fails without the fix.
+
+**Cost.** In a storm that lasts for over a minute, the rules may stop once a minute to save every open dispute, if a snapshot is wanted or due. That was not measured on real processes. Each new leader starts the minute again.
