@@ -13,11 +13,11 @@ use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
 /// A replay of a typical `7b-shape` answer, at floor speed.
-const REPLAY_MS: u64 = 810_000;
+pub const REPLAY_MS: u64 = 810_000;
 
 /// A market as `operator init` makes it, whose model is as dear to replay as `7b-shape`. Only its ticks
 /// are longer, so that weeks can pass.
-fn market_at_7b() -> Courtroom {
+pub fn market_at_7b() -> Courtroom {
     let floor = FloorSpeed {
         prefill_ns: 0,
         decode_ns: 0,

@@ -41,3 +41,4 @@ mod speeds;
 mod standbys;
 mod tariffs;
 mod toy;
+mod unkept;

@@ -124,6 +124,24 @@ async fn a_partys_connections_have_one_guarantee_between_them_and_log_time_keeps
     assert!(passed_ms.abs_diff(10 * paid.ms()) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
 }
 
+/// A known issue, W28. A party that cannot reach the leader has no other way in.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "log time ran while a bonded party's moves waited at the followers")]
+async fn log_time_waits_for_the_moves_of_a_party_that_reaches_only_followers() {
+    let bench = Bench::new().await;
+    let [leader, followers @ ..] = bench.roles();
+    let busy = followers.map(|follower| {
+        follower.cpu.stall(Pool::Signatures);
+        follower.submit(bench.server.identity(), picks(), 1)
+    });
+    let sent_at = leader.now();
+    assert!(timeout(10 * SECOND, stream::select_all(busy).next()).await.is_err());
+    assert!(
+        leader.now().since(sent_at) < 5000,
+        "log time ran while a bonded party's moves waited at the followers"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_party_that_reads_no_acknowledgements_does_not_hold_the_clock() {
     let bench = Bench::new().await;
