@@ -22,7 +22,7 @@ stood in the way. They now count in whole chunks, so one server gets 8,192. Test
 **A true step proof could be made to wait off the clock.** A replica holds a proof back while another for the same step
 is on its way. A bad proof sent in one batch with a stake goes to the slowest lane, which ticks do not wait for, so
 behind a flood there it held the true one up, three times over, while its deadline ran. Only batches in the timed lanes
-are waited for now. Test: judge `a_proof_waits_only_for_a_twin_that_the_clock_waits_for`.
+were waited for then. [No proof waits for another now](overload.md), so the test went with that code, in `b3c2f2d`.
 
 **One page of duties could scan every game 2,000 times.** A server's moves are found among all of a dispute's deadlines,
 a page was charged only for those found, and a query may name one answer again and again. It is now charged for those
@@ -54,14 +54,14 @@ do not wait for it, and came back to the leader if one batch took over ten ticks
 keeps two of picks. Anyone can slow a follower with forgeries. At 300 ms a trip, picks that were allowed 8.1 s took 31.0, and the
 client never left. The fix added up what each trip took beyond three ticks, and left when the sum reached the same limit. That still left
 two thirds of the rate, and moves [now go only to the leader](storm-second-pass.md#moves-by-way-of-followers-built-and-taken-out). Test: client
-`moves_go_to_the_leader`.
+`a_first_move_waits_for_no_connection_and_later_ones_go_to_the_leader`.
 
 **A check after long untimed work got 250 us for nothing.** The strobe's buffer had filled meanwhile, so the next sample seemed late and
-its period was left out. Of 20 stalls of 1.1 ms, five passed. Test: judge `samples_that_were_lost_do_not_make_the_next_one_late`.
+its period was left out. Of 20 stalls of 1.1 ms, five passed. The strobe and its test went in `4738d46`, for [the work meter](work-meter.md).
 
 **The variable that was to turn profiling on did nothing.** Every flag's variable is named after its command, which overrode the name that the
-code gave. Nothing showed which measure a run had. The dead name is gone, and a replica's status, and so a history, now has `profiled`.
-Test: check `long_readings_on_most_replicas_are_caught`, for what hangs on it.
+code gave. Nothing showed which measure a run had. The dead name is gone, and a replica's status, and so a history, then got `profiled`.
+That and its test went with the strobe.
 
 ## Found by an audit of the machine
 
@@ -141,7 +141,7 @@ in pages now, and chunks are packed as they arrive. Test: rules `among_a_million
   as busy by the thousand only in the one-core run; otherwise servers and flow control held the load back before it did.
 
 **Anyone could slow log time for nothing**, with moves that ticks waited for and the rules then refused. [They no longer wait](log-time.md#refused-moves).
-Test: judge `ticks_do_not_wait_for_strangers_forgers_or_parties_that_keep_being_refused`.
+Test: judge `ticks_wait_for_no_stranger_or_forger_and_for_a_bonded_party_only_at_the_guaranteed_rate`.
 
 **Only their bonds bounded the memory of games**, open or lost. [Disputes are now rows](dispute-memory.md), and memory is a cache of
 them. Tests: rules `a_judge_that_keeps_nothing_in_memory`, `a_dispute_whose_games_are_all_lost_leaves_memory`.

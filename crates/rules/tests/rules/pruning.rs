@@ -1,7 +1,9 @@
 //! The operator has old games and proofs forgotten.
 
 use bytes::Bytes;
-use tollgate_protocol::{Act, AnswerNo, AnswerView, By, Page, Query, Refusal, Reply, Status};
+use tollgate_protocol::{
+    Act, AnswerNo, AnswerView, By, Page, Query, Refusal, Reply, Scope, Settings, Status,
+};
 use tollgate_rules::{FIRST_GAMES, MemoryStore, Rules, Store, Table};
 
 use crate::courtroom::*;
@@ -115,4 +117,24 @@ fn only_the_operator_prunes_and_only_what_can_never_be_disputed_again() {
     room.must(OPERATOR, Act::Prune { before: disputed.next() });
     assert_eq!(room.refusal(OPERATOR, &Act::Prune { before: disputed }), Refusal::Repeated);
     room.assert_at_rest();
+}
+
+#[test]
+fn answers_of_a_week_ago_can_be_replayed_defended_and_overturned() {
+    const WEEK_MS: u64 = 7 * 24 * 3_600_000;
+    let settings = Settings { challenge_window_ms: WEEK_MS, max_tick_ms: 1_000_000, ..SETTINGS };
+    let (mut room, truth, lie) = (Courtroom::with(settings, 4), Run::honest(), Run::lying(4, 4));
+    let [right, wrong] = [&truth, &lie].map(|run| room.sell(run));
+    room.wait(WEEK_MS - 1);
+    room.restart();
+    [right, wrong].into_iter().for_each(|answer| room.challenge(WATCHER, answer));
+    room.wait(1);
+    let transcripts = ask!(room, Transcripts(Scope::Only(vec![right, wrong]))).items;
+    assert_eq!(transcripts.len(), 2);
+    assert!(transcripts.iter().all(|it| it.prompt == PROMPT && it.output == OUTPUT));
+    room.play_out(right, &[(SERVER, &truth), (WATCHER, &lie)]);
+    room.play_out(wrong, &[(SERVER, &lie), (WATCHER, &truth)]);
+    room.wait(0);
+    assert_eq!(room.status(right), Status::Final);
+    assert!(matches!(room.status(wrong), Status::Overturned(_)));
 }

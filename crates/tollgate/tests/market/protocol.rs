@@ -24,9 +24,7 @@ fn the_documents_test_vectors_are_what_the_code_makes() {
     }
 }
 
-/// Known issue X5, in the one form that a program can see.
 #[test]
-#[should_panic(expected = "these tests do not exist")]
 fn every_test_that_the_list_of_bugs_names_exists() {
     let (mut code, mut paths) = (String::new(), vec![source("crates")]);
     while let Some(path) = paths.pop() {
