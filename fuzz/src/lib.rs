@@ -12,8 +12,12 @@ use tempfile::NamedTempFile;
 #[expect(unused_imports, reason = "it exports a macro for the tests")]
 #[path = "../../crates/rules/tests/rules/courtroom.rs"]
 pub mod courtroom;
+#[path = "../../crates/judge/tests/judge/memory.rs"]
+pub mod memory;
 #[path = "../../crates/rules/tests/rules/toy.rs"]
 pub mod toy;
+
+const SEPARATOR: &[u8] = b"\n--\n";
 
 /// Adds `seeds` to the corpus of `target`.
 pub fn sow(target: &str, seeds: impl IntoIterator<Item = impl AsRef<[u8]>>) {
@@ -29,4 +33,25 @@ pub fn file(bytes: &[u8]) -> NamedTempFile {
     let mut file = NamedTempFile::new().unwrap();
     file.write_all(bytes).unwrap();
     file
+}
+
+/// Runs `future` on a paused clock, and then drops every task that it has spawned.
+pub fn paused<T>(future: impl Future<Output = T>) -> T {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_time().start_paused(true).build().unwrap().block_on(future)
+}
+
+/// Cuts an input into messages. They have no lengths in front, which most mutations would spoil.
+pub fn split(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let rest = Some(input).filter(|rest| !rest.is_empty())?;
+        let end = rest.windows(SEPARATOR.len()).position(|it| it == SEPARATOR);
+        input = end.map_or(&[], |end| &rest[end + SEPARATOR.len()..]);
+        Some(&rest[..end.unwrap_or(rest.len())])
+    })
+}
+
+/// The input that [`split`] cuts into `messages`.
+pub fn join(messages: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
+    Vec::from_iter(messages).join(SEPARATOR)
 }

@@ -1,0 +1,111 @@
+//! What a mirror sends a watcher. The watcher must hear of the judge's claims, and of no others.
+
+#![no_main]
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures::future::{BoxFuture, ready};
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use libfuzzer_sys::fuzz_target;
+use tollgate_client::{Client, News, Relay};
+use tollgate_fuzz::courtroom::Courtroom;
+use tollgate_fuzz::toy::Run;
+use tollgate_fuzz::{join, paused, split};
+use tollgate_protocol::{Event, Genesis, LogTime, Overview, Query, Reply, Settings, Topics};
+use tollgate_wire::fuzzing::Message;
+use tollgate_wire::{
+    Ack, Bulletin, Cursor, Dial, Judge, Pace, Pulse, ReplicaId, Submission, Unavailable,
+};
+
+struct Market {
+    genesis: Genesis,
+    claims: Vec<Event>,
+    /// Before the claims, and after them.
+    overviews: [Overview; 2],
+}
+
+static MARKET: LazyLock<Market> = LazyLock::new(|| {
+    let mut room = Courtroom::new();
+    let before = room.overview();
+    for run in [Run::honest(), Run::lying(4, 4), Run::honest()] {
+        room.sell(&run);
+    }
+    let claims = room.rules.events().into_iter().filter(|it| matches!(it, Event::Claimed(_)));
+    let genesis = Genesis { settings: Settings::default(), ..room.genesis.clone() };
+    Market { genesis, claims: claims.collect(), overviews: [before, room.overview()] }
+});
+
+fuzz_target!(init: sow(), |input: &[u8]| {
+    paused(watch(input));
+});
+
+fn sow() {
+    let bulletin = |events: &[Event]| {
+        let events = events.to_vec();
+        Message::Bulletin(Bulletin { cursor: Cursor(1), now: LogTime(1), gap: false, events })
+    };
+    let honest = [&[], &MARKET.claims[..1], &MARKET.claims[1..]];
+    let honest = join(honest.map(|events| bulletin(events).encode()));
+    assert!(paused(watch(&honest)), "an honest mirror is believed");
+    tollgate_fuzz::sow("relayed_claims", [honest]);
+}
+
+/// Says whether the mirror was believed.
+async fn watch(input: &[u8]) -> bool {
+    let bulletins = split(input).filter_map(|bytes| match Message::decode(bytes)? {
+        Message::Bulletin(bulletin) => Some(bulletin),
+        _ => None,
+    });
+    let relay = Relay::new(Source { bulletins: bulletins.collect(), ..Source::default() });
+    let client = Client::new(MARKET.genesis.clone(), Source::default(), 0);
+    let mut feed = client.claims_via(relay.clone());
+    while relay.departures() == 0 {
+        let news = tokio::time::timeout(Duration::from_secs(1), feed.next()).await;
+        if let Ok(News::Events { events, .. }) = news {
+            assert_eq!(events, MARKET.claims);
+            return true;
+        }
+    }
+    false
+}
+
+/// The judge, or the mirror.
+#[derive(Clone, Default)]
+struct Source {
+    bulletins: Vec<Bulletin>,
+    has_been_asked: Arc<AtomicBool>,
+}
+
+impl Dial for Source {
+    fn replicas(&self) -> u64 {
+        1
+    }
+
+    fn dial(&self, _: ReplicaId) -> BoxFuture<'static, Result<Arc<dyn Judge>, Unavailable>> {
+        ready(Ok(Arc::new(self.clone()) as _)).boxed()
+    }
+}
+
+impl Judge for Source {
+    fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
+        let pulse = || Pulse { term: 1, leader: Some(0), now: LogTime(1), lag_ms: 0 };
+        let later = move |()| tokio::time::sleep(Duration::from_millis(500)).map(move |()| pulse());
+        stream::iter([pulse()]).chain(stream::repeat(()).then(later)).boxed()
+    }
+
+    fn submit(&self, _: BoxStream<'static, Submission>) -> BoxStream<'static, Ack> {
+        stream::pending().boxed()
+    }
+
+    fn query(&self, _: Query) -> BoxFuture<'static, Result<Reply, Unavailable>> {
+        let is_later = self.has_been_asked.swap(true, Ordering::Relaxed);
+        ready(Ok(Reply::Overview(MARKET.overviews[usize::from(is_later)].clone()))).boxed()
+    }
+
+    fn feed(&self, _: Option<Cursor>, _: Topics) -> BoxStream<'static, Bulletin> {
+        stream::iter(self.bulletins.clone()).chain(stream::pending()).boxed()
+    }
+}
