@@ -196,4 +196,4 @@ reserved, which can be half as much again, or more for a dispute of one game.
 spots. A check may read that list, double it, or look through it for the next deadline. With 100,000 challengers on one answer the worst
 check that the test of work sees allocates 232 KB. Challengers who scatter make a spot in every round, so it takes fewer of them. Each needs an account
 from the operator and a bond, and each spot burns a fee. To bound it, the list must itself be in pages, with deadlines at both levels. That
-would make `roll` a B-tree, and was judged to cost an auditor more than it gives.
+would make `roll` a B-tree, and was judged to cost an auditor more than it gives. It has [since been done](bug-X1-list-of-pages.md).

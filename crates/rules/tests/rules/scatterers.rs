@@ -1,9 +1,11 @@
-//! Known issue X1: each check pays for its dispute's whole list of pages.
+//! A check pays for a few of its dispute's pages, and not for the whole list of them.
 
 use std::collections::BTreeSet;
 
 use tollgate_meter::{LIMIT_NS, Meter};
-use tollgate_protocol::{Act, AnswerNo, Claim, Course, Lengths, Root, Settings, Task};
+use tollgate_protocol::{
+    Act, AnswerNo, Claim, Course, Lengths, Root, Settings, Status, Task, Work,
+};
 use tollgate_rules::{MemoryStore, Observer};
 use tollgate_vm::{Stage, StepBound, tokens_root};
 
@@ -63,17 +65,26 @@ fn assert_cheap_among_scatterers(arity: u8, crowd: u32) {
             (round, turns) = (round + 1, turns / segments);
         }
     }
+
+    // Nobody proves a step. So every game is found overdue and lost, and then all is undone.
+    room.restart();
+    while room.status(answer) == Status::Pending || room.rules.has_chores() {
+        let mut dearest = Dearest(Meter::start(), 0);
+        room.rules.tick_observed(u64::MAX, &mut dearest);
+        room.rules.events();
+        assert!(dearest.1 <= LIMIT_NS, "a chore costs {} ns", dearest.1);
+    }
+    assert_eq!((room.status(answer), room.overview().counts.open_games), (Status::Final, 0));
+    assert_eq!(room.account(SERVER).owed_work, Work(0));
 }
 
 #[test]
-#[should_panic(expected = "challengers a check costs")]
 fn no_check_costs_a_millisecond_among_100_000_challengers_who_scatter() {
     assert_cheap_among_scatterers(32, 100_000);
 }
 
 /// The brief's market has 30,000 accounts, and its games about 40 rounds.
 #[test]
-#[should_panic(expected = "challengers a check costs")]
 fn no_check_costs_a_millisecond_among_30_000_challengers_who_scatter_at_arity_2() {
     assert_cheap_among_scatterers(2, 30_000);
 }

@@ -27,8 +27,30 @@ impl Item for Entry {
     }
 }
 
+/// An entry of which a few fill several chapters.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Large(Entry);
+
+impl Item for Large {
+    const TAG: u8 = b'l';
+    const PER_PAGE: usize = 2;
+    const PAGES_PER_CHAPTER: usize = 3;
+
+    fn key(&self) -> u32 {
+        self.0.key()
+    }
+
+    fn deadline(&self) -> Option<LogTime> {
+        self.0.deadline()
+    }
+}
+
 /// Loads pages until `read` misses none.
-fn paged<T>(roll: &Roll<Entry>, store: &MemoryStore, read: impl Fn() -> Result<T, Refusal>) -> T {
+fn paged<T>(
+    roll: &Roll<impl Item>,
+    store: &MemoryStore,
+    read: impl Fn() -> Result<T, Refusal>,
+) -> T {
     loop {
         match read() {
             Ok(found) => return found,
@@ -44,7 +66,7 @@ fn filled(keys: impl IntoIterator<Item = u32>) -> Roll<Entry> {
 }
 
 fn page_lens(roll: &Roll<Entry>) -> Vec<usize> {
-    roll.pages.iter().map(|page| page.items().len()).collect()
+    roll.chapters[0].pages().iter().map(|page| page.items().len()).collect()
 }
 
 proptest! {
@@ -64,7 +86,7 @@ proptest! {
             tree.insert(key, entry);
             prop_assert!(roll.changes() > changes && roll.len() as usize == tree.len());
 
-            let held = roll.pages.iter().filter_map(|page| page.items.get()).map(Vec::capacity);
+            let held = roll.chapters[0].pages().iter().filter_map(|page| page.items.get()).map(Vec::capacity);
             let list_bytes = (roll.pages() - 1) * size_of::<Page<Entry>>();
             let held_bytes = held.sum::<usize>() * size_of::<Entry>() + list_bytes;
             prop_assert_eq!(roll.weight().held_bytes, held_bytes);
@@ -90,6 +112,64 @@ proptest! {
         prop_assert!(roll.iter_owing(&store).filter(is_owed).eq(tree.values().filter(is_owed)));
         prop_assert!(roll.iter_from(&store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
     }
+}
+
+proptest! {
+    /// One copy stays in memory. The other is saved in small portions, and forgotten, at any time.
+    #[test]
+    fn chapters_behave_as_a_tree_and_cost_the_same_whatever_is_in_memory(
+        steps in vec((0..90_u32, any::<Option<u8>>(), 0..4_u8, prop::bool::weighted(0.3)), 0..150),
+    ) {
+        let mut copies = [(); 2].map(|()| (Roll::new(AnswerNo(0)), MemoryStore::default()));
+        let mut tree = BTreeMap::new();
+        for (key, deadline, then, restarts) in steps {
+            let entry = Large(Entry { key, deadline: deadline.map(u64::from) });
+            let next = tree.range(key..).next().map(|(_, &entry)| entry);
+            tree.insert(key, entry);
+            let mut seen = Vec::new();
+            for (roll, store) in &mut copies {
+                prop_assert_eq!(paged(roll, store, || roll.first_from(key)).copied(), next);
+                paged(roll, store, || roll.first_due());
+                let mut meter = Meter::start();
+                roll.find(key).unwrap();
+                roll.put(entry);
+                if then == 0 {
+                    roll.tighten(key);
+                }
+                let cost_ns = meter.lap();
+                let due = paged(roll, store, || roll.first_due()).copied();
+                if then == 1 && due.is_none() {
+                    roll.tighten_earliest();
+                }
+                let least = tree.values().filter_map(Item::deadline).min().unwrap_or(NEVER);
+                prop_assert!(roll.earliest() <= least && roll.len() as usize == tree.len());
+                prop_assert!(due.is_none_or(|due| due.deadline() == Some(least)));
+                seen.push((cost_ns, due, roll.earliest(), roll.pages(), roll.row_bytes()));
+            }
+            prop_assert_eq!(seen[0], seen[1]);
+            if restarts {
+                let (roll, store) = &mut copies[1];
+                while roll.save(store, 1) == 0 {}
+                prop_assert_eq!(roll.weight().unsaved_bytes, 0);
+                *roll = borsh::from_slice(&encode(roll)).unwrap();
+            }
+        }
+        for (roll, store) in &mut copies {
+            let is_owed = |entry: &&Large| entry.deadline().is_some();
+            prop_assert!(roll.iter_owing(store).filter(is_owed).eq(tree.values().filter(is_owed)));
+            prop_assert!(roll.iter_from(store, 20).eq(tree.range(20..).map(|(_, entry)| entry)));
+            roll.save(store, usize::MAX);
+        }
+        let [(kept, kept_rows), (forgotten, rows)] = &copies;
+        prop_assert_eq!((encode(kept), kept_rows), (encode(forgotten), rows));
+    }
+}
+
+#[test]
+fn a_disputes_row_lists_only_the_chapters_once_there_are_several() {
+    let full = (Entry::PER_PAGE * Entry::PAGES_PER_CHAPTER) as u32;
+    assert_eq!(filled(0..full).row_bytes(), Entry::PAGES_PER_CHAPTER * LISTED_BYTES);
+    assert_eq!(filled(0..=2 * full).row_bytes(), 3 * LISTED_BYTES);
 }
 
 #[test]
@@ -118,7 +198,7 @@ fn no_page_is_read_for_what_is_owed_unless_it_has_a_deadline() {
 
 #[test]
 fn a_page_grows_by_about_half_so_little_of_it_is_empty() {
-    let capacity = |len| filled(0..len).pages[0].items.get().unwrap().capacity();
+    let capacity = |len| filled(0..len).chapters[0].pages()[0].items.get().unwrap().capacity();
     assert_eq!([1, 2, 5, 6].map(capacity), [1, 5, 5, 11]);
 }
 
