@@ -1,6 +1,6 @@
 # W10: the first seat is handed every waiting audit
 
-Partly fixed.
+Fixed.
 
 ## How it showed
 
@@ -22,22 +22,26 @@ The watcher takes its seat again by itself. The other audits wait, or go to othe
 Tests, in rules: `an_honest_auditor_keeps_its_seat_when_it_is_handed_the_audits_that_have_waited` and `audits_that_a_seat_sits_on_do_not_buy_it_months_for_a_false_challenge`,
 which both fail without the fix, and `a_swamped_seat_is_drawn_again_only_once_it_has_caught_up_and_asks`.
 
-`a_slow_seat_holds_an_honest_servers_collateral_for_a_week_a_move_at_most` reached the limit of a week with 50 audits, which no seat is now given.
-It reaches it with 49 games and one audit, and asserts what it did before.
-
 ## Cost
 
 A new format of the rules. A draw now depends on a seat's load past half a week, where shipped watchers already left. Promise 129 says so.
 A pile that all seats together cannot start within the audits' wait still ends unaudited.
 
-## Still open
+## Behind games with their own bonds
 
-A seated watcher can take on more than a week of games with bonds of their own. A move that its seat backs then waits behind those, and is still cut to 7 days.
-That takes about 750 typical 7B lies for each floor of its speed, all of which fall. The expected failure is `an_auditors_pick_has_time_for_the_games_that_it_plays_with_bonds_of_their_own`.
+A seated watcher could still take on more than a week of games with ordinary bonds, about 750 typical 7B lies for each floor of its speed.
+A move that its seat backs then waited behind those, and was still cut to 7 days.
 
-Two designs are left to try. The limit could leave out the time of games that have their own bonds, which lets a dishonest seat hold its audits for longer.
-Or the judge could put off such a party's challenges, which may let a lie stand.
+The cut is gone. Whenever it applied, it gave a party less time than its work needs. With the limit on a seat's load, audits alone no longer reach it.
+The other design, to put off such a party's challenges, could have let a lie stand.
+
+It costs a dishonest seat's victims time. Such a seat can pay for games with their own bonds, and have their time added to its false challenges, or to one more audit. Promise 134 says so.
+
+Tests: `an_auditors_pick_has_time_for_the_games_that_it_plays_with_bonds_of_their_own` and `so_has_an_audit_that_is_drawn_behind_such_games`.
+
+`a_slow_seat_holds_an_honest_servers_collateral_for_a_week_a_move_at_most` had pinned the cut: 50 days of work were given 7.
+It now offers the seat 50 audits of a day each, as it first did, and holds every deadline of the audits and their games to the same week.
 
 ## An independent review
 
-The random test of the rules passed on 1,400 fresh seeds. `a_slow_seat_holds_an_honest_servers_collateral_for_a_week_a_move_at_most` still reaches the limit of a week, with the same assertions.
+The random test of the rules passed on 1,400 fresh seeds.

@@ -9,12 +9,11 @@ use tollgate_merkle::Domain;
 
 use crate::{AnswerNo, Credits, LogTime, PartyKey, Root, SequenceNo};
 
-/// A week: the longest that an audit waits for a seat, and the most time that a seat is given for a
-/// move beside its allowance.
+/// A week: the longest that an audit waits for a seat.
 pub const LONGEST_AUDIT_WAIT_MS: u64 = 7 * 24 * 3_600_000;
 
 /// A party whose [load](crate::AccountView::load) takes longer than this at its declared speed is drawn
-/// for no audit. The other half of the wait is room for the last audit that it was given.
+/// for no audit. That keeps the time that audits add to its deadlines within a week.
 pub const MOST_SEAT_LOAD_MS: u64 = LONGEST_AUDIT_WAIT_MS / 2;
 
 /// The most seats that one model can have.

@@ -397,11 +397,7 @@ impl Court {
                 let owe = if is_own { Clock::owe_unscheduled } else { Clock::owe };
                 let (settings, allowance) = (&self.genesis.settings, clock.allowance);
                 let debt = owe(clock, settings, self.head.now, effort, stretch, allowance);
-                let mut deadline = debt.deadline.after(self.unclocked_work.ms());
-                if game.is_backed_by_seat {
-                    deadline = deadline.min(self.latest_for_seat(game.challenger));
-                }
-                game.start_clock(deadline);
+                game.start_clock(debt.deadline.after(self.unclocked_work.ms()));
             }
             SpotState::Upheld => return self.dismiss(dispute, game, By::Step),
         }

@@ -6,7 +6,7 @@
 //! - No claim is refused because an auditor is busy, since filing it again would be a new draw.
 //! - No seat is skipped because it is busy, since a flood could then steer audits to accomplices.
 //!
-//! A busy seat is given more time, and its answers stay pending for longer. That time has a limit, so a
+//! A busy seat is given more time, and its answers stay pending for longer. That must have a limit, so a
 //! seat with half a week of work in hand is left, and is in no draw until it is taken again.
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -130,8 +130,7 @@ impl Court {
                     let debt =
                         account.clock.owe(&settings, now, effort, stretch, account.clock.allowance);
                     let deadline = debt.deadline.after(self.unclocked_work.ms());
-                    let debt =
-                        Debt { deadline: deadline.min(self.latest_for_seat(auditor)), effort };
+                    let debt = Debt { deadline, effort };
                     self.leave_if_swamped(auditor, answer.model);
                     Stage::Owed { tenure, debt, sequence: self.next_sequence() }
                 }

@@ -23,8 +23,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_merkle::parent;
 use tollgate_protocol::{
-    AnswerNo, AuditStatus, AuditView, Credits, Event, LONGEST_AUDIT_WAIT_MS, LogTime, Refusal,
-    Root, SequenceNo, Settings, Side,
+    AnswerNo, AuditStatus, AuditView, Credits, Event, LogTime, Refusal, Root, SequenceNo, Settings,
+    Side,
 };
 
 pub(crate) use self::draw::Undrawn;
@@ -245,14 +245,6 @@ impl Court {
             self.advance_audit(answer, Stage::Failed);
         }
         finder
-    }
-
-    /// No later than this may a move be due that a seat's bond backs. Such moves cost their party
-    /// nothing, so one that declared a low speed and sat on them could otherwise hold answers for years.
-    pub fn latest_for_seat(&self, auditor: AccountNo) -> LogTime {
-        let (settings, now) = (&self.genesis.settings, self.head.now);
-        let allowance_ms = self.ledger[auditor].clock.allowance.left_ms(settings, now);
-        now.after(LONGEST_AUDIT_WAIT_MS).after(allowance_ms)
     }
 
     pub fn audit_chore(&self, answer: &Answer) -> Option<AuditChore> {

@@ -166,8 +166,9 @@ impl Court {
         account.clock.speed.time_for(account.obligations.load()).ms() > MOST_SEAT_LOAD_MS
     }
 
-    /// No audit is given more than a week. One draw can hand a seat more work than that, before its
-    /// holder could hear of it and leave.
+    /// Audits cost a seat nothing to owe, so one that declared a low speed and sat on them could hold
+    /// answers for years. The limit is on the work that it is given: a limit on its deadlines would make
+    /// an honest seat late, behind the games that it plays with bonds of their own.
     pub(super) fn leave_if_swamped(&mut self, party: AccountNo, model: ModelNo) {
         if self.is_swamped(party) {
             self.tenure_mut(party, model).is_leaving = true;

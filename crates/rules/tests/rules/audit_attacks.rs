@@ -238,23 +238,25 @@ fn a_slow_seat_holds_an_honest_servers_collateral_for_a_week_a_move_at_most() {
     room.amend(|terms| (terms.replay_per_work_s, terms.fee_per_work_ms) = (Credits(1), Credits(0)));
     room.sit(RIVAL);
     let run = Run::honest();
-    // Audits alone no longer bring a seat this far behind.
-    for _ in 0..49 {
-        let answer = room.sell(&run);
+    let answers = Vec::from_iter((0..50).map(|_| room.sell_with_audit_ordered(&run)));
+    room.draw();
+    let held = Vec::from_iter(answers.into_iter().filter(|&it| room.is_auditor(RIVAL, it)));
+    assert_eq!(held.len(), 4, "a day each, until it has half a week in hand");
+    let latest = room.rules.now().after(LONGEST_AUDIT_WAIT_MS + SETTINGS.allowance_ms);
+    for &answer in &held {
+        assert!(room.deadline(RIVAL, answer) <= latest);
+        room.challenge(RIVAL, answer);
+        room.make_move(SERVER, answer, &run);
+        assert!(room.deadline(RIVAL, answer) <= latest);
+        // To turn its audits into games makes no room for more of them.
+        assert_eq!(room.act(RIVAL, &room.seat_act(RIVAL, true)), Err(Refusal::NoSeat));
+    }
+
+    // A game that has its own bond has paid for its time, and gets all of it.
+    let plain = [(); 4].map(|()| room.sell(&run));
+    for answer in plain {
         room.challenge(RIVAL, answer);
         room.make_move(SERVER, answer, &run);
     }
-    let last = room.sell_with_audit_ordered(&run);
-    room.draw();
-    let latest = room.rules.now().after(LONGEST_AUDIT_WAIT_MS + SETTINGS.allowance_ms);
-    assert_eq!(room.deadline(RIVAL, last), latest);
-    room.challenge(RIVAL, last);
-    room.make_move(SERVER, last, &run);
-    assert_eq!(room.deadline(RIVAL, last), latest);
-
-    // A game that has its own bond has paid for its time, and gets all of it.
-    let plain = room.sell(&run);
-    room.challenge(RIVAL, plain);
-    room.make_move(SERVER, plain, &run);
-    assert!(room.deadline(RIVAL, plain) > latest);
+    assert!(room.deadline(RIVAL, plain[3]) > latest);
 }

@@ -149,9 +149,7 @@ fn a_swamped_seat_is_drawn_again_only_once_it_has_caught_up_and_asks() {
     assert!(room.is_auditor(WATCHER, answers[399]));
 }
 
-/// Known issue W10. A move that a seat's bond backs has a week at most, whatever is ahead of it.
 #[test]
-#[should_panic(expected = "days of work, and is given")]
 fn an_auditors_pick_has_time_for_the_games_that_it_plays_with_bonds_of_their_own() {
     let (mut room, lie) = (market_at_7b(), Run::lying(7, 2));
     room.sit(WATCHER);
@@ -168,6 +166,24 @@ fn an_auditors_pick_has_time_for_the_games_that_it_plays_with_bonds_of_their_own
     let given_ms = room.deadline(WATCHER, audited).since(room.rules.now());
     let [owed, given] = [owed_ms, given_ms].map(|ms| ms / DAY_MS);
     assert!(given_ms >= owed_ms, "it owes {owed} days of work, and is given {given}");
+}
+
+#[test]
+fn so_has_an_audit_that_is_drawn_behind_such_games_and_it_is_the_last_that_the_seat_is_given() {
+    let (mut room, lie) = (market_at_7b(), Run::lying(7, 2));
+    room.sit(WATCHER);
+    room.amend(|terms| terms.audit_share_ppm = 0);
+    for _ in 0..1000 {
+        let answer = room.sell_and_draw(&lie);
+        room.challenge(WATCHER, answer);
+        room.make_move(SERVER, answer, &lie);
+    }
+    room.amend(|terms| terms.audit_share_ppm = MILLION);
+    let [audited, next] = [(); 2].map(|()| room.sell_and_draw(&lie));
+    let owed_ms = room.account(WATCHER).owed_work.ms();
+    let given_ms = room.deadline(WATCHER, audited).since(room.rules.now());
+    assert!(given_ms >= owed_ms && owed_ms > LONGEST_AUDIT_WAIT_MS, "{given_ms} for {owed_ms}");
+    assert!(!room.is_auditor(WATCHER, next));
 }
 
 /// Known issue W14. The server stays silent on its decoys for longer than a challenge window.

@@ -89,7 +89,7 @@ impl Seat {
         } else if is_too_slow || account.speed > measured {
             Some("it is slower than the speed that it is held to")
         } else if account.speed.time_for(account.load).ms() > MOST_SEAT_LOAD_MS {
-            Some("it has days of work in hand, and no audit is given more than a week")
+            Some("it has days of work in hand, and is given no more audits")
         } else {
             None
         }
