@@ -4,7 +4,8 @@
 //! fee        = price of one replay + price of the server's time for its worst move
 //! reserve    = fee * most rounds
 //! bond       = base + reserve
-//! collateral = multiple * price + enough to leave two reserves after the burn + a drawn audit
+//! collateral = multiple * price + enough to leave two reserves after the burn,
+//!              or enough to burn bond + reserve if that is more, + a drawn audit
 //! seat bond  = base + multiple * price of the longest replay
 //! ```
 //!
@@ -52,10 +53,16 @@ impl Quote {
 
     /// What a server loses if an answer at `price` is overturned. Even for a free answer, what is
     /// left after the burn is twice what a winning game can have paid in fees.
+    ///
+    /// The burn, which no accomplice can win back, is at least what a challenge locks. So lies that
+    /// are dragged out to tie up a watcher's stake cost their server all of that stake.
     pub fn collateral(&self, price: Credits) -> Credits {
         let cover = 200u64.div_ceil(100 - u64::from(self.terms.burn_percent));
         let for_audit = if self.terms.audit_share_ppm > 0 { self.replay } else { Credits::ZERO };
-        price.times(self.terms.collateral_multiple.into()) + self.reserve.times(cover) + for_audit
+        let usual = price.times(self.terms.collateral_multiple.into()) + self.reserve.times(cover);
+        let locked = u128::from((self.bond + self.reserve).0);
+        let least = (100 * locked).div_ceil(self.terms.burn_percent.into());
+        usual.max(Credits(least.try_into().unwrap_or(u64::MAX))) + for_audit
     }
 }
 

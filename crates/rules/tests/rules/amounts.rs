@@ -24,7 +24,7 @@ fn priced() -> (Courtroom, Amounts) {
     room.amend(|terms| {
         terms.min_stake = Credits(900);
         terms.bond = Credits(1234);
-        terms.collateral_multiple = 17;
+        terms.collateral_multiple = 17_000;
         terms.replay_per_work_s = Credits(3000);
         terms.fee_per_work_ms = Credits(5);
         terms.burn_percent = 30;
@@ -37,7 +37,10 @@ fn priced() -> (Courtroom, Amounts) {
     let fee = replay + 5 * ((SERVER_MS + steps_ms).div_ceil(7) + delivery_ms);
     let reserve = ROUNDS * fee;
     // Three reserves, since 70% of two would be less than twice the fees.
-    (room, Amounts { fee, reserve, bond: 1234 + reserve, collateral: 17 * PRICE.0 + 3 * reserve })
+    (
+        room,
+        Amounts { fee, reserve, bond: 1234 + reserve, collateral: 17_000 * PRICE.0 + 3 * reserve },
+    )
 }
 
 /// `act` is refused while `party` has a credit less than `needed` staked, and then accepted.
@@ -77,6 +80,16 @@ fn a_claim_needs_its_collateral() {
     assert_eq!(assert_needs(&mut room, SERVER, collateral, piece), a_credit_short(collateral));
     assert_eq!(room.account(SERVER).funds.locked.0, collateral);
     assert_eq!(room.account(USER).funds.escrowed, PRICE);
+}
+
+#[test]
+fn a_cheap_claim_needs_enough_to_burn_what_a_challenge_locks() {
+    let (mut room, Amounts { reserve, bond, .. }) = priced();
+    room.amend(|terms| terms.collateral_multiple = 17);
+    let collateral = (100 * (bond + reserve)).div_ceil(30);
+    let piece =
+        claim(room.order(task()), &OUTPUT, &Run::honest()).pieces(&PROMPT, &OUTPUT).remove(0);
+    assert_eq!(assert_needs(&mut room, SERVER, collateral, piece), a_credit_short(collateral));
 }
 
 #[test]

@@ -186,9 +186,8 @@ fn so_has_an_audit_that_is_drawn_behind_such_games_and_it_is_the_last_that_the_s
     assert!(!room.is_auditor(WATCHER, next));
 }
 
-/// Known issue W14. The server stays silent on its decoys for longer than a challenge window.
+/// The server stays silent on its decoys for longer than a challenge window.
 #[test]
-#[should_panic(expected = "disarm a watcher")]
 fn decoys_that_tie_up_a_watchers_stake_cost_their_server_as_much() {
     let (mut room, lie) = (Courtroom::with(SETTINGS, 5), Run::lying(7, 2));
     let min_stake = room.overview().terms.min_stake;
@@ -204,6 +203,26 @@ fn decoys_that_tie_up_a_watchers_stake_cost_their_server_as_much() {
         lost += room.answer(decoy).collateral;
     }
     assert!(lost >= min_stake, "{lost} credits disarm a watcher that has {min_stake}");
+}
+
+/// An accomplice that challenges first wins back all that is not burned.
+#[test]
+fn a_decoy_burns_what_a_challenge_of_it_locks_whatever_the_terms() {
+    let (lie, free) = (Run::lying(7, 2), Credits::ZERO);
+    for (burn_percent, bond) in [(1, 1000), (33, 7), (50, 1000), (50, 0), (99, 100_001)] {
+        let mut room = Courtroom::with(SETTINGS, 5);
+        room.amend(|terms| (terms.burn_percent, terms.bond) = (burn_percent, Credits(bond)));
+        let tariff = Tariff { prompt_token: free, output_token: free };
+        let order = Order { tariff, ..room.order(task()) };
+        room.must(SERVER, claim(order, &OUTPUT, &lie).pieces(&PROMPT, &OUTPUT).remove(0));
+        room.challenge(RIVAL, AnswerNo(0));
+        room.challenge(WATCHER, AnswerNo(0));
+        let tied = STAKE - room.account(WATCHER).funds.stake;
+        room.wait_until(room.deadline(SERVER, AnswerNo(0)).after(1));
+        assert_eq!(room.overview().counts.overturned, 1);
+        let lost = -(room.gain(SERVER) + room.gain(RIVAL));
+        assert!(lost as u64 >= tied.0, "{lost} tie up {tied} at a burn of {burn_percent}%");
+    }
 }
 
 #[test]
