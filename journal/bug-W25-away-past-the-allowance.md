@@ -22,8 +22,10 @@ So an operator can choose the allowance, which is 4 hours by default, but there 
 
 In both runs the watchers were back before the lie's window closed. In `crowd` the watcher found the lie again, some 10 s before that, and its challenge was refused: a key gets one game on an answer.
 It was also the only seat, so the answer's audit had nobody to go to, and the answer was still pending when the run ended 100 s after its window. By the rules it becomes final, unaudited, after 7 days.
-The argument above does not require either of these.
+The argument above does not require either of these. No fix has been tried.
+A second game would need an act that cannot be replayed, and every record of games (the rules, mirrors, the archive) holds one for each key and answer.
 
 ## Test
 
-The scenario `long-absence` of the outside check shows it, and runs only if named.
+The scenario `long-absence` of the outside check shows it, and runs only if named. In rules, two tests are expected to fail:
+`a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game` and `a_watcher_that_is_back_within_the_window_can_still_overturn_the_lie`.

@@ -266,3 +266,30 @@ fn under_the_default_terms_no_drawn_lie_becomes_final_beside_an_honest_seat() {
     let stood = lies.iter().filter(|&&answer| room.status(answer) == Status::Final).count();
     assert_eq!(stood, 0, "so many of 200 lies passed an ordered audit, and are final");
 }
+
+/// The watcher challenges a lie, and is away until just after its deadline.
+fn absence(settings: Settings) -> (Courtroom, AnswerNo) {
+    let (mut room, lie) = (Courtroom::with(settings, 5), Run::lying(7, 2));
+    let answer = room.sell(&lie);
+    room.challenge(WATCHER, answer);
+    room.make_move(SERVER, answer, &lie);
+    room.wait_until(room.deadline(WATCHER, answer).after(1));
+    (room, answer)
+}
+
+/// Known issue W25, which has no cure: a false challenger that has stopped is just as silent.
+#[test]
+#[should_panic(expected = "an absence has cost a game")]
+fn a_watcher_that_is_away_for_longer_than_its_allowance_loses_no_game() {
+    let (room, _) = absence(SETTINGS);
+    assert!(room.account(WATCHER).record.challenges_lost == 0, "an absence has cost a game");
+}
+
+/// Known issue W25. The lost game need not have settled the answer.
+#[test]
+#[should_panic(expected = "it may not challenge again")]
+fn a_watcher_that_is_back_within_the_window_can_still_overturn_the_lie() {
+    let (mut room, answer) = absence(Settings { challenge_window_ms: DAY_MS, ..SETTINGS });
+    assert_eq!(room.status(answer), Status::Pending);
+    room.act(WATCHER, &Act::challenge(answer)).expect("it may not challenge again");
+}
