@@ -89,6 +89,7 @@ pub use os::describe_footprint;
 pub use peer::{Disk, Peers, Report, Salvage, Standing, Vouch};
 pub use position::{Boot, Position};
 pub use proto::{Request, Response};
+pub use rejoin::needs_salvage;
 pub use replica::{Replica, Role, Status};
 pub use solo::Solo;
 pub use state::{STRETCH_BYTES, TABLES};

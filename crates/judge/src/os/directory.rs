@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 /// Changes with the layout of the directory, and with the encoding of the log or of its commands.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 const PREFIX: &str = "format-";
 
 /// Marks `data` as being in this release's format, unless it is marked as being in another.

@@ -1,7 +1,7 @@
 //! What a rejoining replica is told: its peers' reports, and the operator's word for a disk.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::Signable;
+use tollgate_protocol::{REPLICAS, Signable};
 
 use crate::position::{Boot, Position};
 
@@ -64,6 +64,11 @@ pub struct Report {
     pub disk: Disk,
     /// The first term after the last restore that its disk has been through, or 0.
     pub restored: u64,
+    /// The run that first used its disk, which tells that disk from any later one.
+    pub born: Boot,
+    /// For a [source](Disk::Source), the five disks that there were when the operator gave the rest
+    /// up. A restored one has yet to meet them.
+    pub excused: Option<[Boot; REPLICAS]>,
 }
 
 /// Says that the replicas which are silent hold nothing that the rest lack.

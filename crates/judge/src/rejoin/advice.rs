@@ -1,6 +1,6 @@
 //! What a replica that cannot rejoin tells the operator. No advice here can lose data unannounced.
 
-use super::gate::{Gate, everyone, has_whole_majority, has_witnesses};
+use super::gate::{Gate, everyone, has_whole_majority, needs_salvage};
 use crate::peer::{Disk, Report, others};
 use crate::{Position, ReplicaId};
 
@@ -13,7 +13,7 @@ pub fn describe(id: ReplicaId, gate: &Gate, own: &Report, peers: &[Option<Report
     let silent = Vec::from_iter(silent.map(|(peer, _)| format!("replica {peer}"))).join(", ");
     let is_founding = everyone(own, peers).any(|report| report.disk == Disk::Founding)
         || everyone(own, peers).all(|it| it.disk == Disk::Blank && it.last == Position::default());
-    if silent.is_empty() && !is_founding && !has_witnesses(own, peers) {
+    if silent.is_empty() && !is_founding && needs_salvage(own, peers) {
         return "fewer than three disks are whole, so those that are lost may hold the only copy of \
                 something acknowledged; bring one of them back if you can, and otherwise see what \
                 `tollgate operator salvage` says would be lost"

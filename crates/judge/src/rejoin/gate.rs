@@ -172,9 +172,27 @@ impl Gate {
 ///
 /// Every committed entry is on one of any majority of whole disks. While a disk is being founded
 /// nothing may be committed, or the loss of three others would look like a kill during founding.
+/// Likewise until a restored disk has met the others.
 pub fn has_witnesses(own: &Report, peers: &[Option<Report>]) -> bool {
-    let has = |disk| everyone(own, peers).any(|report| report.disk == disk);
-    (has_whole_majority(own, peers) || has(Disk::Source)) && !has(Disk::Founding)
+    let is_beginning = |report: &Report| report.disk == Disk::Founding || is_newly_restored(report);
+    !needs_salvage(own, peers) && !everyone(own, peers).any(is_beginning)
+}
+
+/// Whether a majority of the disks have been lost, and the operator has yet to give them up.
+///
+/// The operator's word is for the disks that there were when it was given. Beside its source each of
+/// those is as good as whole, since it has lost nothing that it acknowledged afterwards. A later one
+/// stands for a later loss, which the source may have been too far away to see.
+pub fn needs_salvage(own: &Report, peers: &[Option<Report>]) -> bool {
+    let sources = || everyone(own, peers).filter(|report| report.disk == Disk::Source);
+    let is_excused = |disk| sources().filter_map(|it| it.excused).flatten().any(|it| it == disk);
+    let witnesses = everyone(own, peers).filter(|it| it.disk >= Disk::Whole || is_excused(it.born));
+    let replicas = peers.len() + 1;
+    witnesses.count() <= replicas / 2 && !sources().any(is_newly_restored)
+}
+
+fn is_newly_restored(report: &Report) -> bool {
+    report.disk == Disk::Source && report.excused.is_none()
 }
 
 /// Whether a majority of the whole cluster have answered with whole disks.
@@ -259,7 +277,9 @@ impl Floor {
 fn a_vouched_replica_does_not_wait_for_entries_that_only_a_blank_disk_holds() {
     let last = Position { term: 1, index: 1 };
     let standing = Standing::Closed;
-    let own = Report { boot: Boot(0), term: 1, last, standing, disk: Disk::Whole, restored: 0 };
+    let (boot, disk) = (Boot(0), Disk::Whole);
+    let own =
+        Report { boot, term: 1, last, standing, disk, restored: 0, born: boot, excused: None };
     let blank = Report { last: Position { index: 2, ..last }, disk: Disk::Blank, ..own };
     let mut gate = Gate::default();
     gate.handle_vouch(&own, &[Some(own), Some(own), Some(blank), None]);

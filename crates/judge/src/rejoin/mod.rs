@@ -13,9 +13,10 @@ use futures::future::join_all;
 use openraft::raft::VoteRequest;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_protocol::{Signable, Signed, TERMS_PER_EPOCH};
+use tollgate_protocol::{REPLICAS, Signable, Signed, TERMS_PER_EPOCH};
 
 use self::advice::{SUPERSEDED, describe, refusal_to_vouch};
+pub use self::gate::needs_salvage;
 use self::gate::{
     Gate, barrier_leader, everyone, has_witnesses, last_restore, latest_leader, next_mark,
 };
@@ -97,6 +98,7 @@ impl Rejoin {
     pub async fn report(&self) -> io::Result<Report> {
         // The mark speaks of the term and the log, so it must be no newer than they are.
         let (disk, restored) = self.roster.disk();
+        let (born, excused) = self.roster.birth();
         // Raft's metrics can lag behind what it has already sent.
         let state = self.raft.with_raft_state(|state| {
             let last = state.log_ids.last().copied().map(raft::position).unwrap_or_default();
@@ -104,7 +106,7 @@ impl Rejoin {
         });
         let (term, last) = state.await.map_err(io::Error::other)?;
         let standing = self.gate.borrow().standing(self.raft.is_leader());
-        Ok(Report { boot: self.boot, term, last, standing, disk, restored })
+        Ok(Report { boot: self.boot, term, last, standing, disk, restored, born, excused })
     }
 
     /// A report for a peer, who will rely on this disk to remember its own mark and that peer.
@@ -141,14 +143,15 @@ impl Rejoin {
         self.authenticate(order, order.body.boot)?;
         let _calling = self.calling.lock().await;
         let (own, peers) = self.call_roll().await?;
-        if peers.contains(&None) || has_witnesses(&own, &peers) || order.body.term <= own.term {
+        let is_needed = !has_witnesses(&own, &peers) && order.body.term > own.term;
+        let Some(disks) = all_disks(&own, &peers).filter(|_| is_needed) else {
             return Err(io::Error::other(
                 "the replicas are not as the operator found them; look again",
             ));
-        }
+        };
         self.begin_epoch(order.body.term).await?;
         tracing::warn!("the operator gives up the lost disks; a new epoch begins at {}", own.last);
-        self.roster.mark(Disk::Source, own.restored)?;
+        self.roster.make_source(disks)?;
         self.halt.spawn(self.clone().retire_source());
         self.answer_roll_call().await
     }
@@ -199,8 +202,8 @@ impl Rejoin {
         Ok(())
     }
 
-    /// Calls the roll for as long as this disk is a source. The operator's word was for one loss,
-    /// and must not excuse the next.
+    /// Calls the roll for as long as this disk is a source. The operator's word is not needed
+    /// once three disks are whole.
     async fn retire_source(self: Arc<Self>) {
         while self.roster.disk().0 == Disk::Source {
             sleep(PAUSE).await;
@@ -252,6 +255,11 @@ impl Rejoin {
             self.halt.stop(Stopped::Undone("it is from before a restore".to_owned()));
         }
         self.halt.check()?;
+        if (own.disk, own.excused) == (Disk::Source, None)
+            && let Some(disks) = all_disks(&own, &peers)
+        {
+            self.roster.make_source(disks)?;
+        }
         self.roster.mark(next_mark(&own, &peers), own.restored)?;
         self.roster.flush().await?;
         Ok((own, peers))
@@ -292,6 +300,11 @@ impl Rejoin {
             }
         }
     }
+}
+
+/// Every replica's disk, if all have answered.
+fn all_disks(own: &Report, peers: &[Option<Report>]) -> Option<[Boot; REPLICAS]> {
+    Vec::from_iter(everyone(own, peers).map(|report| report.born)).try_into().ok()
 }
 
 /// The first term after the restore from which the judge goes on.

@@ -48,6 +48,10 @@ pub(crate) struct Record {
     disk: Disk,
     /// The first term after the last restore that this disk has been through, or 0.
     restored: u64,
+    /// See [`Report::born`](crate::Report::born).
+    born: Option<Boot>,
+    /// See [`Report::excused`](crate::Report::excused).
+    excused: Option<[Boot; REPLICAS]>,
 }
 
 impl Record {
@@ -95,6 +99,7 @@ impl Roster {
         let mut record = saved.transpose().map_err(|it| Stopped::disk(&it))?.unwrap_or_default();
         let serial = host.relocation.as_ref().map_or(0, |it| it.serial);
         let rank = Rank { serial, is_on_own_disk: *record.serial.get_or_insert(serial) >= serial };
+        record.born.get_or_insert(host.boot);
         let own = Incarnation { rank, number: host.started_us, boot: host.boot };
         Ok(Arc::new(Self {
             config: config.clone(),
@@ -146,6 +151,21 @@ impl Roster {
     pub fn disk(&self) -> (Disk, u64) {
         let Record { disk, restored, .. } = self.known.borrow().record;
         (disk, restored)
+    }
+
+    /// The run that first used this disk, and the disks that it excuses.
+    pub fn birth(&self) -> (Boot, Option<[Boot; REPLICAS]>) {
+        let Record { born, excused, .. } = self.known.borrow().record;
+        (born.expect("it is set at the start"), excused)
+    }
+
+    /// Makes this disk the one that the judge is to go on from, with the help of `disks`.
+    pub fn make_source(&self, disks: [Boot; REPLICAS]) -> io::Result<()> {
+        let marking = self.update(|Known { record, .. }| {
+            (record.disk, record.excused) = (Disk::Source, Some(disks));
+            true
+        });
+        marking.map(drop)
     }
 
     /// Changes what the disk is worth, and the last restore that it has been through.

@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
-use tollgate_judge::{Disk, Salvage};
+use tollgate_judge::{Disk, Salvage, needs_salvage};
 use tollgate_protocol::TERMS_PER_EPOCH;
 use tollgate_wire::{REPLICAS, ReplicaId};
 
@@ -43,9 +43,9 @@ pub async fn execute(args: Args, office: &Office, output: Output) -> anyhow::Res
     };
     let reports = try_join_all(replicas().map(ask)).await?;
     let whole = reports.iter().filter(|(_, report)| report.disk >= Disk::Whole).count();
-    let has_source = reports.iter().any(|(_, report)| report.disk == Disk::Source);
+    let others = Vec::from_iter(reports[1..].iter().map(|&(_, report)| Some(report)));
     ensure!(
-        whole <= REPLICAS / 2 && !has_source,
+        needs_salvage(&reports[0].1, &others),
         "the judge needs no salvage, and recovers by itself; see `tollgate operator wait`"
     );
     let (replica, best) = reports.iter().max_by_key(|(_, it)| it.last).expect("five reports");

@@ -23,6 +23,7 @@ fn five(budget: Budget) -> Scope {
         rule: Rule::Shipped,
         replicas: 5,
         fresh: false,
+        salvaged: false,
         roll_calls: true,
         progress: false,
         budget,
@@ -225,4 +226,12 @@ fn counting_empty_disks_as_witnesses_loses_an_entry() {
 fn vouching_for_an_empty_disk_loses_an_entry() {
     let budget = Budget { boots: 0, wipes: 1, vouches: 1, ..ONE_BOOT };
     breaks(Rule::VouchForEmptyDisks, NO_LOSS, without_roll_calls(budget));
+}
+
+#[test]
+fn a_salvage_excuses_only_the_disks_that_there_were() {
+    let budget = Budget { proposals: 0, boots: 0, campaigns: 2, wipes: 2, ..ONE_BOOT };
+    let scope = Scope { salvaged: true, progress: false, ..three(budget) };
+    holds(scope);
+    breaks(Rule::ExcuseAnyDisk, NO_LOSS, scope);
 }

@@ -45,6 +45,8 @@ pub struct Replica {
     pub disk: Disk,
     /// Whether its roster has the successor.
     pub knows: bool,
+    /// Whether it has the disk that it had at the salvage.
+    pub is_excused: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -99,6 +101,8 @@ impl Cluster {
             standing: replica.gate.standing(self.leads(id)),
             disk: if self.rule == Rule::CountEmptyDisks { Disk::Whole } else { replica.disk },
             restored: 0,
+            born: Boot((replica.is_excused || self.rule == Rule::ExcuseAnyDisk).into()),
+            excused: Some([Boot(1); _]),
         }
     }
 
@@ -190,8 +194,21 @@ impl Cluster {
         let remembers = old.knows && is_intact && self.rule != Rule::ForgetRoster;
         let knows = remembers || self.replaced == Some(id);
         let (boot, overwritten) = (old.boot + 1, old.overwritten);
+        let (is_excused, new) = (old.is_excused && is_intact, Replica::default());
         self.replicas[id] =
-            Replica { term, log, overwritten, boot, lost, disk, knows, ..Replica::default() };
+            Replica { term, log, overwritten, boot, lost, disk, knows, is_excused, ..new };
+    }
+
+    /// Empties a majority of the disks, and has the operator go on from `source`, which is not one.
+    pub fn salvaged(mut self, source: Id) -> Self {
+        for id in self.peers(source).take(self.quorum()) {
+            self.boot(id, 0, Log::default(), Disk::Blank);
+        }
+        self.replicas.iter_mut().for_each(|replica| replica.is_excused = true);
+        let source = &mut self.replicas[source];
+        source.follow(source.term + 1);
+        source.disk = Disk::Source;
+        self
     }
 
     /// Gives `id`'s gate an input, and then does what the driver does.
@@ -209,7 +226,8 @@ impl Cluster {
     pub fn end_roll_call(&mut self, id: Id, answers: &[Option<Report>]) {
         let mark = next_mark(&self.report(id), answers);
         self.drive(id, |gate, own| gate.handle_roll_call(own, answers));
-        self.replicas[id].disk = self.replicas[id].disk.max(mark);
+        let disk = &mut self.replicas[id].disk;
+        *disk = if *disk == Disk::Source { mark } else { mark.max(*disk) };
     }
 
     /// Hears `peer`, the next in `id`'s roll call, and ends the call after the last.
@@ -266,7 +284,7 @@ impl Replica {
         self.gate.handle_log(self.log.last());
         if self.gate.is_open() {
             self.lost = false;
-            self.disk = Disk::Whole;
+            self.disk = self.disk.max(Disk::Whole);
             self.call.clear();
         }
     }

@@ -52,6 +52,8 @@ enum Rule {
     CountEmptyDisks,
     /// Let the operator vouch for an empty disk.
     VouchForEmptyDisks,
+    /// Let a salvage excuse disks that were emptied after it.
+    ExcuseAnyDisk,
 }
 
 /// What may still happen.
@@ -80,6 +82,8 @@ struct Scope {
     replicas: usize,
     /// Begin at the first boot, not with a leader whom all follow.
     fresh: bool,
+    /// Begin just after a salvage.
+    salvaged: bool,
     /// Without roll calls, barriers can be searched more deeply.
     roll_calls: bool,
     /// Progress costs a hundred times as much a state as safety.
@@ -140,7 +144,11 @@ impl Model for Scope {
         }
         // Only the order of a roll call tells one leader from another.
         let leaders = if self.roll_calls { 0..self.replicas } else { 0..1 };
-        leaders.map(|leader| (fresh.clone().led_by(leader), self.budget)).collect()
+        let begin = |leader| match fresh.clone().led_by(leader) {
+            cluster if self.salvaged => cluster.salvaged(leader),
+            cluster => cluster,
+        };
+        leaders.map(|leader| (begin(leader), self.budget)).collect()
     }
 
     fn actions(&self, (cluster, budget): &Self::State, steps: &mut Vec<Step>) {

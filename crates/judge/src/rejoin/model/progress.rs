@@ -18,7 +18,7 @@ impl Cluster {
             let open = alive.iter().filter(|&&id| self.replicas[id].gate.is_open()).count();
             let are_all_alive = alive.len() == self.ids().len();
             let unaided = are_all_alive || open >= self.quorum();
-            let counts = |id: Id| are_all_alive || self.replicas[id].disk == Disk::Whole;
+            let counts = |id: Id| are_all_alive || self.replicas[id].disk >= Disk::Whole;
             let whole = alive.iter().filter(|&&id| !self.replicas[id].lost && counts(id)).count();
             whole < self.quorum() || self.clone().recover(&alive, !unaided)
         })
@@ -38,7 +38,7 @@ impl Cluster {
     fn recover(&mut self, alive: &[Id], vouch: bool) -> bool {
         let term = self.replicas.iter().map(|replica| replica.term).max().unwrap_or(0) + 1;
         // Founding takes two rounds of calls before the one that gives a floor.
-        let is_founding = alive.iter().any(|&id| self.replicas[id].disk != Disk::Whole);
+        let is_founding = alive.iter().any(|&id| self.replicas[id].disk < Disk::Whole);
         for _ in 0..if is_founding { 3 } else { 1 } {
             alive.iter().for_each(|&id| self.call_roll(id, alive, vouch));
         }

@@ -234,7 +234,6 @@ async fn a_replica_that_hears_a_leader_answers_no_read_from_entries_that_are_und
 
 /// The source never sees the others catch up, so it still bears the operator's word.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "undone in the same epoch")]
 async fn a_salvage_whose_source_was_down_meanwhile_excuses_no_later_loss() {
     let (mut hosts, [a, source, c, d, e]) = Hosts::founded().await;
     let [c, d, e] = [hosts.wipe(c).await, hosts.wipe(d).await, hosts.wipe(e).await];
@@ -252,4 +251,34 @@ async fn a_salvage_whose_source_was_down_meanwhile_excuses_no_later_loss() {
     let all = [a, source, hosts.wipe(c).await, hosts.wipe(d).await, hosts.wipe(e).await];
     hosts.connect(&all);
     assert_ne!(hosts.balance(a).await, Some(100), "undone in the same epoch");
+
+    assert!(hosts.obstacle(source).contains("operator salvage"));
+    let longest = hosts.peers(a).report(hosts[a].id).await.unwrap();
+    let order = Salvage { boot: longest.boot, term: 8 * TERMS_PER_EPOCH };
+    let order = identity(0).sign(genesis().cluster, order);
+    hosts.peers(a).salvage(hosts[a].id, &order).await.unwrap();
+    hosts.assert_balance(&all, 100).await;
+    assert_eq!(all.map(|it| hosts.epoch(it)), [8; 5]);
+}
+
+/// Neither of the two that are left has heard of anything since the salvage.
+#[tokio::test(start_paused = true)]
+async fn a_salvage_goes_on_if_two_disks_are_lost_again_and_waits_if_three_are() {
+    for lost in [2, 3] {
+        let (mut hosts, mut all) = Hosts::founded().await;
+        for process in &mut all[2..] {
+            *process = hosts.wipe(*process).await;
+        }
+        hosts.connect(&all);
+        sleep(SECOND).await;
+        hosts.salvage(all[0], &identity(0)).await.unwrap();
+        for (rank, process) in all.iter_mut().enumerate() {
+            *process = match rank >= 5 - lost {
+                true => hosts.wipe(*process).await,
+                false => hosts.restart(*process).await,
+            };
+        }
+        hosts.connect(&all);
+        assert_eq!(hosts.balance(all[0]).await, (lost == 2).then_some(100));
+    }
 }
