@@ -7,6 +7,7 @@ mod model;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -52,6 +53,7 @@ pub(crate) struct Rejoin {
     obstacle: watch::Sender<Option<String>>,
     /// The rule needs roll calls to come strictly one after another.
     calling: Mutex<()>,
+    is_dated: AtomicBool,
 }
 
 impl Rejoin {
@@ -75,6 +77,7 @@ impl Rejoin {
             gate: watch::Sender::default(),
             obstacle,
             calling: Mutex::new(()),
+            is_dated: false.into(),
         }
     }
 
@@ -123,7 +126,10 @@ impl Rejoin {
         if self.gate().is_open() {
             return self.report().await;
         }
-        let (own, peers) = self.call_roll().await?;
+        let (mut own, mut peers) = self.call_roll().await?;
+        if self.gate().floor().is_none() && self.date(&own, &peers)? {
+            (own, peers) = self.call_roll().await?;
+        }
         if let Some(why) = refusal_to_vouch(&own, &peers) {
             return Err(io::Error::other(format!("vouching could lose data, since {why}")));
         }
@@ -225,12 +231,28 @@ impl Rejoin {
         gate.handle_roll_call(&own, &peers);
         if gate.floor().is_none()
             && let Some(leader) = self.working_leader(&peers).await
-            && let Ok(barrier) = self.peers.barrier(leader).await
         {
-            gate.handle_barrier(barrier);
+            // Each change costs every peer a flush, so it is not made at every try.
+            if !self.is_dated.swap(true, Ordering::Relaxed) && self.date(&own, &peers)? {
+                gate = self.gate();
+            }
+            if let Ok(barrier) = self.peers.barrier(leader).await {
+                gate.handle_barrier(barrier);
+            }
         }
         self.move_gate(gate, &own, &peers).await?;
         Ok(describe(self.id, &self.gate(), &own, &peers))
+    }
+
+    /// Outdoes the earlier starts that only silent peers have heard of. A roll call that all answer
+    /// needs no such help. Only a process with no floor may, and its roll calls so far are then void.
+    fn date(&self, own: &Report, peers: &[Option<Report>]) -> io::Result<bool> {
+        let last = everyone(own, peers).map(|report| report.last).max().unwrap_or_default();
+        let is_changed = peers.contains(&None) && self.roster.date(last)?;
+        if is_changed {
+            self.gate.send_replace(Gate::default());
+        }
+        Ok(is_changed)
     }
 
     /// The peer to ask for a barrier. It may have a quorum of which this replica reaches too few.

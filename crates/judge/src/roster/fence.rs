@@ -54,8 +54,9 @@ impl Call {
     /// Fails if the process at either end has been superseded.
     fn check(&self) -> io::Result<()> {
         let known = self.roster.known.borrow();
-        let mut ends =
-            self.other.get().copied().into_iter().chain([(self.roster.config.id, self.own)]);
+        // The operator speaks to a process, whatever number that takes meanwhile.
+        let own = if self.other.get().is_some() { self.own } else { known.own };
+        let mut ends = self.other.get().copied().into_iter().chain([(self.roster.config.id, own)]);
         match ends.find(|&(replica, it)| known.latest(replica) > Some(it)) {
             Some((replica, _)) => Err(io::Error::other(format!(
                 "another process has taken the place of this one as replica {replica}"

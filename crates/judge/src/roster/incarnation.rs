@@ -4,13 +4,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Genesis, Identity, Signable, Signed};
 use tollgate_wire::Relocation;
 
-use crate::{Boot, ReplicaId};
+use crate::{Boot, Position, ReplicaId};
 
 /// One process of one replica. The greater succeeds the lesser.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Incarnation {
     pub rank: Rank,
-    /// Orders the processes of one rank. It begins as the time of the start, and a process that has
+    /// Where the judge's log had got to when it came to rejoin, and until then what its predecessor
+    /// had here. That is a clock which does not go back, so it outdoes any earlier start, even one
+    /// that nobody within reach has heard of.
+    pub since: Position,
+    /// Orders the processes that are equal so far. It begins as the time of the start, and a process that has
     /// yet to take part in Raft may raise it, so a wrong clock keeps nobody out.
     pub number: u64,
     /// Breaks a tie.

@@ -35,7 +35,7 @@ use self::incarnation::{Credential, Incarnation, Rank};
 use crate::halt::{Halt, Stopped};
 use crate::host::LogDisk;
 use crate::peer::Disk;
-use crate::{Boot, Config, Host, ReplicaId};
+use crate::{Boot, Config, Host, Position, ReplicaId};
 
 type Credentials = [Option<Credential>; REPLICAS];
 
@@ -100,7 +100,8 @@ impl Roster {
         let serial = host.relocation.as_ref().map_or(0, |it| it.serial);
         let rank = Rank { serial, is_on_own_disk: *record.serial.get_or_insert(serial) >= serial };
         record.born.get_or_insert(host.boot);
-        let own = Incarnation { rank, number: host.started_us, boot: host.boot };
+        let since = Position::default();
+        let own = Incarnation { rank, since, number: host.started_us, boot: host.boot };
         Ok(Arc::new(Self {
             config: config.clone(),
             relocation: host.relocation.clone(),
@@ -114,20 +115,37 @@ impl Roster {
     /// Makes this process its replica's latest if its rank allows, and says whether that took a
     /// change. Only one that has yet to take part in Raft may, since it must then rejoin afresh.
     pub fn claim(&self) -> io::Result<bool> {
-        let Config { id, genesis, identity, .. } = &self.config;
         self.update(|known| {
-            match known.latest(*id) {
+            match known.latest(self.config.id) {
                 Some(it) if it == known.own || it.rank > known.own.rank => return false,
                 Some(it) if it > known.own => match it.number.checked_add(1) {
-                    Some(number) => known.own.number = number,
+                    Some(number) => (known.own.since, known.own.number) = (it.since, number),
                     None => return false,
                 },
                 _ => {}
             }
-            let own = Credential::sign(genesis, identity, known.own, self.relocation.clone());
-            known.record.latest[*id as usize] = Some(own);
+            self.enrol(known);
             true
         })
+    }
+
+    /// Puts this process after all that began before the log had reached `last`, and says whether
+    /// that took a change. As with a [claim](Self::claim), it must then rejoin afresh.
+    pub fn date(&self, last: Position) -> io::Result<bool> {
+        self.update(|known| {
+            let is_due = known.latest(self.config.id) == Some(known.own) && known.own.since < last;
+            if is_due {
+                known.own.since = last;
+                self.enrol(known);
+            }
+            is_due
+        })
+    }
+
+    fn enrol(&self, known: &mut Known) {
+        let Config { id, genesis, identity, .. } = &self.config;
+        let own = Credential::sign(genesis, identity, known.own, self.relocation.clone());
+        known.record.latest[*id as usize] = Some(own);
     }
 
     /// Whether another process has taken this one's place.

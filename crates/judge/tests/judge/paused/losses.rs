@@ -19,7 +19,7 @@ impl Hosts {
         (hosts, all)
     }
 
-    async fn vouch(&self, process: usize, accepts_loss: bool) -> io::Result<Report> {
+    pub(super) async fn vouch(&self, process: usize, accepts_loss: bool) -> io::Result<Report> {
         let (peers, id) = (self.peers(process), self[process].id);
         let vouch = Vouch { boot: peers.report(id).await?.boot, accepts_loss };
         peers.vouch(id, &identity(0).sign(genesis().cluster, vouch)).await

@@ -207,7 +207,6 @@ async fn two_predecessors_get_no_quorum_with_any_peer_when_both_are_replaced_at_
 
 /// A start that only one peer has heard of is forgotten with its disk, and the clock goes back.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "shut out by a dead process")]
 async fn a_replica_is_not_shut_out_by_a_start_that_it_has_forgotten() {
     let (mut hosts, [a, b, c, away, id]) = Hosts::founded().await;
     hosts.connect(&[a, b, c]);
@@ -226,4 +225,24 @@ async fn a_replica_is_not_shut_out_by_a_start_that_it_has_forgotten() {
     hosts.connect(&[a, b, c, away, restarted]);
     hosts.assert_balance(&[a, b, c, away, restarted], 5000).await;
     assert!(!obstacle.contains(SHUT_OUT), "shut out by a dead process");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_is_one_that_is_vouched_for_shut_out_by_a_start_that_it_has_forgotten() {
+    let (mut hosts, [a, b, gone, away, id]) = Hosts::founded().await;
+    hosts.connect(&[a, b, id]);
+    hosts.kill(gone);
+    let disk = hosts.kill(id);
+    let brief = hosts.start(id, Start { started_us: 1 << 60, ..Start::default() }).await;
+    hosts.connect(&[away, brief]);
+    sleep(SECOND).await;
+    hosts.kill(brief);
+    hosts.connect(&[away]);
+    let last = hosts.start(id, disk).await;
+    hosts.connect(&[a, b, last]);
+    sleep(SECOND).await;
+    hosts.vouch(last, false).await.unwrap();
+    hosts.assert_balance(&[last], 100).await;
+    hosts.connect(&[a, b, away, last]);
+    hosts.assert_balance(&[away, last], 100).await;
 }
