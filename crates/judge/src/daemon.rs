@@ -195,6 +195,7 @@ fn run(
         started_us: UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64,
         relocation: cluster.relocations.iter().find(|it| it.replica == secrets.replica).cloned(),
     };
+    crate::os::notice_copy(&data, &log, &*host.log).map_err(unusable)?;
     let config = Config {
         id: secrets.replica,
         genesis: cluster.genesis.clone(),

@@ -1,6 +1,7 @@
 //! The [`host`](crate::host) of a real replica: files, sockets and threads.
 
 mod addresses;
+mod copies;
 #[cfg(test)]
 mod damage;
 mod digest;
@@ -26,6 +27,7 @@ mod warming;
 mod watermark;
 
 pub(crate) use self::addresses::AddressBook;
+pub(crate) use self::copies::notice_copy;
 pub(crate) use self::directory::claim_directory;
 pub use self::footprint::describe_footprint;
 pub(crate) use self::footprint::report_footprint;

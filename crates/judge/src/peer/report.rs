@@ -35,12 +35,12 @@ pub enum Standing {
     BorshDeserialize,
 )]
 pub enum Disk {
-    /// It began empty, and has yet to catch up.
+    /// It began empty or as a copy, and has yet to catch up.
     #[default]
     Blank,
     /// It has found that the judge has yet to be founded.
     Founding,
-    /// It has held all that its replica had acknowledged, and still does unless it is an old copy.
+    /// It has held all that its replica had acknowledged, and still does unless it is an old image.
     Whole,
     /// The operator has said that the judge is to go on from it, and too few others are whole yet.
     Source,

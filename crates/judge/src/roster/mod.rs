@@ -59,6 +59,12 @@ impl Record {
     pub fn of_backup(term: u64) -> Self {
         Self { disk: Disk::Source, restored: term, ..Self::default() }
     }
+
+    /// What the record `saved` is worth on a copy of its disk, which may lack anything since.
+    pub fn of_copy(saved: &[u8]) -> io::Result<Bytes> {
+        let original: Self = borsh::from_slice(saved)?;
+        Ok(encode(&Self { disk: Disk::Blank, born: None, excused: None, ..original }).into())
+    }
 }
 
 /// A roster as it travels.

@@ -93,6 +93,34 @@ async fn with_three_or_four_disks_lost_all_that_a_surviving_one_was_sent_stays()
     }
 }
 
+/// The other two were down, so nothing that is left has heard of the writes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_old_copies_of_directories_wait_for_the_operator_and_cannot_be_vouched_for() {
+    let mut judges = Judges::start().await;
+    let traffic = Traffic::start(&judges).await;
+    let [holders @ .., a, b] = judges.by_rank(ALL).await;
+    judges.back_up(&holders).await;
+    judges.kill(&[a, b]);
+    traffic.flows().await;
+    drop(traffic);
+    judges.kill(&holders);
+    holders.into_iter().for_each(|replica| judges.boot(replica, Disk::Old));
+    [a, b].into_iter().for_each(|replica| judges.boot(replica, Disk::Intact));
+    for replica in ALL {
+        let advice = async || {
+            let status = judges.status(replica)?;
+            let why = status["waiting_because"].as_str().expect("undone in the same epoch");
+            why.contains("operator salvage").then_some(())
+        };
+        until("a replica to say that the judge needs the operator", advice).await;
+    }
+    assert!(judges.operate(&["vouch", &holders[0].to_string()]).unwrap_err().contains("a copy"));
+    judges.operate(&["salvage", "--accept-loss"]).unwrap();
+    judges.serving(&ALL).await;
+    assert!(judges.status(a).unwrap()["term"].as_u64() >= Some(TERMS_PER_EPOCH));
+    judges.operate(&["hashes"]).unwrap();
+}
+
 /// Writes are acknowledged by three replicas alone. Two of those then lose their disks, and the
 /// third falls silent. The four that are left would be a majority, and none of them has the writes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

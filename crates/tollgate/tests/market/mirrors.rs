@@ -32,8 +32,11 @@ fn relay(local: &Local) -> String {
     format!("http://{}", argv.nth(1).unwrap())
 }
 
+/// As an image of the file system would, this leaves a replica no way to tell that it has a copy.
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").arg(from.join(".")).arg(to).status().unwrap().success());
+    let forgetting = Command::new("find").arg(to).args(["-name", "born-*", "-delete"]).status();
+    assert!(forgetting.unwrap().success());
 }
 
 /// Starts the mirror again without waiting for it to be ready, which it may never be.

@@ -11,6 +11,7 @@ const ONE_BOOT: Budget = Budget {
     boots: 1,
     power_cuts: 0,
     wipes: 0,
+    copies: 0,
     vouches: 0,
     replacements: 0,
     moves_back: 0,
@@ -234,4 +235,12 @@ fn a_salvage_excuses_only_the_disks_that_there_were() {
     let scope = Scope { salvaged: true, progress: false, ..three(budget) };
     holds(scope);
     breaks(Rule::ExcuseAnyDisk, NO_LOSS, scope);
+}
+
+#[test]
+fn copies_that_are_known_for_such_lose_nothing_however_many_they_are() {
+    let budget = Budget { boots: 0, campaigns: 1, copies: 2, vouches: 1, ..ONE_BOOT };
+    let scope = Scope { progress: false, ..three(budget) };
+    holds(scope);
+    breaks(Rule::TrustCopies, NO_LOSS, scope);
 }

@@ -54,6 +54,8 @@ enum Rule {
     VouchForEmptyDisks,
     /// Let a salvage excuse disks that were emptied after it.
     ExcuseAnyDisk,
+    /// Take a copy of a directory for the original.
+    TrustCopies,
 }
 
 /// What may still happen.
@@ -68,6 +70,8 @@ struct Budget {
     power_cuts: u8,
     /// Boots on an empty disk, however many are lost already, so long as one is not.
     wipes: u8,
+    /// The same, on a copy of any age that is known for one.
+    copies: u8,
     /// The operator's word for a disk, which is true unless that is an old copy.
     vouches: u8,
     /// Successors on empty disks, whose predecessors live on. One at most.
@@ -110,6 +114,11 @@ enum Step {
         disk: Disk,
     },
     Wipe(Id),
+    Copy {
+        id: Id,
+        term: u8,
+        log: Log,
+    },
     PowerCut,
     Replace(Id),
     MoveBack,
@@ -175,6 +184,11 @@ impl Model for Scope {
             Step::AskVote { candidate, voter } => cluster.ask_vote(candidate, voter),
             Step::Boot { id, term, log, disk } => self.boot(&mut cluster, id, term, log, disk),
             Step::Wipe(id) => self.boot(&mut cluster, id, 0, Log::default(), Disk::Blank),
+            Step::Copy { id, term, log } => {
+                let is_trusted = self.rule == Rule::TrustCopies;
+                let disk = if is_trusted { cluster.replicas[id].disk } else { Disk::Blank };
+                self.boot(&mut cluster, id, term, log, disk);
+            }
             Step::PowerCut => cluster.ids().for_each(|id| {
                 let Replica { term, log, disk, .. } = cluster.replicas[id];
                 self.boot(&mut cluster, id, term, log, disk);
@@ -242,6 +256,9 @@ impl Scope {
         }
         if budget.wipes > 0 && lost + 1 < self.replicas {
             steps.push(Step::Wipe(id));
+        }
+        if budget.copies > 0 && lost + 1 < self.replicas {
+            steps.extend(disks(cluster, id, true).map(|(term, log)| Step::Copy { id, term, log }));
         }
         if budget.replacements > 0 && may_lose {
             steps.push(Step::Replace(id));
@@ -324,6 +341,7 @@ impl Budget {
             Step::Boot { .. } => self.boots -= 1,
             Step::PowerCut => self.power_cuts -= 1,
             Step::Wipe(_) => self.wipes -= 1,
+            Step::Copy { .. } => self.copies -= 1,
             Step::Vouch { .. } => self.vouches -= 1,
             Step::Replace(_) => self.replacements -= 1,
             Step::MoveBack => self.moves_back -= 1,
