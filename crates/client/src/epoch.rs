@@ -4,12 +4,16 @@
 //! back, so all that a client knew is void. A replica in another epoch is of no use to it until
 //! enough of them agree, so that no one replica can make it start again. A client that hears of a
 //! leader from no other replica must take the word of one, as it would if it had just started.
+//!
+//! The client also keeps the last entry that it has been told of, which makes it a witness. A judge
+//! whose log rules that entry out has lost it, even if no replica knows, and is treated as if it had
+//! begun an epoch. And the epoch that a `vouch` begins voids nothing if it goes on from that entry.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 use tollgate_protocol::{Settings, TERMS_PER_EPOCH};
-use tollgate_wire::{Pulse, ReplicaId};
+use tollgate_wire::{Cursor, History, Position, Pulse, ReplicaId};
 
 /// So many replicas must name a leader in a later epoch. An earlier one takes a majority, since
 /// replicas from before a restore may still be running.
@@ -18,12 +22,33 @@ const WITNESSES: usize = 2;
 pub(crate) struct Epochs {
     /// At first, that of the first leader heard of.
     current: Option<u64>,
+    era: u64,
+    /// The last entry that a pulse or an acknowledgement has told of.
+    seen: Position,
+    /// The last that a feed has. It does not say in which term.
+    fed: u64,
+    /// The epoch of each replica's last pulse.
+    pulsed: Vec<u64>,
     /// In which each replica names a leader now.
-    named: Vec<Option<u64>>,
+    named: Vec<Option<Named>>,
     /// Since when a later epoch has been named, and the current one has not.
     deserted_since: Option<Instant>,
     /// After so long, one witness is enough.
     patience: Duration,
+}
+
+/// A replica's log, as far as a client can tell one from another. The greater is the later.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Log {
+    epoch: u64,
+    /// It is in the client's epoch, and lacks an entry that the client has been told of.
+    is_undone: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Named {
+    log: Log,
+    goes_on: bool,
 }
 
 /// What a pulse's epoch is to a client.
@@ -38,41 +63,97 @@ pub(crate) enum Age {
 
 impl Epochs {
     pub(crate) fn new(replicas: u64, settings: &Settings) -> Self {
-        let patience = Duration::from_millis(settings.response_window_ms);
-        Self { current: None, named: vec![None; replicas as usize], deserted_since: None, patience }
+        Self {
+            current: None,
+            era: 0,
+            seen: Position::default(),
+            fed: 0,
+            pulsed: vec![0; replicas as usize],
+            named: vec![None; replicas as usize],
+            deserted_since: None,
+            patience: Duration::from_millis(settings.response_window_ms),
+        }
     }
 
     pub(crate) fn current(&self) -> Option<u64> {
         self.current
     }
 
+    /// How often the client has gone on to another epoch, or found its entries undone.
+    pub(crate) fn era(&self) -> u64 {
+        self.era
+    }
+
+    /// Takes an entry that a replica says is committed.
+    pub(crate) fn handle_entry(&mut self, entry: Position) {
+        if Some(entry.epoch()) <= self.current {
+            self.seen = self.seen.max(entry);
+        }
+    }
+
+    pub(crate) fn handle_cursor(&mut self, replica: ReplicaId, Cursor(index): Cursor) {
+        if Some(self.pulsed[replica as usize]) <= self.current {
+            self.fed = self.fed.max(index);
+        }
+    }
+
     pub(crate) fn handle_pulse(&mut self, replica: ReplicaId, pulse: Pulse) -> Age {
         let epoch = pulse.term / TERMS_PER_EPOCH;
-        let named = pulse.leader.map(|_| epoch);
-        self.named[replica as usize] = named;
-        self.current = self.current.or(named);
-        if named > self.current && !self.named.contains(&self.current) {
+        self.pulsed[replica as usize] = epoch;
+        self.current = self.current.or(pulse.leader.map(|_| epoch));
+        let own = self.current.map(|epoch| Log { epoch, is_undone: false });
+        let is_undone = pulse.history.is_some_and(|it| it.rules_out(self.seen));
+        let log = Log { epoch, is_undone: is_undone && self.current == Some(epoch) };
+        // Until a later epoch has an entry, nobody knows from where it goes on.
+        let has_begun =
+            Some(log) <= own || pulse.history.is_none_or(|it| it.applied.epoch() >= epoch);
+        let goes_on = pulse.history.is_some_and(|it| self.goes_on(it, epoch));
+        let named = pulse.leader.filter(|_| has_begun).map(|_| log);
+        self.named[replica as usize] = named.map(|log| Named { log, goes_on });
+        if named > own && self.witnesses(own).count() == 0 {
             self.deserted_since.get_or_insert_with(Instant::now);
-        } else if named == self.current {
+        } else if named == own {
             self.deserted_since = None;
         }
-        if self.current == Some(epoch) {
+        if Some(log) == own {
+            pulse.history.inspect(|it| self.handle_entry(it.applied));
             return Age::Current;
         }
         let needed = match self.deserted_since {
-            _ if Some(epoch) < self.current => self.named.len() / 2 + 1,
+            _ if Some(log) < own => self.named.len() / 2 + 1,
             Some(since) if since.elapsed() >= self.patience => 1,
             _ => WITNESSES,
         };
-        if self.named.iter().filter(|&&it| it == Some(epoch)).count() < needed {
+        if named.is_none() || self.witnesses(named).count() < needed {
             return Age::Foreign;
         }
-        (self.current, self.deserted_since) = (Some(epoch), None);
-        Age::New
+        let goes_on = self.witnesses(named).any(|it| it.goes_on);
+        self.enter(log, pulse.history.unwrap_or_default());
+        if goes_on { Age::Current } else { Age::New }
     }
 
     pub(crate) fn handle_loss(&mut self, replica: ReplicaId) {
         self.named[replica as usize] = None;
+    }
+
+    fn witnesses(&self, log: Option<Log>) -> impl Iterator<Item = &Named> {
+        self.named.iter().flatten().filter(move |it| Some(it.log) == log)
+    }
+
+    /// Whether `epoch` is the very next, and is sure to have all that the client has been told.
+    fn goes_on(&self, history: History, epoch: u64) -> bool {
+        let index = self.seen.index.max(self.fed);
+        let has_all = |last: Position| last.term == self.seen.term && last.index >= index;
+        self.current.map(|it| it + 1) == Some(epoch) && history.before_epoch.is_some_and(has_all)
+    }
+
+    fn enter(&mut self, log: Log, history: History) {
+        (self.current, self.deserted_since) = (Some(log.epoch), None);
+        (self.era, self.seen, self.fed) = (self.era + 1, history.applied, 0);
+        let entered = Named { log: Log { is_undone: false, ..log }, goes_on: false };
+        for named in &mut self.named {
+            *named = named.filter(|it| it.log == log).map(|_| entered);
+        }
     }
 }
 
@@ -83,7 +164,40 @@ mod tests {
     use super::*;
 
     fn pulse(epoch: u64, leader: Option<ReplicaId>) -> Pulse {
-        Pulse { term: epoch * TERMS_PER_EPOCH + 1, leader, now: LogTime(0), lag_ms: 0 }
+        Pulse {
+            term: epoch * TERMS_PER_EPOCH + 1,
+            leader,
+            now: LogTime(0),
+            lag_ms: 0,
+            history: None,
+        }
+    }
+
+    /// What a client makes of a log that goes on in `term` from entry 10, once it has been `told`.
+    fn second_witness(term: u64, told: impl FnOnce(&mut Epochs)) -> Age {
+        let mut epochs = Epochs::new(5, &Settings::default());
+        let pulse = |term, history| Pulse { term, history: Some(history), ..pulse(0, Some(1)) };
+        let before = History::at(Position { term: 1, index: 10 });
+        epochs.handle_pulse(0, pulse(1, before));
+        told(&mut epochs);
+        epochs.handle_loss(0);
+        let after = (11..30).fold(before, |it, index| it.then(Position { term, index }));
+        for replica in [1, 2] {
+            assert_ne!(epochs.handle_pulse(replica, pulse(term, before)), Age::New);
+        }
+        assert_ne!(epochs.handle_pulse(1, pulse(term, after)), Age::New);
+        epochs.handle_pulse(2, pulse(term, after))
+    }
+
+    #[test]
+    fn a_client_goes_on_only_in_a_log_that_has_all_that_it_was_told() {
+        let acknowledged = |it: &mut Epochs| it.handle_entry(Position { term: 1, index: 11 });
+        for term in [2, TERMS_PER_EPOCH] {
+            assert_eq!(second_witness(term, |_| {}), Age::Current);
+            assert_eq!(second_witness(term, acknowledged), Age::New);
+        }
+        assert_eq!(second_witness(TERMS_PER_EPOCH, |it| it.handle_cursor(0, Cursor(11))), Age::New);
+        assert_eq!(second_witness(2 * TERMS_PER_EPOCH, |_| {}), Age::New);
     }
 
     #[tokio::test(start_paused = true)]

@@ -79,8 +79,8 @@ impl Client {
     /// The events on `topics`, from the present on.
     pub fn feed(&self, topics: Topics) -> Feed {
         self.spawn_feed(|reader| {
-            let (cursor, epoch, silent_rests) = Default::default();
-            Follower { client: self.clone(), topics, cursor, epoch, silent_rests, reader }.run()
+            let (cursor, era, silent_rests) = Default::default();
+            Follower { client: self.clone(), topics, cursor, era, silent_rests, reader }.run()
         })
     }
 
@@ -99,7 +99,7 @@ struct Follower {
     topics: Topics,
     cursor: Option<Cursor>,
     /// That of the cursor, which means nothing in another.
-    epoch: u64,
+    era: u64,
     /// The rests in which log time has moved since the last bulletin, on whatever line.
     silent_rests: u32,
     reader: mpsc::Sender<News>,
@@ -113,8 +113,8 @@ impl Follower {
                 self.client.ready().await;
                 sleep(SETTLING).await;
             }
-            let (line, epoch) = self.client.0.router.best().await;
-            if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            let (line, era) = self.client.0.router.best().await;
+            if std::mem::replace(&mut self.era, era) != era {
                 self.cursor = None;
             }
             self.follow(&line).await;
@@ -151,7 +151,7 @@ impl Follower {
                 biased;
                 () = &mut bettered => {
                     if let Some(Some(bulletin)) = line.while_flowing(bulletins.next()).await {
-                        self.pass_on(bulletin).await;
+                        self.pass_on(line, bulletin).await;
                     } else if line.is_silent.load(Relaxed) {
                         // If a large bulletin has blocked it, a new line there would look well too.
                         router.shun([line.replica], None);
@@ -164,7 +164,7 @@ impl Follower {
                     let now = router.now();
                     self.silent_rests += u32::from(std::mem::replace(&mut looked_at, now) < now);
                     let patience = if line.is_flowing() { FLOWING_PATIENCE } else { 1 };
-                    if router.epoch() != Some(self.epoch) {
+                    if router.era() != self.era {
                         return;
                     } else if self.silent_rests > patience * late_rests {
                         self.silent_rests = 0;
@@ -174,14 +174,14 @@ impl Follower {
                 }
             };
             match bulletin {
-                Some(bulletin) => self.pass_on(bulletin).await,
+                Some(bulletin) => self.pass_on(line, bulletin).await,
                 None => return sleep(RETRY_PAUSE).await,
             }
         }
     }
 
-    async fn pass_on(&mut self, Bulletin { cursor, now, gap, events }: Bulletin) {
-        if !self.client.0.router.handle_feed_time(now, self.epoch) {
+    async fn pass_on(&mut self, line: &Line, Bulletin { cursor, now, gap, events }: Bulletin) {
+        if !self.client.0.router.handle_bulletin(line.replica, cursor, now, self.era) {
             return;
         }
         self.silent_rests = 0;

@@ -152,7 +152,7 @@ impl Client {
         self.0.router.is_ready()
     }
 
-    /// The judge's epoch, which changes when it is restored. None until a replica has served.
+    /// The judge's epoch, which changes when it is restored or vouched for. None until a replica has served.
     pub fn epoch(&self) -> Option<u64> {
         self.0.router.epoch()
     }

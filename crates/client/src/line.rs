@@ -185,7 +185,7 @@ impl Line {
         async { responded.await.ok() }
     }
 
-    pub(crate) fn handle_ack(&self, Ack { id, credit, response }: Ack, now: LogTime) {
+    pub(crate) fn handle_ack(&self, Ack { id, credit, response, .. }: Ack, now: LogTime) {
         let mut unanswered = lock(&self.unanswered);
         unanswered.heard_at = now;
         let sent = unanswered.by_id.remove(&id);

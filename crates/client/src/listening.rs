@@ -88,6 +88,7 @@ pub(crate) async fn listen(
                 if matches!(ack.response, Response::Elsewhere { .. }) {
                     vigil.quick_pulses = QUICK_PULSES;
                 }
+                ack.entry.inspect(|&entry| router.handle_entry(entry));
                 line.handle_ack(ack, router.now());
                 vigil.handle_word();
             }
@@ -139,7 +140,7 @@ struct Timekeeping {
     told: (Instant, LogTime),
     /// For how long that must stand still for the next glance at another replica.
     glance_after: Duration,
-    epoch: Option<u64>,
+    era: u64,
 }
 
 impl Timekeeping {
@@ -147,13 +148,13 @@ impl Timekeeping {
         let window = Duration::from_millis(settings.response_window_ms).min(SLOWEST_GLANCE);
         let (rest, start) = (Pace::Resting.period(settings), (Instant::now(), LogTime(0)));
         let known = LogTime(0);
-        Self { rest, window, known, sample: start, told: start, glance_after: window, epoch: None }
+        Self { rest, window, known, sample: start, told: start, glance_after: window, era: 0 }
     }
 
     /// How far the replica is behind, at least.
     fn handle_pulse(&mut self, pulse: Pulse, router: &Router) -> u64 {
-        let (now, epoch) = (Instant::now(), router.epoch());
-        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+        let (now, era) = (Instant::now(), router.era());
+        if std::mem::replace(&mut self.era, era) != era {
             self.sample.1 = LogTime(0);
             self.known = LogTime(0);
         }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
-use tollgate_protocol::{Lane, LogTime, Settings, TERMS_PER_EPOCH};
-use tollgate_wire::{Pace, Pulse, ReplicaId};
+use tollgate_protocol::{Lane, LogTime, Settings};
+use tollgate_wire::{Cursor, Pace, Position, Pulse, ReplicaId};
 
 use crate::detours::Detours;
 use crate::epoch::{Age, Epochs};
@@ -55,6 +55,7 @@ impl Drop for Wanted<'_> {
 /// The good replicas. They change seldom, so waiting on them costs nothing.
 #[derive(Default, PartialEq)]
 struct Routes {
+    era: u64,
     term: u64,
     leader: Option<Arc<Line>>,
     /// The best first: those that are not in doubt, in this client's order of preference.
@@ -164,11 +165,26 @@ impl Router {
         }
     }
 
-    /// Takes the time from a feed that began in `epoch`, and says whether that is still the judge's.
-    pub(crate) fn handle_feed_time(&self, now: LogTime, epoch: u64) -> bool {
-        let known = lock(&self.known);
-        let is_current = known.epochs.current() == Some(epoch);
+    pub(crate) fn era(&self) -> u64 {
+        lock(&self.known).epochs.era()
+    }
+
+    pub(crate) fn handle_entry(&self, entry: Position) {
+        lock(&self.known).epochs.handle_entry(entry);
+    }
+
+    /// Takes the time from a feed that began in `era`, and says whether that is still the judge's.
+    pub(crate) fn handle_bulletin(
+        &self,
+        replica: ReplicaId,
+        cursor: Cursor,
+        now: LogTime,
+        era: u64,
+    ) -> bool {
+        let mut known = lock(&self.known);
+        let is_current = known.epochs.era() == era;
         if is_current {
+            known.epochs.handle_cursor(replica, cursor);
             self.handle_time(now);
         }
         is_current
@@ -188,7 +204,9 @@ impl Router {
         let mut known = lock(&self.known);
         let pulse = match known.epochs.handle_pulse(line.replica, pulse) {
             Age::Current => pulse,
-            Age::Foreign => Pulse { term: 0, leader: None, now: LogTime(0), lag_ms: 0 },
+            Age::Foreign => {
+                Pulse { term: 0, leader: None, now: LogTime(0), lag_ms: 0, history: None }
+            }
             Age::New => {
                 known.survey = Survey::new(known.lines.len() as u64, self.settings);
                 known.shunned_until.fill(None);
@@ -273,7 +291,8 @@ impl Router {
         let (mut leader, mut followers): (Vec<_>, Vec<_>) =
             good.into_iter().partition(|line| Some(line.replica) == survey.leader());
         followers.sort_by_key(|line| survey.is_in_doubt(line.replica));
-        let routes = Routes { term: survey.term(), leader: leader.pop(), followers, shunned };
+        let era = known.epochs.era();
+        let routes = Routes { era, term: survey.term(), leader: leader.pop(), followers, shunned };
 
         let is_followed = self.clock.receiver_count() > 0;
         replace(&self.pace, if is_followed { Pace::Quick } else { Pace::Resting });
@@ -324,12 +343,9 @@ impl Router {
         self.routes.borrow().lines().next().is_some()
     }
 
-    /// Waits until there is a good replica, and gives the best, with its epoch.
+    /// Waits until there is a good replica, and gives the best, with its [era](Epochs::era).
     pub(crate) async fn best(&self) -> (Arc<Line>, u64) {
-        self.wait_for(|routes| {
-            Some((routes.lines().next()?.clone(), routes.term / TERMS_PER_EPOCH))
-        })
-        .await
+        self.wait_for(|routes| Some((routes.lines().next()?.clone(), routes.era))).await
     }
 
     /// Waits until there is a good replica for one request.

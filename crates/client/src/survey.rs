@@ -117,7 +117,7 @@ mod tests {
     use super::*;
 
     fn pulse(now_ms: u64, lag_ms: u64) -> Pulse {
-        Pulse { term: 1, leader: Some(0), now: LogTime(now_ms), lag_ms }
+        Pulse { term: 1, leader: Some(0), now: LogTime(now_ms), lag_ms, history: None }
     }
 
     #[test]

@@ -6,6 +6,7 @@
 //! stops only if two peers' own logs bear the contradiction out, since one may be lying.
 
 use std::io;
+use std::sync::Arc;
 
 use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
@@ -13,6 +14,7 @@ use openraft::async_runtime::WatchReceiver;
 use crate::halt::{Halt, Stopped};
 use crate::peer::{Peers, others};
 use crate::raft::{self, Raft};
+use crate::state::Machine;
 use crate::{Position, ReplicaId};
 
 const WITNESSES: usize = 2;
@@ -22,28 +24,46 @@ pub(crate) struct Contradictions {
     pub id: ReplicaId,
     pub raft: Raft,
     pub peers: Peers,
+    pub machine: Arc<Machine>,
     pub halt: Halt,
 }
 
 impl Contradictions {
     /// Fails if the leader of `term`, whose log has `entries`, lacks an entry that is committed here.
     pub async fn check(&self, term: u64, entries: &[Position]) -> io::Result<()> {
-        let (current_term, committed) = {
-            let metrics = self.raft.metrics();
-            let metrics = metrics.borrow_watched();
-            let committed = metrics.local_committed.max(metrics.last_applied);
-            (metrics.current_term, committed.map(raft::position).unwrap_or_default())
-        };
+        let (current_term, committed) = self.term_and_committed();
         // A deposed leader may well lack it, and Raft turns that one away.
-        if term < current_term || !entries.iter().any(|&it| are_at_odds(it, committed)) {
+        if term < current_term || !entries.iter().any(|&it| it.is_at_odds_with(committed)) {
             return Ok(());
         }
-        let why = format!("the leader's log does not hold {committed}");
+        self.stop_if_undone(committed).await?;
+        Err(io::Error::other(lacks(committed)))
+    }
+
+    /// The same for a snapshot at `last`. One of a later epoch contradicts nothing by itself, and
+    /// would take the place of the only record of what that epoch has undone.
+    pub async fn check_snapshot(&self, term: u64, last: Position) -> io::Result<()> {
+        self.check(term, &[last]).await?;
+        let (_, committed) = self.term_and_committed();
+        if committed != Position::default() && committed.epoch() < last.epoch() {
+            self.stop_if_undone(committed).await?;
+        }
+        Ok(())
+    }
+
+    fn term_and_committed(&self) -> (u64, Position) {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let committed = metrics.local_committed.max(metrics.last_applied);
+        (metrics.current_term, committed.map(raft::position).unwrap_or_default())
+    }
+
+    async fn stop_if_undone(&self, committed: Position) -> io::Result<()> {
         let answers = join_all(others(self.id).map(|peer| self.peers.contradicts(peer, committed)));
         if answers.await.into_iter().flatten().filter(|&it| it).count() >= WITNESSES {
-            self.halt.stop(Stopped::Undone(why.clone()));
+            self.halt.stop(Stopped::Undone(lacks(committed)));
         }
-        Err(io::Error::other(why))
+        self.halt.check()
     }
 
     /// Whether what is committed here rules out `entry`.
@@ -52,13 +72,12 @@ impl Contradictions {
             let committed = state.local_committed().copied();
             let in_its_place = state.log_ids.get(entry.index).filter(|&it| Some(it) <= committed);
             let known = [committed, in_its_place, state.log_ids.purged().copied()];
-            known.into_iter().flatten().any(|it| are_at_odds(raft::position(it), entry))
+            known.into_iter().flatten().any(|it| raft::position(it).is_at_odds_with(entry))
         });
-        answer.await.map_err(io::Error::other)
+        Ok(answer.await.map_err(io::Error::other)? || self.machine.history().rules_out(entry))
     }
 }
 
-/// Whether no log can hold both. Terms never fall along a log.
-fn are_at_odds(a: Position, b: Position) -> bool {
-    a.index <= b.index && a.term > b.term || b.index <= a.index && b.term > a.term
+fn lacks(committed: Position) -> String {
+    format!("the leader's log does not hold {committed}")
 }

@@ -73,6 +73,7 @@ impl Pulses {
         let term = self.leadership.borrow().term;
         let now = self.machine.now();
         let leader = self.intake.leader().filter(|_| !self.pings.is_unheard(now));
-        Pulse { term, leader, now, lag_ms: self.pings.lag().as_millis() as u64 }
+        let lag_ms = self.pings.lag().as_millis() as u64;
+        Pulse { term, leader, now, lag_ms, history: Some(self.machine.history()) }
     }
 }

@@ -141,8 +141,13 @@ impl Replica {
         let (leading, leadership) = watch::channel(Leadership::default());
         let rejoin = Rejoin::new(id, &host, raft.clone(), roster.clone(), machine.clone(), &halt);
         let rejoin = Arc::new(rejoin);
-        let contradictions =
-            Contradictions { id, raft: raft.clone(), peers: peers.clone(), halt: halt.clone() };
+        let contradictions = Contradictions {
+            id,
+            raft: raft.clone(),
+            peers: peers.clone(),
+            machine: machine.clone(),
+            halt: halt.clone(),
+        };
         let pings = Pings::new(id, machine.clone());
         let intake = Arc::new(Intake::new(
             &config,

@@ -256,7 +256,9 @@ impl Replica {
         }
         let last_log_id = Some(raft::log_id(position));
         let term = end.vote.map_or(0, |vote| vote.term);
-        self.contradictions.check(term, last_log_id.map(raft::position).as_slice()).await?;
+        self.contradictions
+            .check_snapshot(term, last_log_id.map(raft::position).unwrap_or_default())
+            .await?;
         let meta = SnapshotMeta { last_log_id, last_membership: raft::members() };
         let snapshot = Snapshot { meta, snapshot: SnapshotData::Incoming(staged) };
         let installed = self.raft.install_full_snapshot(Wire::required(end.vote)?, snapshot).await;

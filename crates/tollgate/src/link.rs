@@ -42,7 +42,7 @@ pub fn restart_at_a_restore(client: &Client, stop: Stop) {
         tokio::select! {
             biased;
             () = stop => return,
-            () = restored => tracing::warn!("the judge has begun a new epoch; starting again"),
+            () = restored => tracing::warn!("the judge has begun a new epoch, or lost entries; starting again"),
         }
         // The second is this very program, even if its file has since been removed.
         for program in std::env::current_exe().into_iter().chain([PathBuf::from("/proc/self/exe")])

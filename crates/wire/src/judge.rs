@@ -92,6 +92,8 @@ pub struct Pulse {
     pub now: LogTime,
     /// How long it takes to catch up with its leader, in real time.
     pub lag_ms: u64,
+    /// How its log runs.
+    pub history: Option<crate::History>,
 }
 
 /// A signed batch on its way in.
@@ -114,6 +116,8 @@ pub struct Ack {
     pub credit: Option<u64>,
     /// What the replica says.
     pub response: Response,
+    /// The entry that holds the batch, if any of it was logged.
+    pub entry: Option<crate::Position>,
 }
 
 /// What a replica says of a batch.

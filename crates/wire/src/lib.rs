@@ -14,6 +14,7 @@ mod footprint;
 mod founding;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod history;
 mod judge;
 mod log;
 pub mod market;
@@ -31,6 +32,7 @@ pub use directory::Directory;
 pub use encoded::Encodings;
 pub use file::{FileError, check_secret};
 pub use founding::{BadCluster, Founding, found};
+pub use history::{History, Position};
 pub use judge::{
     Ack, Bulletin, Cursor, Dial, Judge, MAX_CREDIT, MIN_CREDIT, Pace, Pulse, ReplicaId, Response,
     Submission, Unavailable,

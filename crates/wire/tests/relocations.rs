@@ -17,7 +17,7 @@ struct Beacon(u64);
 
 impl Judge for Beacon {
     fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
-        let pulse = Pulse { term: self.0, leader: None, now: LogTime(0), lag_ms: 0 };
+        let pulse = Pulse { term: self.0, leader: None, now: LogTime(0), lag_ms: 0, history: None };
         let beat = move |()| tokio::time::sleep(Duration::from_millis(10)).map(move |()| pulse);
         stream::repeat(()).then(beat).boxed()
     }

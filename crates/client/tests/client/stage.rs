@@ -162,7 +162,12 @@ impl Replica {
 
     async fn answer(self, Submission { id, batch, .. }: Submission) -> Ack {
         if self.is_among(|it| &it.refusing) {
-            return Ack { id, credit: None, response: Response::Elsewhere { leader: None } };
+            return Ack {
+                id,
+                credit: None,
+                response: Response::Elsewhere { leader: None },
+                entry: None,
+            };
         }
         let batch = Batch::open(CLUSTER, &batch).unwrap().body;
         let (lane, cost) = (batch.lane() as usize, batch.cost());
@@ -185,7 +190,7 @@ impl Replica {
         let mut seen = self.stage.seen.lock().unwrap();
         seen.in_flight[lane] -= 1;
         seen.unanswered[lane] -= cost;
-        Ack { id, credit: credit.or(Some(MAX_CREDIT)), response }
+        Ack { id, credit: credit.or(Some(MAX_CREDIT)), response, entry: None }
     }
 }
 
@@ -204,7 +209,7 @@ impl Judge for Replica {
             let lag_ms = if lagging.contains(&replica.id) { 5000 } else { 0 };
             let now = LogTime((ticks * TICK_MS).saturating_sub(lag_ms));
             let now = stopped.filter(|it| it.0 == replica.id).map_or(now, |it| it.1);
-            let pulse = Pulse { term, leader: Some(leader), now, lag_ms };
+            let pulse = Pulse { term, leader: Some(leader), now, lag_ms, history: None };
             let term = term + TERMS_PER_EPOCH * u64::from(replica.is_among(|it| &it.in_next_epoch));
             Some((Pulse { term, ..pulse }, (replica, Some(pulse))))
         };

@@ -1,11 +1,14 @@
 //! What goes from a replica that has screened a batch to the leader, and what comes back.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Batch, Refusal};
 use tollgate_rules::Entry;
 
 use super::pipeline::BATCH_WEIGHT;
 use super::queue::Flow;
+use crate::Position;
 use crate::state::{Command, Effects, Machine};
 
 /// Acts that have passed every check that needs no state, ready to be copied into an entry.
@@ -54,8 +57,16 @@ impl Checked {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Applied {
     pub effects: Effects,
+    pub entry: Position,
     /// From being proposed until it was committed. All its other waits were for a processor.
     pub trip_us: u64,
+}
+
+/// Where a batch is in the log, and how long its replication took.
+#[derive(Clone, Copy)]
+pub(crate) struct Logged {
+    pub entry: Position,
+    pub trip: Duration,
 }
 
 /// None if the leader changed or could not be reached. The batch may yet be applied.

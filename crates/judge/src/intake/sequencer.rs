@@ -349,8 +349,9 @@ impl Proposer {
                 let chores = flight.chore_ticks * CHORE_WEIGHT;
                 self.pipeline.handle_applied(flight.weight - answering + chores, delays);
             }
+            let entry = crate::raft::position(applied.log_id);
             for (fate, effects) in flight.fates.into_iter().zip(applied.data) {
-                let _ = fate.send(Applied { effects, trip_us });
+                let _ = fate.send(Applied { effects, entry, trip_us });
             }
         } else {
             self.shared.machine.meters.refused_entries.add(1);

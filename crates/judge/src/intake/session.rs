@@ -9,7 +9,7 @@ use futures::{Stream, StreamExt};
 use tokio::task::{JoinSet, coop};
 use tokio::time::Instant;
 use tollgate_protocol::{Act, Batch, Lane, SignedBatch};
-use tollgate_wire::{Ack, Response, Submission};
+use tollgate_wire::{Ack, Position, Response, Submission};
 
 use super::credit::Credit;
 use super::origin::Origin;
@@ -25,7 +25,7 @@ pub(crate) struct Session {
     /// Each batch is a task. Were it driven by the stream of acknowledgements, a party that stopped
     /// reading those would hold the clock for ever. The tasks end with the session, and their
     /// batches leave the queues, so hanging up is no way to leave work behind.
-    jobs: JoinSet<(Charge, Response, Duration)>,
+    jobs: JoinSet<(Charge, Response, Option<Position>, Duration)>,
     held_bytes: Arc<AtomicUsize>,
 }
 
@@ -85,14 +85,14 @@ impl Session {
             tokio::select! {
                 biased;
                 Some(ended) = self.jobs.join_next() => {
-                    let (charge, response, waited) = ended.ok()?;
-                    return Some(self.finish(charge, response, waited));
+                    let (charge, response, entry, waited) = ended.ok()?;
+                    return Some(Ack { entry, ..self.finish(charge, response, waited) });
                 }
                 Some(submission) = self.submissions.next(), if self.overdrawn.is_none() => {
                     let id = submission.id;
                     match self.read(submission) {
                         Ok(job) => self.overdrawn = Some(job),
-                        Err(response) => return Some(Ack { id, credit: None, response }),
+                        Err(response) => return Some(Ack { id, credit: None, response, entry: None }),
                     }
                 }
                 else => return None,
@@ -119,11 +119,11 @@ impl Session {
         self.credits[charge.lane as usize].handle_batch(charge.cost);
         let (intake, origin, read_at) = (self.intake.clone(), self.origin.clone(), Instant::now());
         self.jobs.spawn(async move {
-            let (response, trip) = intake.answer(batch, charge.cost, term, &origin).await;
+            let (response, logged) = intake.answer(batch, charge.cost, term, &origin).await;
             let took = read_at.elapsed();
-            let waited = took.saturating_sub(trip);
+            let waited = took.saturating_sub(logged.map_or(Duration::ZERO, |it| it.trip));
             intake.latencies.observe(charge.lane, waited, took);
-            (charge, response, waited)
+            (charge, response, logged.map(|it| it.entry), waited)
         });
     }
 
@@ -134,7 +134,7 @@ impl Session {
         let credit = &mut self.credits[charge.lane as usize];
         credit.handle_answer(charge.cost, waited);
         self.held_bytes.fetch_sub(charge.bytes, Ordering::Relaxed);
-        Ack { id: charge.id, credit: Some(credit.granted()), response }
+        Ack { id: charge.id, credit: Some(credit.granted()), response, entry: None }
     }
 }
 

@@ -10,7 +10,7 @@ use tollgate_protocol::{
 };
 use tollgate_wire::Response;
 
-use super::checked::{Applied, Checked, Fate};
+use super::checked::{Applied, Checked, Fate, Logged};
 use super::forward::Forwarder;
 use super::guarantee::Hold;
 use super::metrics::{Latencies, queue_readings};
@@ -103,18 +103,18 @@ impl Intake {
         ])
     }
 
-    /// The response to a batch that was sent in `term`, and how long its replication took.
+    /// The response to a batch that was sent in `term`, and what became of it in the log.
     pub(super) async fn answer(
         self: &Arc<Self>,
         batch: SignedBatch,
         cost: u64,
         term: u64,
         origin: &Origin,
-    ) -> (Response, Duration) {
+    ) -> (Response, Option<Logged>) {
         match self.outcomes(batch, cost, term, origin).await.filter(|_| self.halt.check().is_ok()) {
-            Some(Ok((outcomes, trip))) => (Response::Outcomes(outcomes), trip),
-            Some(Err(refusal)) => (Response::Refused(refusal), Duration::ZERO),
-            None => (self.elsewhere(), Duration::ZERO),
+            Some(Ok((outcomes, logged))) => (Response::Outcomes(outcomes), logged),
+            Some(Err(refusal)) => (Response::Refused(refusal), None),
+            None => (self.elsewhere(), None),
         }
     }
 
@@ -125,7 +125,7 @@ impl Intake {
         cost: u64,
         term: u64,
         origin: &Origin,
-    ) -> Option<Result<(Vec<Outcome>, Duration), Refusal>> {
+    ) -> Option<Result<(Vec<Outcome>, Option<Logged>), Refusal>> {
         let leading = self.leader()? == self.id;
         let (lane, signer) = (batch.body.lane(), batch.signer);
         // Held from now, so that the wait for a signature check is not log time.
@@ -133,7 +133,7 @@ impl Intake {
         let hold = leading.then(|| self.sequencer.hold(flow, batch.body.full_cost())).flatten();
 
         if let Some(Screened { refusals, .. }) = screen::moot(&self.machine, &batch.body) {
-            return Some(Ok((refusals.among(vec![]), Duration::ZERO)));
+            return Some(Ok((refusals.among(vec![]), None)));
         }
         let sizes = Sizes::of(&batch.body);
         let upkeep =
@@ -149,7 +149,7 @@ impl Intake {
             Some(Ok(Screened { refusals, rest: Some(rest) })) => (refusals, rest),
             unlogged => {
                 paid.into_iter().for_each(Charge::cancel);
-                return Some(unlogged?.map(|it| (it.refusals.among(vec![]), Duration::ZERO)));
+                return Some(unlogged?.map(|it| (it.refusals.among(vec![]), None)));
             }
         };
         let charge = match paid {
@@ -159,13 +159,14 @@ impl Intake {
         if let Some(upkeep) = upkeep {
             self.quotas.charge(Payer::Upkeep(signer), &upkeep).await;
         }
-        let Some(Applied { effects, trip_us }) = self.commit_batch(rest, term, hold).await else {
+        let Some(Applied { effects, entry, trip_us }) = self.commit_batch(rest, term, hold).await
+        else {
             charge.cancel();
             return None;
         };
         let outcomes = refusals.among(self.seal(flow, effects).await?);
         self.quotas.settle(charge, &sizes, &outcomes);
-        Some(Ok((outcomes, Duration::from_micros(trip_us))))
+        Some(Ok((outcomes, Some(Logged { entry, trip: Duration::from_micros(trip_us) }))))
     }
 
     /// None if a later term than `term` has begun meanwhile, or the replica is stopping.

@@ -76,7 +76,7 @@ pub struct Report {
 pub struct Vouch {
     /// The one run that it is for. The next may be on another disk, so it must not be replayed there.
     pub boot: Boot,
-    /// The operator is not sure of it, so a new epoch is to begin.
+    /// The operator is not sure of it, so every party is to start again.
     pub accepts_loss: bool,
 }
 

@@ -118,8 +118,9 @@ impl Rejoin {
         self.roster.flush().await.map(|()| report)
     }
 
-    /// Takes the operator's word for the peers that do not answer now. Nobody here can check it. A
-    /// true word undoes nothing, and a new epoch would restart every party, so only a doubt begins one.
+    /// Takes the operator's word for the peers that do not answer now. Nobody here can check it, so
+    /// a new epoch begins. Parties go on into the very next one if it has all that they were told, so
+    /// an operator who expects a loss skips that one, and they all start again.
     pub async fn vouch(&self, vouch: &Signed<Vouch>) -> io::Result<Report> {
         self.authenticate(vouch, vouch.body.boot)?;
         let _calling = self.calling.lock().await;
@@ -134,10 +135,13 @@ impl Rejoin {
             return Err(io::Error::other(format!("vouching could lose data, since {why}")));
         }
         tracing::warn!("the operator vouches for this replica's disk");
-        if vouch.body.accepts_loss {
-            let term = everyone(&own, &peers).map(|report| report.term).max().unwrap_or_default();
-            self.begin_epoch((term / TERMS_PER_EPOCH + 1).saturating_mul(TERMS_PER_EPOCH)).await?;
-        }
+        // An epoch that has no entry yet serves for the next replica that is vouched for too.
+        let next = |report: &Report| match vouch.body.accepts_loss {
+            true => report.term / TERMS_PER_EPOCH + 2,
+            false => report.last.epoch() + 1,
+        };
+        let epoch = everyone(&own, &peers).map(next).max().unwrap_or_default();
+        self.begin_epoch(epoch.saturating_mul(TERMS_PER_EPOCH)).await?;
         let (mut gate, own) = (self.gate(), self.report().await?);
         gate.handle_vouch(&own, &peers);
         self.move_gate(gate, &own, &peers).await?;

@@ -115,6 +115,7 @@ impl Machine {
             machine.schedule.lock().handle_checkpoint();
             machine.hints.reset_bonds(rules.bonded_parties());
             machine.hints.reset_accounts(rules.account_holders());
+            *machine.history.lock() = tollgate_wire::History::at(position);
             machine.feed.restart(position.index, rules.now());
             machine.progress.send_replace(Progress::of(&rules, position));
             machine.durable.send_replace(position);

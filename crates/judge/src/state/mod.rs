@@ -28,6 +28,8 @@ use tollgate_rules::{Entry, PREFETCHED_CHECKS, Rules, Table};
 
 pub use self::buffer::Buffer;
 pub use self::chain::STRETCH_BYTES;
+use tollgate_wire::History;
+
 use self::chain::{Chain, Heads};
 pub(crate) use self::chain::{HEAD_PERIOD_MS, head_in};
 pub(crate) use self::checkpoint::Checkpoint;
@@ -63,6 +65,8 @@ pub(crate) struct Machine {
     /// Used on the rules' thread, and for a moment when a checkpoint has been written.
     rules: Mutex<Rules<Buffer>>,
     progress: watch::Sender<Progress>,
+    /// It changes before anybody is told of an entry.
+    history: Mutex<History>,
     /// The last checkpoint that is durable.
     durable: watch::Sender<Position>,
     /// Held while the rows on the disk change, and by whoever needs them not to.
@@ -119,6 +123,7 @@ impl Machine {
         Ok(Self {
             rules: Mutex::new(rules),
             progress: watch::Sender::new(progress),
+            history: History::at(position).into(),
             durable: watch::Sender::new(position),
             rewriting: <_>::default(),
             schedule: Mutex::new(schedule),
@@ -133,6 +138,10 @@ impl Machine {
             host,
             halt,
         })
+    }
+
+    pub fn history(&self) -> History {
+        *self.history.lock()
     }
 
     pub fn progress(&self) -> watch::Receiver<Progress> {
@@ -261,6 +270,7 @@ impl Machine {
         let head = self.chain.lock().extend(entry, (&effects, &events), &mut rules, hash);
         checkpoints.extend(self.checkpoint_if_due(&mut rules, entry, time, head.filter(|_| hash)));
         let progress = Progress::of(&rules, entry.position);
+        let history = self.history().then(entry.position);
         if head.is_some() {
             self.measure_audits(&rules);
         }
@@ -270,6 +280,7 @@ impl Machine {
             self.heads.send_modify(|heads| heads.push(head));
         }
         events.iter().for_each(|event| self.hints.note_event(event));
+        *self.history.lock() = history;
         self.feed.publish(entry.position.index, progress.now, events, &insiders);
         self.progress.send_replace(progress);
         Ok(effects)

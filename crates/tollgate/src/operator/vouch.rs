@@ -14,8 +14,8 @@ use crate::patience::patiently;
 ///
 /// You give your word that none of the replicas which answer runs on an old copy of its disk. If one
 /// does, and the missing replicas held the other copies, acknowledged claims, verdicts and payments
-/// are undone, and without --accept-loss no party is told. So give it unless you are certain. Three
-/// replicas must answer with whole disks. Bringing the missing ones back with their disks needs no
+/// are undone. So a new epoch begins, and each party starts again if it finds that anything which it
+/// was told is gone. Three replicas must answer with whole disks. Bringing the missing ones back with their disks needs no
 /// vouching.
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(value_parser = replica_parser())]
     replica: ReplicaId,
 
-    /// A disk may be an old copy: begin a new epoch, so that parties and mirrors notice any loss
+    /// A disk may be an old copy: have every party start again, as after a restore
     #[arg(long)]
     accept_loss: bool,
 }
@@ -58,7 +58,7 @@ impl fmt::Display for Report {
         write!(
             f,
             "Replica {replica}, whose log ends at entry {last_index}, rejoins without its missing \
-             peers. If a disk is an old copy, what only those peers held is undone."
+             peers, in a new epoch. If a disk is an old copy, what only those peers held is undone."
         )
     }
 }

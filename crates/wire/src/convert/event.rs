@@ -6,7 +6,7 @@ use tollgate_protocol::{Event, Sampling, Task, Topics, Transcript};
 
 use super::{BadMessage, Convert, Converted, UNKNOWN_CASE, get};
 use crate::proto::event::Kind;
-use crate::{Pulse, proto};
+use crate::{History, Position, Pulse, proto};
 
 messages! {
     Topics => Topics { claims, games, challengers, settlements, overturnings, refunds, audits, auditors, servers, dissections, resting }
@@ -14,19 +14,22 @@ messages! {
         answer, id, server, model, task, prompt, output, root, window_closes_at
     }
     Task => Task { prompt_len, steering_len, prompt_root, sampling, stop, max_tokens }
+    History => History { applied, before_term, before_epoch }
+    Position => LogPosition { term, index }
     Sampling => Sampling { temperature_q16, top_p_q16, seed }
 }
 
 /// Relocations only ride on a pulse. The two ends of the service put them on and take them off.
 impl Convert<proto::Pulse> for Pulse {
     fn to_proto(&self) -> proto::Pulse {
-        let Self { term, leader, now, lag_ms } = *self;
-        proto::Pulse { term, leader, now: now.to_proto(), lag_ms, relocations: vec![] }
+        let Self { term, leader, now, lag_ms, history } = *self;
+        let history = history.to_proto();
+        proto::Pulse { term, leader, now: now.to_proto(), lag_ms, history, relocations: vec![] }
     }
 
     fn from_proto(pulse: proto::Pulse) -> Converted<Self> {
-        let proto::Pulse { term, leader, now, lag_ms, relocations: _ } = pulse;
-        Ok(Self { term, leader, now: get(now)?, lag_ms })
+        let proto::Pulse { term, leader, now, lag_ms, history, relocations: _ } = pulse;
+        Ok(Self { term, leader, now: get(now)?, lag_ms, history: get(history)? })
     }
 }
 

@@ -14,7 +14,7 @@ const NO_SEQUENCE: u64 = 0;
 
 messages! {
     Submission => Submission { id, term, batch }
-    Ack => Ack { id, credit, response }
+    Ack => Ack { id, credit, response, entry }
 }
 
 impl Convert<Option<ack::Response>> for Response {

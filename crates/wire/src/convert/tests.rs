@@ -19,7 +19,7 @@ fn survives<P: Message + Default, T: Convert<P> + PartialEq + Debug>(value: T) -
 }
 
 fn ack(outcomes: Vec<Outcome>) -> Ack {
-    Ack { id: 3, credit: Some(7), response: Response::Outcomes(outcomes) }
+    Ack { id: 3, credit: Some(7), response: Response::Outcomes(outcomes), entry: None }
 }
 
 #[test]

@@ -23,6 +23,7 @@ pub struct Start {
     pub state: Arc<State>,
     pub serial: u64,
     pub started_us: u64,
+    pub keeps_short_log: bool,
 }
 
 impl Index<usize> for Hosts {
@@ -67,7 +68,8 @@ impl Hosts {
             relocation: (start.serial > 0).then_some(relocation),
         };
         let identity = replica_identity(id);
-        let config = Config { id, genesis: genesis(), identity, log_retention_bytes: 64 << 20 };
+        let log_retention_bytes = if start.keeps_short_log { RETENTION_BYTES } else { 64 << 20 };
+        let config = Config { id, genesis: genesis(), identity, log_retention_bytes };
         let replica = Replica::start(config, host).await.unwrap();
         self.0.push((
             Node { id, replica, log, state: start.state, cpu, is_mute, loss: <_>::default() },
@@ -99,14 +101,25 @@ impl Hosts {
     /// its replica's name now leads to another process.
     pub fn connect(&self, group: &[usize]) {
         for &process in group {
-            let names = group.iter().map(|&it| (self[it].id, self[it].replica.clone()));
-            self.0[process].1.send_replace(names.collect());
+            self.name(&self.0[process].1, group);
         }
     }
 
     /// Has `process` no longer find the replica of `other`.
     pub fn hide(&self, process: usize, other: usize) {
         self.0[process].1.send_modify(|names| _ = names.remove(&self[other].id));
+    }
+
+    /// A client that reaches whichever processes `names` leads to.
+    pub fn client(&self, names: &Switch, group: &[usize]) -> Client {
+        self.name(names, group);
+        Client::new(genesis(), Dialer(names.clone()), 0)
+    }
+
+    pub fn name(&self, names: &Switch, group: &[usize]) {
+        names.send_replace(
+            group.iter().map(|&it| (self[it].id, self[it].replica.clone())).collect(),
+        );
     }
 
     /// The operator's way to `process`.

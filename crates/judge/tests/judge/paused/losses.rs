@@ -2,11 +2,16 @@
 
 use std::io;
 
+use tollgate_judge::host::LogDisk;
 use tollgate_judge::{Report, Salvage, Stopped, Vouch};
-use tollgate_protocol::{Query, TERMS_PER_EPOCH};
+use tollgate_protocol::{Credits, Query, TERMS_PER_EPOCH, Topics};
 
 use super::hosts::{A_WHILE, Hosts, Start};
 use super::*;
+
+fn issue(to: u32, total: u64) -> Act {
+    Act::Issue { to: identity(to).key(), total: Credits(total) }
+}
 
 impl Hosts {
     /// Has the first three acknowledge 5,000 while the other two are cut off.
@@ -97,9 +102,14 @@ async fn nobody_can_vouch_for_an_empty_disk() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_true_vouch_loses_nothing_and_begins_a_new_epoch_only_if_the_operator_is_unsure() {
+async fn a_true_vouch_loses_nothing_and_restarts_parties_only_if_the_operator_is_unsure() {
     for accepts_loss in [false, true] {
         let (mut hosts, [a, b, c, d, e]) = Hosts::split().await;
+        let client = hosts.client(&Switch::default(), &[a, b]);
+        let restarted = client.keep_to_epoch();
+        let mut feed = client.feed(Topics::default());
+        client.party(identity(0)).act(issue(8, 1)).await.unwrap();
+        feed.next().await;
         let c = hosts.restart(c).await;
         hosts.connect(&[a, b, c]);
         hosts.assert_silent(&[c]).await;
@@ -108,14 +118,18 @@ async fn a_true_vouch_loses_nothing_and_begins_a_new_epoch_only_if_the_operator_
         let d = hosts.restart(d).await;
         hosts.connect(&[a, b, c, d, e]);
         hosts.assert_balance(&[d, e], 5000).await;
-        assert_eq!([a, b, c, d, e].map(|it| hosts.epoch(it)), [u64::from(accepts_loss); 5]);
+        assert_eq!([a, b, c, d, e].map(|it| hosts.epoch(it)), [1 + u64::from(accepts_loss); 5]);
+        assert_eq!(timeout(A_WHILE, restarted).await.is_ok(), accepts_loss);
+        let party = client.party(identity(0));
+        assert_eq!(timeout(A_WHILE, party.act(issue(8, 2))).await.is_err(), accepts_loss);
     }
 }
 
 /// The first two acknowledge 5,000 with the third, whose old copy is then vouched for without them.
 async fn vouch_falsely(accepts_loss: bool) -> (Hosts, [usize; 5]) {
     let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
-    let copy = Start { log: hosts[c].log.after_power_cut(), ..Start::default() };
+    let log = hosts[c].log.after_power_cut();
+    let copy = Start { log, keeps_short_log: true, ..Start::default() };
     hosts.connect(&[a, b, c]);
     hosts.connect(&[d, e]);
     assert!(hosts.issue(&[a], 5000).await);
@@ -147,10 +161,79 @@ async fn replicas_whose_entries_a_false_vouch_has_undone_stop_when_they_come_bac
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "undone in the same epoch")]
+async fn a_replica_whose_entries_are_undone_takes_no_snapshot_in_their_place() {
+    let (hosts, [a, b, c, d, e]) = vouch_falsely(false).await;
+    let leader = [c, d, e].into_iter().find(|&it| hosts.leads(it)).unwrap();
+    if leader != c {
+        hosts[leader].replica.hand_over(Some(hosts[c].id)).await.unwrap();
+    }
+    hosts.kill(b);
+    hosts.connect(&[a]);
+    while hosts[c].log.state().purged.index <= hosts[a].log.state().last.index {
+        sleep(SECOND).await;
+    }
+    hosts.connect(&[a, c, d, e]);
+    hosts.hide(a, e);
+    let why = timeout(A_WHILE, hosts[a].replica.stopped()).await;
+    assert!(matches!(why, Ok(Stopped::Undone(_))), "{why:?}");
+    assert_eq!(hosts[a].reading("snapshots_installed"), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_false_vouch_of_which_the_operator_is_certain_begins_a_new_epoch() {
     let (hosts, [.., process]) = vouch_falsely(false).await;
     assert!(hosts.epoch(process) > 0, "undone in the same epoch");
+}
+
+/// Both are in one epoch, so a party can go on in it.
+#[tokio::test(start_paused = true)]
+async fn two_replicas_that_are_vouched_for_together_restart_no_party() {
+    let (mut hosts, [a, b, c, ..]) = Hosts::split().await;
+    let names = Switch::default();
+    let client = hosts.client(&names, &[a, b, c]);
+    let (restarted, party) = (client.keep_to_epoch(), client.party(identity(0)));
+    party.act(issue(8, 1)).await.unwrap();
+    let all = [a, hosts.restart(b).await, hosts.restart(c).await];
+    hosts.connect(&all);
+    hosts.name(&names, &all);
+    for &process in &all[1..] {
+        sleep(A_WHILE).await;
+        hosts.vouch(process, false).await.unwrap();
+    }
+    timeout(A_WHILE, party.act(issue(8, 2))).await.unwrap().unwrap();
+    assert!(restarted.now_or_never().is_none());
+}
+
+/// It is told of the entry by the acknowledgement alone, and is away until the new log is longer.
+#[tokio::test(start_paused = true)]
+async fn a_party_whose_acknowledged_entry_is_undone_starts_again_though_no_replica_knows() {
+    for old_disks in [1, 3] {
+        let (mut hosts, mut all) = Hosts::founded().await;
+        let names = Switch::default();
+        let client = hosts.client(&names, &all[..3]);
+        let (restarted, party) = (client.keep_to_epoch(), client.party(identity(0)));
+        party.act(issue(8, 1)).await.unwrap();
+        sleep(MOMENT).await;
+        let images = all.map(|it| Start { log: hosts[it].log.after_power_cut(), ..<_>::default() });
+        all[3..].iter_mut().for_each(|&mut it| drop(hosts.kill(it)));
+        party.act(issue(9, 5000)).await.unwrap();
+        all[..3].iter().for_each(|&it| drop(hosts.kill(it)));
+        hosts.name(&names, &[]);
+
+        for (process, image) in all.iter_mut().zip(images) {
+            *process = hosts.start(*process, image).await;
+        }
+        let alive = if old_disks == 3 { &all[..] } else { &all[2..] };
+        hosts.connect(alive);
+        sleep(SECOND).await;
+        for &process in alive.iter().filter(|_| old_disks == 1) {
+            hosts.vouch(process, false).await.unwrap();
+        }
+        hosts.assert_balance(alive, 100).await;
+        sleep(A_WHILE).await;
+        hosts.name(&names, alive);
+        timeout(A_WHILE, restarted).await.expect("the party has not noticed");
+    }
 }
 
 /// Each disk takes its own time to flush, so the five are at different steps.
@@ -177,7 +260,7 @@ async fn founding_needs_no_operator_whenever_the_power_is_cut_even_if_two_disks_
     }
 }
 
-/// To the five, this is a power cut at the time of the copies.
+/// These are images of whole disks. To the five, this is a power cut at the time of the images.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "undone in the same epoch")]
 async fn three_old_copies_of_disks_undo_nothing_unannounced() {
