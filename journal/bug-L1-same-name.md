@@ -9,7 +9,7 @@ The old process and its two peers then elected a leader, and a linearizable read
 
 A voter is one *incarnation*: one process of a replica (`judge::roster`). The fence lies above the transport, so the simulator runs it too.
 
-1. **Incarnations are ordered** by the serial of the replica's relocation when the process started, then by whether its disk is its own, then by a number. `replace` now always signs a new serial.
+1. **Incarnations are ordered** by the serial of the replica's relocation when the process started, then by whether its disk is its own, then by [a place in the log](bug-C12-forgotten-start.md), then by a number. `replace` now always signs a new serial.
    A disk that was last used under an earlier serial ranks lower, so an old host that is given the new file cannot displace its successor. The number begins as the time, and a process that has yet to rejoin may raise it.
 2. **Each replica keeps a roster** of the latest incarnation of all five, beside its vote. Each is signed by its replica, and its serial by the operator. The roster goes with the first message of every call, each way, and again when it changes.
 3. **No message passes** once either end knows that either has been superseded. That is checked for each message, so it covers calls that were already open.
@@ -46,7 +46,7 @@ The model's roster is one bit. Two replacements at once, and the order of incarn
 - `replace` always needs the operator's key, and the newcomer needs the new file. The cluster file writes a relocation's addresses as a list, and reads either form.
 - A moved replica that is put back on a copy of a disk from before the move is shut out, until that copy is moved aside.
 - Of two hosts that the operator has not ranked by `replace`, the last to start holds the place. That loses nothing, since it must rejoin.
-- A start that only a silent peer heard of can outrank the next, if the disk was lost and the clock went back in between. That process is then shut out until it is restarted ([C12](bug-C12-forgotten-start.md)).
+- A start that only a silent peer heard of could outrank the next, if the disk was lost and the clock went back in between. That process was then shut out until it was restarted ([C12](bug-C12-forgotten-start.md)).
 
 ## An independent review
 
@@ -54,7 +54,7 @@ The model's roster is one bit. Two replacements at once, and the order of incarn
 One silent or lying replica cannot cause that. It costs a few soundings a second while two replicas are down. One peer that cannot find the leader still answers nobody.
 `a_successor_that_leads_and_that_two_peers_cannot_find_hands_over_once` failed without it. The script then passed three runs of three, and a fourth in which the newcomer was given the lead and passed it on.
 
-**Broke, and open:** [C12](bug-C12-forgotten-start.md).
+**Broke, and since fixed:** [C12](bug-C12-forgotten-start.md).
 
 **Held.** Two replacements at once, with both predecessors alive, which is now a test. So did calls that were already open: `calls_that_are_open_end_both_ways` fails if only messages with a roster are checked.
 

@@ -1,13 +1,17 @@
-# L11: a source that was down excuses a later loss
+# L11: a source that was down excused a later loss
 
-**Open.** An independent review of [L3](bug-L3-advice-that-loses-data.md) showed it in a test.
+**Fixed.** An independent review of [L3](bug-L3-advice-that-loses-data.md) showed it in a test.
 
 **How it showed.** After a salvage, the source was killed before it had seen the others catch up. Those three acknowledged a balance of 5,000, and lost their disks again.
 The source came back, and a read gave 100, with no command from the operator.
 
-**Cause.** Only the source's own roll call retires its mark, and one marked disk is witness enough.
+**Cause.** One marked disk was witness enough, and only the source's own roll call retired its mark.
 
-**Considered, and not tried.** The mark could be ignored beside a longer log. But another survivor may lead while the empty disks catch up, and a power cut would then leave the judge waiting.
-The peers could instead record that they have seen three whole disks since the salvage, which changes the reports and the log's format.
+**The fix.** Each disk has a name: the run that first used it. A salvage writes the five names on the source, in one record with the mark. A roll call needs three disks that are whole or on that list.
+A listed disk has lost nothing that it acknowledged since the salvage, so the usual argument holds, whether or not the source ever retires its mark.
+A restored disk makes its list at its first roll call that all five answer, and until then no roll call gives a floor. `operator salvage` asks the same rule whether it is needed.
 
-**Test.** `a_salvage_whose_source_was_down_meanwhile_excuses_no_later_loss` is expected to fail.
+**Tests.** `a_salvage_whose_source_was_down_meanwhile_excuses_no_later_loss` failed without the fix, and now also salvages a second time.
+`a_salvage_goes_on_if_two_disks_are_lost_again_and_waits_if_three_are` has a power cut just after the salvage. The model can begin after a salvage. It loses an entry if any disk is excused, and none as shipped.
+
+**What it cost.** Reports and the log's format changed. Three disks that are emptied again before they have caught up need a second salvage, though they held nothing.

@@ -1,5 +1,7 @@
 # L3: the tools' own advice rolled back acknowledged writes
 
+**Fixed, but for old images of whole disks,** which [no replica can detect](#what-no-replica-can-know). Parties and mirrors do.
+
 **How it showed.** Three unreachable replicas were started on empty disks, which the tools called "always safe", and a balance of 5,000 read as 100. So it did after `vouch` for an empty disk, which that replica itself advised.
 A restore that failed left a directory on which five replicas founded a new judge.
 
@@ -10,8 +12,8 @@ A restore that failed left a directory on which five replicas founded a new judg
 1. **A disk is marked whole** when its gate first opens. A roll call gives a floor only if three of the five are.
 2. **Founding takes two steps,** and nothing is committed until all five have taken both. So a kill during founding never looks like a loss, nor a loss like such a kill.
 3. **With fewer than three whole disks the judge waits.** `operator salvage` says where the longest log ends. With `--accept-loss` it marks that disk as the *source*, in a new epoch. A restored disk is a source too.
-   The mark goes once that replica has seen three whole disks, so it excuses no later loss.
-4. **`vouch` is refused** unless that disk and two others are whole. With `--accept-loss` it begins a new epoch.
+   The mark excuses [only the disks that there were](bug-L11-source-that-was-down.md).
+4. **`vouch` is refused** unless that disk and two others are whole. It begins [a new epoch](#a-second-design).
 5. **A restore leaves a marker** until it has succeeded. No replica starts beside that, and another restore may.
 6. The messages, the help and the guide now say to bring replicas back with their disks.
 
@@ -31,11 +33,10 @@ Of the two scripts that showed the bug, one now finds the judge waiting, and the
 ## What failed, and what is left
 
 - **Every `vouch` began a new epoch, at first.** A true one undoes nothing, but gateways restarted: 156 of 2,915 cases in a fault run broke the promise of a reply.
-  So only `--accept-loss` begins one. An operator who vouches with certainty for an old copy still undoes entries in the same epoch. The replicas that held them [stop](bug-L6-undone-entries.md) when they return.
+  For a while only `--accept-loss` began one, and a false plain `vouch` undid entries in the same epoch. [The second design](#a-second-design) ends that.
 - **A vouched replica first took its floor from blank disks too.** One of the model's long searches then found a judge that could not recover: only a blank disk held that entry, and it could no longer be vouched for. Only whole disks count now.
-- **An old copy of a disk looks whole.** If the three that held an entry come back on old copies, or on a mix of old and empty disks that leaves three looking whole, the judge goes on without it. To the five that is a power cut at the time of the copies.
+- **An old image of a disk looks whole.** See [below](#what-no-replica-can-know).
 - Five empty disks found a new judge.
-- A source that is down from the moment that the others catch up keeps its mark until it is back ([L11](bug-L11-source-that-was-down.md)).
 
 ## An independent review
 
@@ -45,8 +46,42 @@ Of the two scripts that showed the bug, one now finds the judge waiting, and the
 - The three that alone held a write lost their `state` folder, or got an earlier one: the write survived. When they lost `log`, the judge waited.
 - The long search that had found a judge unable to recover now passes, in 39,012,823 states.
 
-**Broke, and open:** [L11](bug-L11-source-that-was-down.md).
+**Broke, and since fixed:** [L11](bug-L11-source-that-was-down.md).
 
 **Changed.** The guide's example was the plain `vouch`, which hides a loss. The guide and the waiting replica now advise `--accept-loss`, and say what it undoes.
 
 `with_three_or_four_disks_lost` keeps all its assertions, and `no-rejoin-gate.patch` plants the same line. The model's check of progress is weaker only as the fix is: it vouches for no disk that is not whole, and founds no judge with a replica missing.
+
+## A second design
+
+1. **A copy of a data directory is known for one.** The directory keeps the time at which its `log` folder was made, which no program can set. A copy counts as an empty disk until it has caught up, though its entries are used.
+   So three old copies wait for `salvage`, and nobody can vouch for one.
+2. **Every `vouch` begins a new epoch,** and parties need not restart for it. Each pulse names the replica's last entry, and the last before its term and before its epoch. Each acknowledgement names its entry.
+   A client keeps the last entry that it was told of, and its feeds' last cursor. It goes on into the very next epoch if that begins after both. In any doubt it starts again. `--accept-loss` skips an epoch, so that all do.
+3. **A party is a witness.** If two replicas' logs rule its entry out, it starts again, even in the same epoch.
+4. **So is a replica with a longer log.** Before it takes a snapshot of a later epoch, it asks its peers whether its own entries are undone, and stops if two say so.
+
+**Tests.** Each of these failed without its part: `three_old_copies_of_directories_wait`, on real processes; `a_false_vouch_of_which_the_operator_is_certain`; `a_true_vouch_loses_nothing`, which now has a party that must not restart;
+`a_party_whose_acknowledged_entry_is_undone`; `a_replica_whose_entries_are_undone_takes_no_snapshot`. The model loses an entry if copies are trusted, and none if they are known.
+`a_vouched_replica_does_not_wait_for_entries_that_only_a_blank_disk_holds`, from the first fix, has now been seen to fail without it.
+
+`a_true_vouch_loses_nothing` pinned that a plain `vouch` keeps the epoch. It now pins the new ones. Two tests of mirrors put five replicas on copies, and now remove the time from those, as an image would keep it.
+
+**What it cost.**
+
+- A pulse and an acknowledgement each have one more field. Speed was not measured.
+- Three directories that are copied at once need `salvage`, even if nothing was lost.
+- After any `vouch`, a watcher that restarts checks every open answer again. A mirror that was away until the log had been purged stops, as after a restore. So does a party start again if it missed the last election before the `vouch`.
+- A replica that lies about its log can make a party start again. It could already set that party's clock.
+
+## What no replica can know
+
+Take two histories. In both, two replicas are cut off, and at one instant images are made of the other three's disks. In the first the power fails at that instant.
+In the second the three go on, acknowledge a write, stop, and are put back on the images. All five disks are then the same bit for bit, the two have heard the same, and the clocks can read the same.
+The first must go on with no operator. So the second does too, and no rule on the replicas can keep the write, or ask before it is given up.
+
+A new epoch at every power cut would announce both alike, and so tell nobody which had happened. It would also stop every mirror that had been away. Only those who were told of the write can tell the two apart, and they do: a party starts again, and a mirror has proof of a fork.
+`three_old_copies_of_disks_undo_nothing_unannounced` has the second history, and is expected to fail.
+
+A party can miss it (reasoned) if only a query or a feed told it of the lost entries, in the moment since its last pulse. It can too if it stays away while the new log uses its entry's term again, or passes two elections.
+A directory that is moved aside and back is like an image. So is any copy on a file system that keeps no time of birth.

@@ -21,7 +21,8 @@ The message says to move the directory aside and keep it.
 
 One more call between replicas, made only on a contradiction. A disk from before a restore now needs the operator, even if it is older than the backup.
 
-After a salvage or a false vouch, a returning replica that is further behind than the leader's log reaches takes a snapshot, and does not stop. It then serves the right state, and its copy of what was undone is gone (reasoned).
+After a salvage or a false vouch, a returning replica that is further behind than the leader's log reaches used to take a snapshot, and lose its copy of what was undone. It now [asks first](bug-L3-advice-that-loses-data.md#a-second-design).
+It still takes one if fewer than two peers have run since the epoch began.
 
 ## An independent review
 
