@@ -65,12 +65,18 @@ impl Gate {
     ///
     /// That no more than a minority of disks is lost must be [borne out](has_witnesses).
     pub fn handle_roll_call(&mut self, own: &Report, peers: &[Option<Report>]) {
+        let is_settled = self.is_settled(peers);
         let (Self::Closed { roll } | Self::Behind { roll, .. }) = self else { return };
-        let previous = std::mem::replace(roll, Roll::of(peers));
-        let is_settled = peers.iter().all(Option::is_some) && previous.boots == roll.boots;
+        *roll = Roll::of(peers);
         if is_settled && has_witnesses(own, peers) {
             self.handle_floor(Floor::over(own, peers));
         }
+    }
+
+    /// Whether all peers have answered, and are the runs that answered the previous roll call.
+    pub fn is_settled(&self, peers: &[Option<Report>]) -> bool {
+        let (Self::Closed { roll } | Self::Behind { roll, .. }) = self else { return false };
+        peers.iter().all(Option::is_some) && roll.boots == Roll::of(peers).boots
     }
 
     /// Takes the place of an entry that a leader appended at this run's request, and committed.
@@ -205,15 +211,16 @@ pub fn has_whole_majority(own: &Report, peers: &[Option<Report>]) -> bool {
 /// gate opens.
 ///
 /// Founding takes two steps, and no disk takes the second until all have taken the first. So a
-/// blank disk beside a whole one has been lost, and was not merely killed early.
-pub fn next_mark(own: &Report, peers: &[Option<Report>]) -> Disk {
+/// blank disk beside a whole one has been lost, and was not merely killed early. The first needs
+/// a [settled](Gate::is_settled) call, or the five may never have been empty at the same time.
+pub fn next_mark(own: &Report, peers: &[Option<Report>], is_settled: bool) -> Disk {
     let disks = || everyone(own, peers).map(|report| report.disk);
     let is_founded = disks().any(|disk| disk >= Disk::Whole);
     let is_new = !is_founded
         && peers.iter().all(Option::is_some)
         && everyone(own, peers).all(|report| report.last == Position::default());
     match own.disk {
-        Disk::Blank if is_new => Disk::Founding,
+        Disk::Blank if is_new && is_settled => Disk::Founding,
         Disk::Founding if is_founded => Disk::Whole,
         Disk::Founding if is_new && disks().all(|disk| disk == Disk::Founding) => Disk::Whole,
         Disk::Source if has_whole_majority(own, peers) => Disk::Whole,

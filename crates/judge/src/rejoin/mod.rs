@@ -286,7 +286,8 @@ impl Rejoin {
         {
             self.roster.make_source(disks)?;
         }
-        self.roster.mark(next_mark(&own, &peers), own.restored)?;
+        let is_settled = self.gate().is_settled(&peers);
+        self.roster.mark(next_mark(&own, &peers, is_settled), own.restored)?;
         self.roster.flush().await?;
         Ok((own, peers))
     }

@@ -224,7 +224,8 @@ impl Cluster {
 
     /// Gives `id` the answers to a roll call, as the driver does.
     pub fn end_roll_call(&mut self, id: Id, answers: &[Option<Report>]) {
-        let mark = next_mark(&self.report(id), answers);
+        let is_settled = self.replicas[id].gate.is_settled(answers);
+        let mark = next_mark(&self.report(id), answers, is_settled);
         self.drive(id, |gate, own| gate.handle_roll_call(own, answers));
         let disk = &mut self.replicas[id].disk;
         *disk = if *disk == Disk::Source { mark } else { mark.max(*disk) };
