@@ -97,6 +97,9 @@ async fn with_three_or_four_disks_lost_all_that_a_surviving_one_was_sent_stays()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_old_copies_of_directories_wait_for_the_operator_and_cannot_be_vouched_for() {
     let mut judges = Judges::start().await;
+    if judges.layout.dir().metadata().unwrap().created().is_err() {
+        return eprintln!("this file system keeps no time of birth, so a copy cannot be told");
+    }
     let traffic = Traffic::start(&judges).await;
     let [holders @ .., a, b] = judges.by_rank(ALL).await;
     judges.back_up(&holders).await;
