@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use tokio::time::timeout;
 use tollgate_protocol::{RowHasher, TERMS_PER_EPOCH, encode};
 
-use super::judge::{Scripted, issue};
+use super::judge::{Scripted, issue, issue_to};
 use super::{Running, copy_of};
 use crate::Status;
 
@@ -171,13 +171,25 @@ async fn random_damage_stops_a_mirror_or_does_no_harm_and_never_makes_it_accuse(
 }
 
 /// Every file in a mirror's directory is of one of these kinds: the first whose text its path has.
-const KINDS: [&str; 9] =
-    [".jnl", "/keyspaces/0/", "/tables/", "/current", "/keyspaces/", "log/", "base", "archive", ""];
+/// Keyspaces 1 and 2 are the tables that have rows here.
+const KINDS: [&str; 10] = [
+    ".jnl",
+    "/keyspaces/0/",
+    "/tables/",
+    "/keyspaces/1/",
+    "/keyspaces/2/",
+    "/keyspaces/",
+    "log/",
+    "base",
+    "archive",
+    "",
+];
 
 /// A state that came as a snapshot has its rows in tables' files, and those since in its journal.
 #[tokio::test]
 async fn random_damage_to_any_file_of_a_mirror_that_began_from_a_snapshot_makes_no_accusation() {
     let mut judge = Scripted::after(3).await;
+    judge.second(issue_to(21, 7)).await;
     let first = judge.snapshot().await.head.index;
     judge.edit(|script| script.compacted = first);
     judge.second(issue(50)).await;
@@ -193,7 +205,7 @@ async fn random_damage_to_any_file_of_a_mirror_that_began_from_a_snapshot_makes_
     judge.second(issue(200)).await;
 
     let mut outcomes = BTreeMap::<_, usize>::new();
-    let count = std::env::var("DAMAGES").map_or(90, |count| count.parse().unwrap());
+    let count = std::env::var("DAMAGES").map_or(100, |count| count.parse().unwrap());
     for (seed, kind) in (0..count).zip(KINDS.iter().cycle()) {
         let copy = copy_of(&data);
         let what = damage_any(
@@ -210,7 +222,11 @@ async fn random_damage_to_any_file_of_a_mirror_that_began_from_a_snapshot_makes_
             |it: &Status| it.deviation.is_some() || it.stopped || it.verified == judge.last_index();
         let has_failed = tokio::select! {
             biased;
-            _ = &mut mirror.task => true,
+            failure = &mut mirror.task => {
+                let failure = failure.expect_err(&what).to_string();
+                assert!(failure.contains("DiskFailed"), "{what}: {failure}");
+                true
+            }
             ended = timeout(Duration::from_secs(120), status.wait_for(has_ended)) => {
                 ended.map(|_| false).expect(&what)
             }

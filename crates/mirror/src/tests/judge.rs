@@ -27,8 +27,8 @@ pub fn sign<T: Signable>(replica: usize, body: T) -> Signed<T> {
     key(replica as u8).sign(CLUSTER, body)
 }
 
-fn issue_signed_by(signer: u8, total: u64) -> Vec<u8> {
-    let acts = vec![Act::Issue { to: key(20).key(), total: Credits(total) }];
+fn issue_signed_by(signer: u8, to: u8, total: u64) -> Vec<u8> {
+    let acts = vec![Act::Issue { to: key(to).key(), total: Credits(total) }];
     let batch = key(signer).sign_batch(CLUSTER, Batch { acts }).for_the_log();
     let batch = LoggedBatch { signer: key(OPERATOR).key(), ..batch };
     encode(&(RULES, Entry::Acts { batch, skipped: vec![] }))
@@ -41,12 +41,16 @@ pub fn filler(bytes: usize) -> Vec<u8> {
 }
 
 pub fn issue(total: u64) -> Vec<u8> {
-    issue_signed_by(OPERATOR, total)
+    issue_to(20, total)
+}
+
+pub fn issue_to(party: u8, total: u64) -> Vec<u8> {
+    issue_signed_by(OPERATOR, party, total)
 }
 
 /// It names the operator, and a replica has signed it.
 pub fn forged_issue(total: u64) -> Vec<u8> {
-    issue_signed_by(0, total)
+    issue_signed_by(0, 20, total)
 }
 
 /// What the replicas serve.
