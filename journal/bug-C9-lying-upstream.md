@@ -7,7 +7,7 @@
 **The fix.** A client of a mirror walks each message before it decodes it, and ends the stream if the lists would take over 64 MiB. A mirror takes at most 256 MiB of a snapshot
 from its upstream, and then turns to the replicas. If it is connected to none, or the source is a replica, it takes up to half of its free disk.
 
-**Tests.** Each failed without its fix: wire `a_reader_takes_a_relay_s_large_parts`; mirror `an_upstream_whose_snapshot_goes_on`.
+**Tests.** Each failed without its fix: wire `a_reader_takes_a_relay_s_large_parts`; mirror `an_upstream_whose_snapshot_goes_on`, which also fails if the limit is the whole free disk, or is gone.
 The same attacks now leave a mirror at 150 MiB and a watcher at 72, and the new mirror verifies the log after 3 s (one run each).
 
 **What it cost.** A state of over 256 MiB comes from the judge and not from the upstream, after 256 MiB that are thrown away. Each relayed message is copied once more, and one relayed

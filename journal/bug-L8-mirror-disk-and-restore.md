@@ -10,7 +10,10 @@ The spare file of rows is deleted only after that.
 A mirror with any history now takes no snapshot of another epoch. It stops, with `restored` in its status, once a quorum has signed a later epoch and three replicas have for 8 s had no entries that lead there.
 The wait lets a restore that can be proved get its evidence first. A new epoch whose entries do go on from the mirror's log is followed.
 
-**Tests.** `tests::damage` in the mirror. Its random damages are to the state, the journal, the log and the base. Of 1,000, 512 kept it from starting. After the other 488 it made the signed hash of the rows, and accused nobody. That state is small and has never been compacted, and that test also passes without these fixes; the store's own test covers a compacted one.
+**Tests.** `tests::damage` in the mirror. Its random damages are to the state, the journal, the log and the base. Of 1,000, 512 kept it from starting. After the other 488 it made the signed hash of the rows, and accused nobody. That state has no tables' files, and that test also passes without these fixes.
+
+`random_damage_to_any_file_of_a_mirror` damages every kind of file, the archive too, of a mirror that began from a snapshot. Of 1,000 damages, 647 kept it from starting. After the other 353 it made the signed hash, and accused nobody.
+CI makes 100. Without the checks of the state and the base it fails at the 25th, where the mirror starts without its accounts and crashes.
 
 **Cost.** A start reads the state and the base, and so does each accusation. The format of `base` has changed. A mirror that is away for a new epoch, until the entries are gone, stops even if nothing that it had was undone.
 
@@ -30,7 +33,7 @@ A trigger checks a row before it is changed, or the new checksum would cover the
 
 **Tests.** `a_flipped_bit_in_a_row_is_refused`, `a_wrong_amount_verdict_name` and `a_damaged_row_gets_no_new_checksum`.
 
-**Cost.** Nine bytes a row, and the archive's format is 4. An older one is refused. `sqlite3 -readonly` still reads it, and checks nothing.
+**Cost.** Nine bytes a row, and the archive's format is 4. An older one is refused. A sketch of the writer's statements, in memory, took 31 µs an answer with the trigger and 24 without; the real writer was not timed. `sqlite3 -readonly` still reads it, and checks nothing.
 
 **What is left.** A damaged index, or a damaged value that a query selects by, can hide a row: the query never comes to it. `a_flipped_bit_in_an_index` is the expected failure.
 Checksums of pages would find that, and need a layer under SQLite in unsafe code. SQLite's `integrity_check` would too, but it looks up every row in every index, and a mirror that is away for minutes loses the log.
