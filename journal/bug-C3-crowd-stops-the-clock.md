@@ -38,3 +38,11 @@ And a challenge that is slow is sent twice, and may come back as `Repeated`. Bot
 After that they passed eight runs of eight, beside each other, with five times as many runnable threads as cores.
 
 The three changed tests were checked. Each still fails if the clock runs while a party waits for its turn, and they give up only the hold without end, which was the bug.
+
+## A second review
+
+**Two keys could put off every turn without limit.** Each new turn came 100 ms after the last that had been given, even if that one was never needed. Two keys that passed one seat to and fro were given a new turn at each pass.
+So 20,000 passes put the next party's turn half an hour away, and the round held the clock until then. They could pass faster than time did, so the holds grew without end.
+A turn is now at most 100 ms away for each key that has one. The test is `keys_that_keep_giving_up_their_turns_do_not_lengthen_the_hold`.
+
+A round is now also at most 2.5 s long, [for the sake of claims](bug-W19-late-claims.md).

@@ -14,4 +14,7 @@ It needs a change of model while the last process's claim is still on its way. A
   Two older tests need a key with answers on two models. They now confine it to the other model first, as a process that ran that model would.
 - **Cost.** One act and one query at each start, after the defence has begun. A claim that is shut out is not paid. The rules' format has changed, and there is one more kind of act.
 
-**A claim lost with a seat at the port.** Not reproduced, and not tried. By reading, the client sends the claim again, an order expires in log time, and the leader holds log time while it turns a bonded party away.
+**A claim lost with a seat at the port.** Fixed. A server takes an order only if it has 10 s of log time left to file the claim, and its client sends the claim again when it is back in.
+A party that loses its seat is outside for under [two rounds](bug-C3-crowd-stops-the-clock.md) of log time, and a round was a quarter of a response window. With the default window that is 5 s, so no claim was lost.
+With a window of ten minutes, a party in a crowd of 200 was outside for 19 s of log time. A round is now at most 2.5 s. The test is judge `a_server_that_loses_its_seat_is_back_in_time_to_claim`, which runs the seats and the hold, and no real sale.
+With response windows of over 10 s, a crowd now slows the clock as much as it does by default.

@@ -54,4 +54,4 @@ One run each, on a shared machine at a load average of about 150, so the times s
 
 ## What is left
 
-- Whoever loses a seat in the middle of a sale may file its claim too late.
+Nothing that is known. Whoever loses a seat in the middle of a sale is [back in time to claim](bug-W19-late-claims.md).

@@ -1,8 +1,9 @@
 //! A crowd of bonded parties slows the clock, and cannot stop it.
 //!
-//! While parties do not fit, log time goes in **rounds** of a quarter of a response window. In each, the
-//! clock is held until every party that was waiting has been able to take its [turn](super::seats).
-//! Those who come later wait for the next round, as a tick waits only for the batches ahead of it.
+//! While parties do not fit, log time goes in **rounds** of a quarter of a response window, or
+//! [less](LONGEST_ROUND_MS). In each, the clock is held until every party that was waiting has been
+//! able to take its [turn](super::seats). Those who come later wait for the next round, as a tick waits
+//! only for the batches ahead of it.
 
 use std::time::Duration;
 
@@ -15,6 +16,9 @@ pub(super) const POLL: Duration = Duration::from_millis(50);
 /// For how many polls a party that was evicted through no fault of its own is waited for. They are
 /// counted in place of time, since it cannot come back while this thread is stalled.
 const RETURN_POLLS: u32 = 10;
+/// A party can be outside for two rounds. A server that is in the middle of a sale has only 10 s in
+/// which to file its claim, however long the response window is.
+const LONGEST_ROUND_MS: u64 = 2500;
 
 pub(super) struct Crowding {
     round_ms: u64,
@@ -32,7 +36,7 @@ struct Round {
 
 impl Crowding {
     pub fn new(settings: &Settings) -> Self {
-        let round_ms = settings.response_window_ms / 4;
+        let round_ms = (settings.response_window_ms / 4).min(LONGEST_ROUND_MS);
         Self { round_ms, round: None, evictions: 0, quiet_polls: RETURN_POLLS }
     }
 
@@ -70,35 +74,68 @@ mod tests {
     const KEYS: u8 = 200;
     const POLLS: u32 = 12_000;
 
+    /// The longest log time for which a key is outside in ten minutes, and how far the clock gets.
     /// Each key that is outside asks once a second. The first `disputing` are in disputes.
+    async fn crowd(settings: &Settings, disputing: u8) -> (u64, LogTime) {
+        let (seats, mut longest_ms) = (Seats::new(SEATS), 0);
+        let (mut crowding, mut now) = (Crowding::new(settings), LogTime(0));
+        let (mut inside, mut seated_at) = (BTreeMap::new(), [now; KEYS as usize]);
+        for poll in 0..POLLS {
+            inside.retain(|&key, (_, unseated): &mut (_, Arc<Notify>)| {
+                seated_at[usize::from(key)] = now;
+                unseated.notified().now_or_never().is_none()
+            });
+            for key in (0..KEYS).filter(|&key| u32::from(key) % 20 == poll % 20) {
+                let party = PartyKey([key; 32]);
+                if !inside.contains_key(&key)
+                    && seats.make_room(party, |it| ready(it.0[0] < disputing)).await
+                {
+                    let unseated = Arc::default();
+                    inside.insert(key, (seats.take(party, &unseated), unseated));
+                }
+            }
+            if !crowding.holds(now, 0, &seats) {
+                now = now.after(POLL.as_millis() as u64);
+            }
+            longest_ms = seated_at.iter().map(|&at| now.since(at)).fold(longest_ms, u64::max);
+            tokio::time::advance(POLL).await;
+        }
+        (longest_ms, now)
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_crowd_slows_the_clock_and_no_key_is_outside_for_half_a_window_of_it() {
         for disputing in [0, SEATS as u8] {
-            let (settings, seats) = (Settings::default(), Seats::new(SEATS));
-            let (mut crowding, mut now) = (Crowding::new(&settings), LogTime(0));
-            let (mut inside, mut seated_at) = (BTreeMap::new(), [now; KEYS as usize]);
-            for poll in 0..POLLS {
-                inside.retain(|&key, (_, unseated): &mut (_, Arc<Notify>)| {
-                    seated_at[usize::from(key)] = now;
-                    unseated.notified().now_or_never().is_none()
-                });
-                for key in (0..KEYS).filter(|&key| u32::from(key) % 20 == poll % 20) {
-                    let party = PartyKey([key; 32]);
-                    if !inside.contains_key(&key)
-                        && seats.make_room(party, |it| ready(it.0[0] < disputing)).await
-                    {
-                        let unseated = Arc::default();
-                        inside.insert(key, (seats.take(party, &unseated), unseated));
-                    }
-                }
-                if !crowding.holds(now, 0, &seats) {
-                    now = now.after(POLL.as_millis() as u64);
-                }
-                let longest_ms = seated_at.iter().map(|&at| now.since(at)).max().unwrap();
-                assert!(longest_ms < settings.response_window_ms / 2, "{longest_ms} ms outside");
-                tokio::time::advance(POLL).await;
-            }
+            let settings = Settings::default();
+            let (longest_ms, now) = crowd(&settings, disputing).await;
+            assert!(longest_ms < settings.response_window_ms / 2, "{longest_ms} ms outside");
             assert!(now > LogTime(30_000), "the clock got to {now:?} in ten minutes");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_that_loses_its_seat_is_back_in_time_to_claim_however_long_the_windows_are() {
+        let settings = Settings { response_window_ms: 600_000, ..Settings::default() };
+        let (longest_ms, _) = crowd(&settings, 0).await;
+        assert!(longest_ms < 5000, "{longest_ms} ms outside");
+    }
+
+    /// Two keys pass one seat to and fro, and each is given a new turn whenever it is outside.
+    #[tokio::test(start_paused = true)]
+    async fn keys_that_keep_giving_up_their_turns_do_not_lengthen_the_hold() {
+        let (seats, unseated) = (Seats::new(1), Arc::default());
+        let ask = |key| seats.make_room(PartyKey([key; 32]), |it| ready(it.0[0] == 0));
+        let _in_a_dispute = seats.take(PartyKey([0; 32]), &unseated);
+        for key in [1, 2].repeat(10_000) {
+            assert!(!ask(key).await);
+            drop(seats.take(PartyKey([3 - key; 32]), &unseated));
+        }
+        assert!(!ask(3).await);
+        let (mut crowding, began) = (Crowding::new(&Settings::default()), Instant::now());
+        while crowding.holds(LogTime(0), 0, &seats) {
+            assert!(began.elapsed() < 3 * RETURN, "three keys hold the clock");
+            ask(3).await;
+            tokio::time::advance(POLL).await;
         }
     }
 
