@@ -12,8 +12,14 @@ gateway without `--key` shows one of its users'.
 
 **Cost.** Each replica keeps a set of all accounts' keys. Holders together get as many turns as one more party.
 
-**Still open.** Neither was attempted, and each has a test that is expected to fail.
+**The clock waits for a buyer's contradiction.** A batch of nothing but contradictions, on a connection with the ticket of a key that has an account, now has a flow of its own (`Flow::Buyer`). Log time waits for it as for a party's challenge,
+but each batch pays for ten times as much log time. That is a lone contradiction every 400 ms, or about ten a second in full batches. A buyer that is in debt for refused acts waits for that first, and the clock does not.
+So ten accounts can slow the clock as one stake can, and none can stop it. It does not wait for the buyer's handshake or reads. Replicas pass on the new flow, so all five must be of one build.
+Tests: `log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account`, `it_waits_for_a_buyer_at_a_tenth_of_a_partys_rate`, `a_buyer_that_floods_the_leader`.
 
-- Log time does not wait for a contradiction unless its connection is a bonded key's. If it waited for every account, anyone with one credit could slow the clock. A staked `--key` covers a gateway.
-  Test: `log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account`.
+**A review of the door.** Each account could take eight places in the holders' line for handshakes, so 57 accounts could fill it and keep a buyer out. Seven eighths of it are now only for holders that have no place yet, so that takes about 400.
+Test: `it_takes_an_account_for_nearly_every_place_to_fill_the_line_of_holders`. A holder with over a mebibyte in flight is still hung up on before smaller addresses, and dials again (read).
+
+**Still open.** This was not attempted, and has a test that is expected to fail.
+
 - A gateway keeps the signed tokens of an unfinished purchase only in memory, and has no disk. Test: `so_is_one_that_claims_once_the_buyer_has_been_restarted`.

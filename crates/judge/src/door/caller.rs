@@ -37,7 +37,7 @@ impl Caller {
         let key = *self.key.lock();
         let owner = key.and_then(|key| self.door.tickets.owner(key)).unwrap_or(self.address);
         let party = key.filter(|_| !owner.is_stranger());
-        party.inspect(|&party| self.origin.assign(party));
+        key.inspect(|&party| self.origin.assign(party));
         let mut share = self.share.lock();
         if share.owner != owner {
             *share = self.door.shares.of(owner);

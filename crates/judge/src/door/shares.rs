@@ -26,6 +26,8 @@ pub(super) struct Shares {
     by_owner: ByOwner<Places>,
     parties_handshakes: Arc<Semaphore>,
     holders_handshakes: Arc<Semaphore>,
+    /// So much of their line is only for holders that have no place in it yet.
+    places_for_holders_firsts: usize,
     strangers_handshakes: Arc<Semaphore>,
     /// Each place has a clone.
     places: Arc<()>,
@@ -57,6 +59,7 @@ impl Shares {
             by_owner: ByOwner::default(),
             parties_handshakes: line(),
             holders_handshakes: line(),
+            places_for_holders_firsts: connections / CONNECTIONS_PER_HANDSHAKE * 7 / 8,
             strangers_handshakes: line(),
             places: Arc::default(),
         }
@@ -90,7 +93,11 @@ impl Shares {
         // Most of a flood ends here, before a share is made for its address.
         (is_party || side.available_permits() > 0).then_some(())?;
         let share = self.of(owner);
-        let is_party_s_first = is_party && share.handshakes.available_permits() == PARTY_HANDSHAKES;
+        let is_first = share.handshakes.available_permits() == PARTY_HANDSHAKES;
+        let is_party_s_first = is_party && is_first;
+        // Otherwise a few dozen accounts could fill the line, and keep a buyer from challenging.
+        let is_for_first_places = side.available_permits() <= self.places_for_holders_firsts;
+        (is_first || !is_for_first_places || !matches!(owner, Owner::Holder(_))).then_some(())?;
         let _of_side = if is_party_s_first { None } else { Some(take_of_side()?) };
         let _own = share.handshakes.clone().try_acquire_owned().ok()?;
         Some(Place { share, since: Instant::now(), _own, _of_side, _counted: self.places.clone() })
@@ -128,5 +135,13 @@ mod tests {
         assert_eq!(many_parties[199].len(), 1);
         drop((one_address, others, one_party, many_parties));
         assert!(shares.by_owner.is_empty());
+    }
+
+    #[test]
+    fn it_takes_an_account_for_nearly_every_place_to_fill_the_line_of_holders() {
+        let shares = Shares::new(1200);
+        let place = |number| shares.place_in_line(Owner::Holder(PartyKey([number; 32])));
+        let _flood = Vec::from_iter((1..=80).flat_map(|it| std::iter::from_fn(move || place(it))));
+        assert!(place(0).is_some());
     }
 }

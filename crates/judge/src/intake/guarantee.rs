@@ -5,6 +5,9 @@
 //! that is served pays for a stretch of log time, and its owner's next batch holds the clock only
 //! once that has passed. Whatever a party sends, and on however many connections, the clock thus
 //! waits for about a hundredth of a core on its behalf.
+//!
+//! A buyer needs no stake to contradict a lie, and only the buyer can. So the clock waits for that
+//! too, at a [smaller rate](BUYERS_PER_PARTY).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +17,9 @@ use tokio::time::Instant;
 use tollgate_protocol::{Lane, LogTime, PartyKey, Settings};
 
 use super::queue::Flow;
+
+/// Accounts are many and cost nothing to keep, so it takes this many to slow the clock as one stake can.
+const BUYERS_PER_PARTY: u64 = 10;
 
 /// A handle on the leader's accounts. Clones are the same accounts.
 #[derive(Clone)]
@@ -53,8 +59,12 @@ impl Guarantees {
             return None;
         }
         let settings = self.0.lock().settings;
-        // A full batch of picks must not keep its owner's next move waiting for long.
-        let paid_ms = (settings.service_time(cost).0 / 1000).min(settings.response_window_ms / 4);
+        let service_ms = settings.service_time(cost).0 / 1000;
+        let paid_ms = match flow {
+            Flow::Buyer(_) => service_ms * BUYERS_PER_PARTY,
+            // A full batch of picks must not keep its owner's next move waiting for long.
+            _ => service_ms.min(settings.response_window_ms / 4),
+        };
         Some(self.take(flow, paid_ms))
     }
 

@@ -3,9 +3,10 @@
 //! Until its signature has been checked a batch could be anyone's, so the name on it cannot decide
 //! its place in a queue. Its connection does. A connection belongs to the party whose ticket it has
 //! shown, and while that party is bonded, all that it carries comes out of that party's share.
+//! If it only has an account, its contradictions do.
 
 use parking_lot::Mutex;
-use tollgate_protocol::{Lane, PartyKey};
+use tollgate_protocol::{Act, Batch, PartyKey};
 
 use super::queue::Flow;
 use crate::state::Machine;
@@ -26,9 +27,13 @@ impl Origin {
         *self.owner.lock() = Some(party);
     }
 
-    /// Where its batches in `lane` wait.
-    pub(super) fn flow(&self, lane: Lane, machine: &Machine) -> Flow {
-        let owner = self.owner.lock().filter(|&party| machine.was_bonded(party));
-        owner.map_or(Flow::Stranger(self.number), |party| Flow::Bonded(party, lane))
+    /// Where `batch` waits.
+    pub(super) fn flow(&self, batch: &Batch, machine: &Machine) -> Flow {
+        let contradicts = || batch.acts.iter().all(|act| matches!(act, Act::Contradict(_)));
+        match *self.owner.lock() {
+            Some(party) if machine.was_bonded(party) => Flow::Bonded(party, batch.lane()),
+            Some(buyer) if contradicts() && machine.hints.has_account(buyer) => Flow::Buyer(buyer),
+            _ => Flow::Stranger(self.number),
+        }
     }
 }

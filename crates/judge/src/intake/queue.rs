@@ -26,23 +26,30 @@ pub enum Flow {
     Bonded(PartyKey, Lane),
     /// Any other connection, by its number. Keys cost nothing, so all strangers have one class between them.
     Stranger(u64),
+    /// The contradictions on the connections of a key that has an account and no stake.
+    Buyer(PartyKey),
 }
 
 /// Each class's part of the service when all have items waiting, in the order of [`Flow::class`].
-const WEIGHTS: [u64; 5] = [8, 4, 3, 1, 1];
+const WEIGHTS: [u64; 6] = [8, 4, 3, 1, 1, 1];
 /// A multiple of every weight.
 const WEIGHT_SCALE: u64 = 24;
 
 impl Flow {
     /// Whether it has a guaranteed rate.
     pub fn is_timed(self) -> bool {
-        matches!(self, Self::Bonded(_, lane) if lane.is_timed())
+        match self {
+            Self::Bonded(_, lane) => lane.is_timed(),
+            Self::Stranger(_) => false,
+            Self::Buyer(_) => true,
+        }
     }
 
     fn class(self) -> usize {
         match self {
             Self::Bonded(_, lane) => lane as usize,
             Self::Stranger(_) => Lane::ALL.len(),
+            Self::Buyer(_) => Lane::ALL.len() + 1,
         }
     }
 }

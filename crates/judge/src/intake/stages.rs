@@ -129,8 +129,10 @@ impl Intake {
         let leading = self.leader()? == self.id;
         let (lane, signer) = (batch.body.lane(), batch.signer);
         // Held from now, so that the wait for a signature check is not log time.
-        let flow = origin.flow(lane, &self.machine);
-        let hold = leading.then(|| self.sequencer.hold(flow, batch.body.full_cost())).flatten();
+        let flow = origin.flow(&batch.body, &self.machine);
+        let take_hold =
+            || leading.then(|| self.sequencer.hold(flow, batch.body.full_cost())).flatten();
+        let mut hold = matches!(flow, Flow::Bonded(..)).then(take_hold).flatten();
 
         if let Some(Screened { refusals, .. }) = screen::moot(&self.machine, &batch.body) {
             return Some(Ok((refusals.among(vec![]), None)));
@@ -142,6 +144,12 @@ impl Intake {
         let paid = match flow {
             Flow::Bonded(owner, _) => {
                 Some(self.quotas.charge(Payer::Bonded(owner, lane), &sizes).await)
+            }
+            // Its debt runs off slowly, and the clock must not wait for that.
+            Flow::Buyer(owner) => {
+                let charge = self.quotas.charge(Payer::Account(owner), &sizes).await;
+                hold = take_hold();
+                Some(charge)
             }
             Flow::Stranger(_) => None,
         };

@@ -153,9 +153,8 @@ async fn a_party_that_reads_no_acknowledgements_does_not_hold_the_clock() {
     assert!(leader.now().since(stopped_at) > 1900);
 }
 
-/// A known issue, W11. A buyer is not bonded, so the window of a lie runs while its proof waits.
+/// A buyer is not bonded, and the window of a lie must not run out while its proof waits.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "log time ran while a buyer's contradiction waited")]
 async fn log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account() {
     let (bench, buyer) = (Bench::new().await, identity(99));
     let [leader, ..] = bench.roles();
@@ -168,4 +167,44 @@ async fn log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account() {
     let batch = buyer.sign_batch(genesis().cluster, Batch { acts });
     let passed_ms = passing_ms(&bench, &buyer, (&batch, 0), &batch).await;
     assert!(passed_ms < 500, "log time ran while a buyer's contradiction waited");
+}
+
+/// A buyer with an account, and a batch of its own with `count` contradictions that will be refused.
+async fn buyer_with_junk(bench: &Bench, count: usize) -> (Identity, SignedBatch) {
+    let ([leader, ..], buyer) = (bench.roles(), identity(99));
+    let issue = Act::Issue { to: buyer.key(), total: Credits(1000) };
+    leader.submit(&identity(0), vec![issue], 1).next().await.unwrap();
+    let excerpt = Excerpt { id: AnswerId([0; 32]), start: 0, tokens: vec![1] };
+    let excerpt = bench.server.identity().sign(genesis().cluster, excerpt);
+    let contradiction = Contradiction::find(AnswerNo(0), &excerpt, &[2]).unwrap();
+    let acts = vec![Act::Contradict(Box::new(contradiction)); count];
+    let batch = buyer.sign_batch(genesis().cluster, Batch { acts });
+    (buyer, batch)
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_waits_for_a_buyer_at_a_tenth_of_a_partys_rate_and_for_nothing_else_that_it_sends() {
+    let (bench, settings) = (Bench::new().await, Settings::default());
+    let (buyer, junk) = buyer_with_junk(&bench, 1).await;
+    let passed_ms = passing_ms(&bench, &buyer, (&junk, 1), &junk).await;
+    let paid_ms = 10 * settings.service_time(junk.body.cost()).ms();
+    assert!(passed_ms.abs_diff(paid_ms) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
+
+    sleep(SECOND).await;
+    let acts = [junk.body.acts.clone(), vec![Act::challenge(AnswerNo(0))]].concat();
+    let mixed = buyer.sign_batch(genesis().cluster, Batch { acts });
+    assert!(passing_ms(&bench, &buyer, (&mixed, 0), &mixed).await > 900);
+    assert!(passing_ms(&bench, &identity(98), (&junk, 0), &junk).await > 900);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_buyer_that_floods_the_leader_with_refused_contradictions_does_not_slow_the_clock() {
+    let bench = Bench::new().await;
+    let ([leader, ..], (buyer, junk)) = (bench.roles(), buyer_with_junk(&bench, 50).await);
+    let flood = (0..30).map(|_| leader.submit(&buyer, junk.body.acts.clone(), 100_000));
+    tokio::spawn(stream::select_all(flood).count());
+    sleep(2 * SECOND).await;
+    let before = leader.now();
+    sleep(20 * SECOND).await;
+    assert!(leader.now().since(before) > 19_000);
 }
