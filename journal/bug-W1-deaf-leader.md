@@ -61,4 +61,48 @@ In one of them the clock gained 620 ms before it stopped, where the check allows
 A follower that lies in its soundings can begin a hold or prevent one, within the same reserve (read, not run). `promtool` accepts the three new alerts and passes their test. The planted patch `wall-clock-deadlines` still plants the same fault (read).
 
 **A second review found a price of counting parties as gone.** If only what the judge sends is lost, honest parties give up on their lines, and their hang-ups get through. One caller that the outage spares then starts the clock, however many are out.
-The judge sees the same when a crowd is killed, so this stays open. `the_clock_waits_for_parties_that_cannot_hear_the_judge_while_one_cheater_can` is an expected failure. It was not run with real processes.
+The judge sees the same when a crowd is killed, so this stayed open until parties could say why they hang up.
+
+## The cases that were left
+
+Lines that [echo padding](bug-W24-narrow-ways-to-all-five.md) can say more than plain ones, and that closed three.
+
+| Case | Now |
+|---|---|
+| Only what the judge sends is lost, the parties hang up, and one caller is spared | **Fixed.** A party that has heard nothing for 1.5 s says so before it hangs up. A killed one does not. So the first stays absent, and the second has gone |
+| All five restart during the outage | **Fixed.** Each replica keeps whom it misses in the file `attendance`, twice a second if that has changed. Those whom it heard count as gone after a restart, so it also waits if it comes up behind a wrong firewall and hears nobody |
+| A proxy closes every connection | **Fixed while nobody else gets in.** A party that leaves says goodbye. One whose line ends without that has gone, and two or more that have gone hold the clock while nobody is heard |
+| Those outside were hung up for, and a caller gets in | A limit, below |
+| One key is out, or as many get in as cannot | A limit |
+| The outage outlasts the reserve | A limit |
+
+A replica that was itself stalled learns nothing from the lines that end in its next second. Their parties had good reason to give up on it.
+
+The tests are `the_clock_waits_for_parties_that_cannot_hear_the_judge_while_one_cheater_can`, `the_clock_waits_if_a_proxy_closes_every_line`, `an_outage_is_remembered_through_a_restart_of_every_replica`,
+`log_time_still_stands_still_after_all_five_have_restarted_during_an_outage` and their neighbours. The first was an expected failure. As it stood, its history was that of the killed crowd, whose test demands the opposite.
+Its parties now say that they cannot hear, as real ones do.
+
+With real processes, all five were killed and started again during a cut of 26 s. Before, log time gained 21 s, and right answers fell. Now it gained 0.5 s, and every promise held.
+Dropping all that the five send, but to one cheater, cost 0.8 s before and 0.5 s now, so that run did not show the bug, and only the tests do. The proxy was not run with real processes.
+Each test fails with its part of the fix taken out, and so do those of the earlier review.
+
+**Cost.** If the last two or more bonded parties are killed and nobody else is connected, settlement waits until any caller connects, or for the reserve. One party that falls silent and is then killed no longer holds the clock.
+A role waits up to 100 ms as it ends, so that its goodbyes go out. Each replica flushes one small file about once a second.
+
+## What no design can remove
+
+Let a set of keys be cut off from time *t*, for a span *d*. Compare two histories:
+
+- **Outage.** The keys are honest. Their packets are lost, or a proxy closes their connections.
+- **Walkout.** The keys are cheaters who are about to lose. At *t* they drop their own packets, or close their own connections, in just the same way. They never come back.
+
+Everybody else does the same in both. Until *t + d* each replica receives the same bytes at the same moments, so any judge does the same in both, restarts and all.
+In the walkout it must end the games at some time *t + B*, or one cheater keeps a lie pending for ever. So in an outage with *d > B*, honest keys forfeit at *t + B*.
+This holds for every set of keys: one, half or all of them. With all of them, the walkout is also the idle market that must settle.
+
+So a design can only choose *B* for each thing that it may see, and whatever it grants the cut-off, it grants to cheaters who stage the same. Here *B* is the allowance, which is four hours by default, and is the operator's to set.
+Holding the clock adds the reserve to it, but stops everybody else's games and payments too. So that is kept for when most keys are out.
+Were it done for any one key, or for half, every cheater that loses by silence would stop the market, and would drain the reserve before a real outage came. To give those cases longer, raise the allowance.
+
+The brief asks that a server that is cut off during a storm not forfeit. It does not, for as long as its allowance lasts ([promise 17](../docs/promises.md)). No judge can promise that for a cut of any length.
+`the_clock_waits_for_honest_parties_that_are_cut_off_while_as_many_cheaters_get_in` stays as an expected failure that marks this limit.

@@ -25,3 +25,5 @@ A starved follower reports lag up to 100 ms sooner.
 ## An independent review
 
 The fix was read, and no fault was found. It was not attacked with a run of its own.
+
+A second review took out each half of the fix, and saw its test fail.

@@ -4,14 +4,18 @@
 //! that leaves closes its connection, and one that is cut off falls silent. A bonded party is
 //! **present** while any replica hears it. It is **absent** if none does and it fell silent lately.
 //!
+//! A line that echoes [padding](tollgate_wire::Padded) shows more. It is heard only while large packets
+//! pass both ways, it says when it hears nothing itself, and it says goodbye.
+//!
 //! A few absences are those parties' own trouble, for which they have allowances. When more are absent
 //! than present, the fault is more likely the judge's, and the leader holds the clock.
 //!
 //! - Only silence begins such an outage, and no departure does. So a market that everybody has left settles.
 //! - A silent cheater holds nothing while anybody else is heard. That may be a **guest**, whose line
 //!   shows no stake. Guests cost nothing, so all of them together outweigh just one absence.
-//! - A party that falls silent and then hangs up has **gone**. It stays absent only while nobody at all
-//!   is heard, as when the judge can hear and cannot speak.
+//! - A party that falls silent and then hangs up has **gone**. So has one whose line is closed without a
+//!   goodbye, or by a replica's restart. Those are absent only while there are several and nobody at all
+//!   is heard. But a party that hangs up because it cannot hear, or that keeps calling, has not gone.
 //! - A cheater that alone can still reach the judge does not outweigh two who cannot.
 //! - A crowd can feign an outage by falling silent. So the judge has a [`Reserve`] for these holds,
 //!   as a party has an allowance.
@@ -24,10 +28,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tollgate_protocol::{LogTime, PartyKey, Settings};
+use tollgate_wire::Sign;
 
 /// Silence is counted in these, so that a replica which was paused or starved does not blame its parties.
 pub const BEAT: Duration = Duration::from_millis(50);
@@ -43,6 +49,10 @@ const ANONYMOUS_LINES: usize = 16;
 const GUESTS: u64 = 0;
 /// For how much log time a party that has fallen silent counts as absent.
 const MISSED_MS: u64 = 3000;
+/// A replica that was stalled for this long finds lines that were given up or closed meanwhile.
+const STALL: Duration = Duration::from_secs(1);
+/// It has read the ends of those after so many beats.
+const CATCHING_UP_BEATS: u32 = 20;
 /// A roll that is older shows nobody to be present.
 const FRESH: Duration = Duration::from_secs(1);
 /// How long parties have to come back after an outage, once enough of them have.
@@ -59,6 +69,8 @@ pub(crate) struct Roll {
     pub absent: Arc<[u64]>,
     /// Those of the absent that have hung up since.
     pub gone: Arc<[u64]>,
+    /// Those with a line whose first echo has yet to come.
+    pub calling: Arc<[u64]>,
 }
 
 impl Roll {
@@ -67,7 +79,8 @@ impl Roll {
         Self {
             present: if age <= FRESH { self.present.clone() } else { Arc::default() },
             absent: if log_ms <= MISSED_MS { self.absent.clone() } else { Arc::default() },
-            gone: self.gone.clone(),
+            gone: if log_ms <= MISSED_MS { self.gone.clone() } else { Arc::default() },
+            calling: if age <= FRESH { self.calling.clone() } else { Arc::default() },
         }
     }
 }
@@ -92,8 +105,10 @@ impl Turnout {
             return Self::default();
         }
         let mut present = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.present));
-        if !present.is_empty() {
-            rolls.iter().flat_map(|roll| &*roll.gone).for_each(|name| _ = absent.remove(name));
+        if !present.is_empty() || absent.len() == 1 {
+            let calling = BTreeSet::from_iter(rolls.iter().flat_map(|roll| &*roll.calling));
+            let gone = rolls.iter().flat_map(|roll| &*roll.gone);
+            gone.filter(|name| !calling.contains(name)).for_each(|name| _ = absent.remove(name));
         }
         let has_guests = present.remove(&GUESTS);
         let silences =
@@ -120,9 +135,31 @@ struct Register {
     lines: Vec<Entry>,
     /// How many of them have no ticket.
     anonymous: usize,
-    /// When each absent party fell silent.
-    missed: BTreeMap<u64, LogTime>,
+    missed: Missed,
+    /// For how many more beats a line's end may be this replica's own fault.
+    catching_up_beats: u32,
+}
+
+/// The parties that one replica misses.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Missed {
+    /// When each fell silent.
+    since: BTreeMap<u64, LogTime>,
     gone: BTreeSet<u64>,
+}
+
+impl Missed {
+    fn await_party(&mut self, name: u64, now: LogTime) {
+        self.since.insert(name, now);
+        self.gone.remove(&name);
+    }
+
+    /// A line of a party that was not missed has ended, and nothing says why.
+    fn lose_party(&mut self, name: u64, now: LogTime) {
+        if self.since.insert(name, now).is_none() {
+            self.gone.insert(name);
+        }
+    }
 }
 
 struct Entry {
@@ -140,12 +177,37 @@ pub(crate) struct Line {
     /// How long it may be quiet before it must be pinged.
     pub ping_period: Duration,
     has_spoken: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// It knows nothing of padding, so its small packets must do.
+    Plain,
+    /// Its first echo has yet to come.
+    Calling,
+    Echoing,
+    /// Since its last echo, it has said that it hears nothing.
+    Deaf,
+    Leaving,
+    /// It has said goodbye while it was calling or deaf.
+    GivingUp,
 }
 
 impl Line {
     /// Anything has come from the other end, be it only the news that it has hung up.
     pub fn handle_bytes(&self) {
         self.has_spoken.store(true, Relaxed);
+    }
+
+    pub fn handle_sign(&self, sign: Sign) {
+        let state = &mut *self.state.lock();
+        *state = match (sign, *state) {
+            (Sign::FirstPadding | Sign::Padding, _) => State::Echoing,
+            (Sign::Deaf, _) => State::Deaf,
+            (Sign::Goodbye, State::Calling | State::Deaf | State::GivingUp) => State::GivingUp,
+            (Sign::Goodbye, _) => State::Leaving,
+        };
     }
 }
 
@@ -161,6 +223,20 @@ impl Attendance {
 
     /// A caller has finished a handshake, which took `round_trip`. None if it need not be listened to.
     pub fn admit(&self, party: Option<PartyKey>, round_trip: Duration) -> Option<Arc<Line>> {
+        self.enter(party, round_trip, State::Plain)
+    }
+
+    /// The same for a caller that has agreed to echo padding.
+    pub fn admit_padded(&self, party: Option<PartyKey>, round_trip: Duration) -> Option<Arc<Line>> {
+        self.enter(party, round_trip, State::Calling)
+    }
+
+    fn enter(
+        &self,
+        party: Option<PartyKey>,
+        round_trip: Duration,
+        state: State,
+    ) -> Option<Arc<Line>> {
         let mut register = self.register.lock();
         if party.is_none() {
             (register.anonymous < ANONYMOUS_LINES).then_some(())?;
@@ -169,7 +245,7 @@ impl Attendance {
         let crowding = 1 + (register.lines.len() / QUICK_LINES) as u32;
         let ping_period = (self.silence / 3 * crowding).min(LONGEST_PERIOD);
         let silence = ping_period + self.silence * 2 / 3 + round_trip.min(LONGEST_PERIOD);
-        let line = Arc::new(Line { ping_period, has_spoken: true.into() });
+        let line = Arc::new(Line { ping_period, has_spoken: true.into(), state: state.into() });
         register.lines.push(Entry {
             party,
             line: line.clone(),
@@ -183,39 +259,54 @@ impl Attendance {
 
     /// Calls the roll.
     pub fn handle_beat(&self, now: LogTime, is_bonded: impl Fn(PartyKey) -> bool) {
-        let Register { lines, anonymous, missed, gone } = &mut *self.register.lock();
-        let (mut present, mut has_losses) = (vec![], false);
+        let Register { lines, anonymous, missed, catching_up_beats } = &mut *self.register.lock();
+        let has_stalled = self.roll.lock().0.elapsed() > STALL;
+        *catching_up_beats =
+            if has_stalled { CATCHING_UP_BEATS } else { catching_up_beats.saturating_sub(1) };
+        let (mut present, mut calling, mut has_losses) = (vec![], vec![], false);
         lines.retain_mut(|entry| {
             let has_ended = Arc::get_mut(&mut entry.line).is_some();
             let has_spoken = entry.line.has_spoken.swap(false, Relaxed);
+            let state = *entry.line.state.lock();
+            let name = || entry.party.filter(|&party| is_bonded(party)).map_or(GUESTS, name_of);
             if has_ended {
-                gone.extend(entry.party.filter(|_| has_spoken).map(name_of));
+                let is_telling = entry.is_settled && *catching_up_beats == 0;
+                has_losses |= is_telling && matches!(state, State::GivingUp | State::Echoing);
+                match state {
+                    State::GivingUp if is_telling => missed.await_party(name(), now),
+                    State::GivingUp => {}
+                    State::Echoing if is_telling && !entry.is_silent() => {
+                        missed.lose_party(name(), now);
+                    }
+                    _ => missed.gone.extend(has_spoken.then(name)),
+                }
                 return false;
             }
-            entry.count_beat(has_spoken);
-            if entry.quiet_beats <= entry.silent_beats {
-                let name = entry.party.filter(|&party| is_bonded(party)).map_or(GUESTS, name_of);
-                if entry.quiet_beats < entry.silent_beats {
-                    present.push(name);
-                } else if entry.is_settled {
-                    missed.insert(name, now);
-                    gone.remove(&name);
-                    has_losses |= name != GUESTS;
-                }
+            let name = name();
+            let is_through = matches!(state, State::Plain | State::Echoing | State::Leaving);
+            entry.count_beat(has_spoken && is_through);
+            calling.extend((state == State::Calling).then_some(name));
+            if is_through && !entry.is_silent() {
+                present.push(name);
+            } else if entry.quiet_beats == entry.silent_beats && (entry.is_settled || !is_through) {
+                missed.await_party(name, now);
+                has_losses |= name != GUESTS;
             }
             true
         });
         *anonymous = lines.iter().filter(|entry| entry.party.is_none()).count();
         present.sort_unstable();
         present.dedup();
-        missed.retain(|name, &mut at| {
+        let Missed { since, gone } = missed;
+        since.retain(|name, &mut at| {
             now.since(at) <= MISSED_MS && present.binary_search(name).is_err()
         });
-        gone.retain(|name| missed.contains_key(name));
+        gone.retain(|name| since.contains_key(name));
         let roll = Roll {
             present: present.into(),
-            absent: missed.keys().copied().collect(),
+            absent: since.keys().copied().collect(),
             gone: gone.iter().copied().collect(),
+            calling: calling.into(),
         };
         *self.roll.lock() = (Instant::now(), roll);
         if has_losses {
@@ -226,6 +317,21 @@ impl Attendance {
     pub fn roll(&self) -> Roll {
         let (called_at, roll) = &*self.roll.lock();
         roll.aged(called_at.elapsed(), 0)
+    }
+
+    /// Whom this replica would miss if it were to start again now. That changes once in each second of
+    /// log time, and when a party comes or goes.
+    pub fn after_a_crash(&self, now: LogTime) -> Missed {
+        let mut missed = self.register.lock().missed.clone();
+        for &name in self.roll().present.iter().filter(|&&name| name != GUESTS) {
+            missed.lose_party(name, LogTime(now.0.next_multiple_of(1000)));
+        }
+        missed
+    }
+
+    /// Takes up what an earlier run has left.
+    pub fn recall(&self, missed: Missed) {
+        self.register.lock().missed = missed;
     }
 
     #[cfg(test)]
@@ -244,6 +350,10 @@ fn name_of(party: PartyKey) -> u64 {
 }
 
 impl Entry {
+    fn is_silent(&self) -> bool {
+        self.quiet_beats >= self.silent_beats
+    }
+
     fn count_beat(&mut self, has_spoken: bool) {
         self.beats = self.beats.saturating_add(1);
         self.quiet_beats = if has_spoken { 0 } else { self.quiet_beats.saturating_add(1) };
@@ -324,6 +434,10 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
     const MINUTE: Duration = Duration::from_secs(60);
 
+    fn settings() -> Settings {
+        Settings { allowance_ms: 120_000, challenge_window_ms: 0, ..Settings::default() }
+    }
+
     /// Two replicas, and a clock that runs unless it is held.
     struct Market {
         replicas: [Attendance; 2],
@@ -337,8 +451,7 @@ mod tests {
     impl Market {
         /// Each of `parties` has been at the first replica for a while. Party 0 is not bonded.
         async fn of(parties: impl IntoIterator<Item = u8>) -> Self {
-            let settings =
-                Settings { allowance_ms: 120_000, challenge_window_ms: 0, ..Settings::default() };
+            let settings = settings();
             let mut market = Self {
                 replicas: [(); 2].map(|()| Attendance::new(&settings)),
                 reserve: Reserve::new(&settings),
@@ -354,6 +467,45 @@ mod tests {
         fn connect(&mut self, party: u8, replica: usize) {
             let party = Some(PartyKey([party; 32]));
             self.heard.extend(self.replicas[replica].admit(party, Duration::ZERO));
+        }
+
+        /// The same for a party that pads, whose first echo has yet to come.
+        fn call(&mut self, party: u8, replica: usize) -> Arc<Line> {
+            self.replicas[replica]
+                .admit_padded(Some(PartyKey([party; 32])), Duration::ZERO)
+                .unwrap()
+        }
+
+        /// Each of `parties` has been echoing at the first replica for a while.
+        async fn padded(parties: impl IntoIterator<Item = u8>) -> Self {
+            let mut market = Self::of([]).await;
+            for party in parties {
+                let line = market.call(party, 0);
+                line.handle_sign(Sign::FirstPadding);
+                market.heard.push(line);
+            }
+            market.held_in(2 * SECOND).await;
+            market
+        }
+
+        /// Each silent line shows `signs`, and is closed from its own end.
+        fn hang_up(&mut self, signs: &[Sign]) {
+            for line in self.silent.drain(..) {
+                signs.iter().for_each(|&sign| line.handle_sign(sign));
+                line.handle_bytes();
+            }
+        }
+
+        /// Both replicas start again, and know only what they have kept.
+        fn restart(&mut self) {
+            self.heard.clear();
+            self.silent.clear();
+            self.reserve = Reserve::new(&settings());
+            for replica in &mut self.replicas {
+                let kept = replica.after_a_crash(self.now);
+                *replica = Attendance::new(&settings());
+                replica.recall(kept);
+            }
         }
 
         fn connect_without_ticket(&mut self, replica: usize) {
@@ -451,7 +603,7 @@ mod tests {
         assert_eq!(market.held_in(MINUTE).await, 60);
     }
 
-    /// A known issue. The judge sees just the same when the two who fall silent are the cheaters.
+    /// No design can remove this limit. The judge sees just the same when the two who fall silent are the cheaters.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "the clock ran")]
     async fn the_clock_waits_for_honest_parties_that_are_cut_off_while_as_many_cheaters_get_in() {
@@ -460,16 +612,97 @@ mod tests {
         assert!(market.held_in(MINUTE).await >= 59, "the clock ran");
     }
 
-    /// A known issue. What the judge sends is lost, so they give up on their lines, and that gets
-    /// through. The judge sees just the same when a crowd has been killed.
+    /// What the judge sends is lost, so they give up on their lines, and that gets through.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "the clock ran")]
     async fn the_clock_waits_for_parties_that_cannot_hear_the_judge_while_one_cheater_can() {
-        let mut market = Market::of(1..=4).await;
+        let mut market = Market::padded(1..=4).await;
         market.cut(3);
         assert!(market.held_in(10 * SECOND).await >= 9);
-        market.silent.drain(..).for_each(|line| line.handle_bytes());
+        market.hang_up(&[Sign::Deaf, Sign::Goodbye]);
         assert!(market.held_in(MINUTE).await >= 59, "the clock ran");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_it_does_if_they_keep_talking_until_they_give_up() {
+        let mut market = Market::padded(1..=4).await;
+        market.cut(3);
+        market.hang_up(&[Sign::Deaf, Sign::Goodbye]);
+        assert!(market.held_in(MINUTE).await >= 59);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_does_not_wait_for_a_crowd_that_is_killed_in_whatever_state() {
+        for (signs, silence) in [(&[][..], 0), (&[], 10), (&[Sign::Deaf], 10)] {
+            let mut market = Market::padded(1..=4).await;
+            market.cut(3);
+            let calls = Vec::from_iter((2..=4).map(|party| market.call(party, 1)));
+            market.silent.extend(calls);
+            market.held_in(silence * SECOND).await;
+            market.hang_up(signs);
+            assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_replica_that_was_paused_does_not_wait_for_those_who_gave_up_on_it() {
+        let mut market = Market::padded(0..=3).await;
+        market.cut(3);
+        tokio::time::advance(10 * SECOND).await;
+        market.hang_up(&[Sign::Deaf, Sign::Goodbye]);
+        assert_eq!(market.held_in(MINUTE).await, 0);
+    }
+
+    /// Their first lines are blocked and reset. The next ones carry small packets, and no echo.
+    #[tokio::test(start_paused = true)]
+    async fn the_clock_waits_for_parties_that_keep_calling_and_never_echo_while_a_cheater_does() {
+        let mut market = Market::padded(1..=3).await;
+        market.cut(2);
+        assert!(market.held_in(5 * SECOND).await >= 4);
+        for _ in 0..10 {
+            market.hang_up(&[]);
+            let calls = [2, 3].map(|party| market.call(party, 1));
+            market.heard.extend(calls);
+            assert_eq!(market.held_in(5 * SECOND).await, 5);
+            market.cut(2);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_clock_waits_if_a_proxy_closes_every_line_but_not_after_goodbyes_or_one_crash() {
+        for (parties, signs, held) in [(3, &[][..], 60), (3, &[Sign::Goodbye], 0), (1, &[], 0)] {
+            let mut market = Market::padded(0..=parties).await;
+            market.cut(market.heard.len());
+            market.hang_up(signs);
+            assert_eq!(market.held_in(MINUTE).await, held);
+            market.connect_without_ticket(1);
+            assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_is_remembered_through_a_restart_of_every_replica() {
+        let mut market = Market::padded(1..=4).await;
+        market.cut(3);
+        market.held_in(10 * SECOND).await;
+        market.restart();
+        market.connect(1, 0);
+        assert_eq!(market.held_in(MINUTE).await, 60);
+        market.connect(2, 0);
+        assert!(market.held_in(MINUTE).await <= LONGEST_GRACE.as_secs());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn replicas_that_start_again_behind_a_firewall_wait_unless_everybody_had_left() {
+        let mut market = Market::padded(1..=3).await;
+        market.restart();
+        assert_eq!(market.held_in(MINUTE).await, 60);
+
+        let mut market = Market::padded(1..=3).await;
+        market.cut(3);
+        market.hang_up(&[Sign::Goodbye]);
+        market.held_in(SECOND).await;
+        market.restart();
+        assert_eq!(market.held_in(MINUTE).await, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -15,7 +15,7 @@ use tollgate_wire::{Addresses, Directory, ReplicaSecrets};
 use crate::backup::refuse_unfinished_restore;
 use crate::door::{Door, PARTIES_ROOM_BYTES};
 use crate::os::{
-    AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores,
+    AddressBook, FileLog, FileState, GrpcNetwork, Threads, claim_directory, cores, keep_roll,
     report_footprint, serve_peers, touch_program,
 };
 use crate::{Boot, Config, Host, Replica, Stopped, http};
@@ -208,6 +208,7 @@ fn run(
     let for_http = Listener::for_few(register(&operators, listeners.http)?);
     let open_door = async {
         let door = Door::new(&replica, directory.clone(), &secrets, PARTIES_ROOM_BYTES)?;
+        replica.halt.spawn(keep_roll(&replica, data.join("attendance")));
         door.take_attendance();
         door.open(listeners.parties, lobby.handle())
     };

@@ -92,15 +92,21 @@ impl Soundings {
 
     /// Takes a peer's sounding, and gives the echo.
     pub fn handle_sounding(&self, sounding: Sounding) -> io::Result<Bytes> {
-        let Sounding { caller, was_echoed, present, absent, gone, padding } = sounding;
-        let is_modest = present.len() + absent.len() <= MOST_NAMES && gone.len() <= MOST_NAMES;
+        let Sounding { caller, was_echoed, present, absent, gone, calling, padding } = sounding;
+        let is_modest =
+            (present.len() + absent.len()).max(gone.len() + calling.len()) <= MOST_NAMES;
         if !is_modest || !others(self.id).any(|peer| peer == caller) {
             return Err(unexpected());
         }
         // Only a sounding that follows an echo shows that both ways are open.
         if was_echoed {
             let has_absences = !absent.is_empty();
-            let roll = Roll { present: present.into(), absent: absent.into(), gone: gone.into() };
+            let roll = Roll {
+                present: present.into(),
+                absent: absent.into(),
+                gone: gone.into(),
+                calling: calling.into(),
+            };
             let call = Call { at: Instant::now(), log_time: self.machine.now(), roll };
             self.calls.lock()[caller as usize] = Some(call);
             if has_absences {
@@ -116,12 +122,13 @@ impl Soundings {
         let mut patience = shortest;
         loop {
             self.sounding_since.lock().get_or_insert(self.machine.now());
-            let Roll { present, absent, gone } = self.attendance.roll();
+            let Roll { present, absent, gone, calling } = self.attendance.roll();
             let sounding = Sounding {
                 was_echoed,
                 present: present.to_vec(),
                 absent: absent.iter().copied().take(MOST_NAMES / 2).collect(),
                 gone: gone.iter().copied().take(MOST_NAMES / 2).collect(),
+                calling: calling.to_vec(),
                 ..self.padded(PADDING_BYTES)
             };
             let sent_at = Instant::now();

@@ -88,8 +88,9 @@ pub fn run(role: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()>
     start_logging(DEFAULT_LOG)?;
     let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(role);
-    // A replay that is still running is of no use to anyone now.
-    runtime.shutdown_background();
+    // A replay that is still running is of no use to anyone now. But the judge must hear goodbye, or
+    // it may take the end of the connections for an outage.
+    runtime.shutdown_timeout(Duration::from_millis(100));
     result
 }
 

@@ -19,6 +19,7 @@ mod judge;
 mod log;
 pub mod market;
 mod mirror;
+mod padding;
 mod relocation;
 mod remote;
 mod secrets;
@@ -39,6 +40,7 @@ pub use judge::{
 };
 pub use log::{LogPart, LogRequest, Record, Row};
 pub use mirror::MirrorUrl;
+pub use padding::{End, PADDED_HTTP2, Padded, Sign};
 pub use relocation::Relocation;
 pub use remote::endpoint;
 pub use secrets::{ReplicaSecrets, new_identity, random, read_key, write_key};

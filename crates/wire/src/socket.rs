@@ -22,6 +22,7 @@ use tokio_rustls::rustls::{self, AlertDescription};
 use tonic::transport::{Channel, Endpoint, Uri};
 
 use crate::cluster::tls_name;
+use crate::padding::{Echo, PADDED_HTTP2, Padded};
 use crate::remote::tuned;
 use crate::{Cluster, ReplicaId, ReplicaSecrets, TicketKey};
 
@@ -43,6 +44,7 @@ const UNACKNOWLEDGED_MS: u32 = 5000;
 /// Counts the bytes that arrive on a party's connection.
 pub(crate) type Received = Arc<AtomicU64>;
 
+type Stream = Padded<TlsStream<Socket>, Echo>;
 type Failure = Box<dyn Error + Send + Sync>;
 
 /// Connects to `replica` at `address`, and shows a ticket if there is a `key` to make one with.
@@ -84,17 +86,18 @@ fn connect(
     replica: ReplicaId,
     key: Option<TicketKey>,
     received: Option<Received>,
-) -> impl Fn(Uri) -> BoxFuture<'static, io::Result<TokioIo<TlsStream<Socket>>>> + use<> {
+) -> impl Fn(Uri) -> BoxFuture<'static, io::Result<TokioIo<Stream>>> + use<> {
     let address = Arc::<str>::from(address);
     move |_| {
         first_attempt(|| {
             let socket = Socket::open(address.clone(), replica, key.clone(), received.clone());
-            let tls = tls.clone();
+            let (tls, received) = (tls.clone(), received.clone());
             async move {
                 let name = ServerName::try_from(tls_name(replica)).map_err(io::Error::other)?;
                 let mut stream = tls.connect(name, socket.await?).await.map_err(explain)?;
                 stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
-                Ok(stream)
+                let is_padded = stream.get_ref().1.alpn_protocol() == Some(PADDED_HTTP2);
+                Ok(Padded::new(stream, received.filter(|_| is_padded).map(Echo::new)))
             }
         })
     }

@@ -11,7 +11,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Cluster, ReplicaSecrets};
+use crate::{Cluster, PADDED_HTTP2, ReplicaSecrets};
 
 const HTTP2: &[u8] = b"h2";
 
@@ -34,14 +34,14 @@ fn certificate(pem: &str) -> io::Result<CertificateDer<'static>> {
 impl Cluster {
     /// For a party, to know a replica from an impostor.
     pub(crate) fn connector(&self) -> io::Result<TlsConnector> {
-        Ok(for_http2(self.trusting()?.with_no_client_auth()))
+        Ok(speaking(self.trusting()?.with_no_client_auth(), &[PADDED_HTTP2, HTTP2]))
     }
 
     /// For the replica that holds `secrets`, to call another.
     pub(crate) fn peer_connector(&self, secrets: &ReplicaSecrets) -> io::Result<TlsConnector> {
         let chain = vec![certificate(&secrets.certificate)?];
         let config = self.trusting()?.with_client_auth_cert(chain, secrets.private_key()?);
-        config.map(for_http2).map_err(io::Error::other)
+        config.map(|config| speaking(config, &[HTTP2])).map_err(io::Error::other)
     }
 
     fn trusting(&self) -> io::Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
@@ -53,8 +53,8 @@ impl Cluster {
     }
 }
 
-fn for_http2(mut config: ClientConfig) -> TlsConnector {
-    config.alpn_protocols = vec![HTTP2.to_vec()];
+fn speaking(mut config: ClientConfig, protocols: &[&[u8]]) -> TlsConnector {
+    config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
     Arc::new(config).into()
 }
 
@@ -71,7 +71,7 @@ impl ReplicaSecrets {
             .with_no_client_auth()
             .with_single_cert(vec![certificate(&self.certificate)?], self.private_key()?)
             .map_err(io::Error::other)?;
-        config.alpn_protocols = vec![HTTP2.to_vec()];
+        config.alpn_protocols = vec![PADDED_HTTP2.to_vec(), HTTP2.to_vec()];
         // No client resumes a session.
         config.send_tls13_tickets = 0;
         Ok(Arc::new(config).into())

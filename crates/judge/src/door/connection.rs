@@ -14,13 +14,14 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::rustls::{HandshakeKind, ProtocolVersion, ServerConnection};
 use tollgate_listener::{Connection, Owner, charge_tables, in_one_task};
 use tollgate_protocol::{PartyKey, Query, Reply};
-use tollgate_wire::{Opening, Ticket};
+use tollgate_wire::{Opening, PADDED_HTTP2, Padded, Ticket};
 
 use super::caller::Caller;
-use super::hearing::Heard;
+use super::hearing::{Heard, Padder};
 use super::seats::Seat;
 use super::shares::Place;
 use super::{Door, calls};
+use crate::attendance::Attendance;
 use crate::reads::Asker;
 use crate::state::Machine;
 
@@ -134,7 +135,9 @@ impl Door {
         // The probe shows nothing about the world outside.
         let is_probe = party == Some(self.replica.identity.key());
         let is_counted = !is_probe && self.takes_attendance.load(Ordering::Relaxed);
-        let line = is_counted.then(|| attendance.admit(party, began.elapsed())).flatten();
+        let is_padded = stream.get_ref().1.alpn_protocol() == Some(PADDED_HTTP2);
+        let admit = if is_padded { Attendance::admit_padded } else { Attendance::admit };
+        let line = is_counted.then(|| admit(attendance, party, began.elapsed())).flatten();
         let ping_period = line.as_ref().map(|line| line.ping_period);
         let ((stream, open_calls), caller) = (charge_tables(stream, &caller.tab), caller.clone());
         let service = service_fn(move |call| calls::answer(call, caller.clone(), &open_calls));
@@ -143,7 +146,8 @@ impl Door {
         if ping_period.is_some() {
             http2.keep_alive_interval(ping_period).keep_alive_timeout(PING_TIMEOUT);
         }
-        let stream = Heard { socket: stream, line };
+        let padder = line.clone().filter(|_| is_padded).map(Padder::new);
+        let stream = Padded::new(Heard { socket: stream, line }, padder);
         calls.beside(http2.serve_connection(TokioIo::new(stream), service)).await;
         Some(())
     }

@@ -1,13 +1,50 @@
-//! Tells a party's [`Line`] whenever anything arrives on its connection.
+//! Tells a party's [`Line`] whenever anything arrives on its connection, and sends it padding to echo.
 
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
+use tollgate_wire::{End, Sign};
 
 use crate::attendance::Line;
+
+/// Padding goes as often as pings may, but no more often than this.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+
+/// The replica's end of a padded line. One padding is on its way at a time, so a slow link gets fewer.
+pub(super) struct Padder {
+    line: Arc<Line>,
+    sent_at: Option<Instant>,
+    is_echoed: bool,
+}
+
+impl Padder {
+    pub fn new(line: Arc<Line>) -> Self {
+        Self { line, sent_at: None, is_echoed: true }
+    }
+}
+
+impl End for Padder {
+    const IS_PARTY: bool = false;
+
+    fn handle_sign(&mut self, sign: Sign) {
+        self.is_echoed |= matches!(sign, Sign::FirstPadding | Sign::Padding);
+        self.line.handle_sign(sign);
+    }
+
+    fn poll_sign(&mut self) -> Option<Sign> {
+        let pause = self.line.ping_period.max(SHORTEST_PAUSE);
+        if !self.is_echoed || self.sent_at.is_some_and(|at| at.elapsed() < pause) {
+            return None;
+        }
+        self.is_echoed = false;
+        Some(self.sent_at.replace(Instant::now()).map_or(Sign::FirstPadding, |_| Sign::Padding))
+    }
+}
 
 pub(super) struct Heard<S> {
     pub socket: S,

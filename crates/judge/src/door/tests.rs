@@ -13,6 +13,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tollgate_client::{Client, Party};
 use tollgate_listener::grpc::CALL_BYTES;
 use tollgate_listener::{CONNECTION_BYTES, Owner};
@@ -670,41 +671,123 @@ async fn log_time_goes_on_once_parties_that_fell_silent_have_been_killed() {
     bench.wait_for_clock().await;
 }
 
-/// A known issue. The party's small packets pass, so it counts as present.
-#[tokio::test]
-#[should_panic(expected = "the clock ran")]
-async fn log_time_stands_still_while_no_large_packet_gets_from_a_party_to_any_replica() {
-    const MTU: usize = 1280;
-    let (bench, party) = (Bench::new().await, new_identity());
-    bench.bond(std::slice::from_ref(&party)).await;
-    let cluster = bench.judge.cluster();
-    let dial_narrowly = async || {
-        let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = socket.local_addr().unwrap().to_string();
-        let door = cluster.replicas[0].parties.clone();
-        tokio::spawn(async move {
-            let (mut from_party, mut to_party) = socket.accept().await?.0.into_split();
-            let (mut from_door, mut to_door) = TcpStream::connect(door).await?.into_split();
-            tokio::spawn(async move { tokio::io::copy(&mut from_door, &mut to_party).await });
-            let mut packet = [0; MTU + 1];
-            while let length @ 1..=MTU = from_party.read(&mut packet).await? {
-                to_door.write_all(&packet[..length]).await?;
+const MTU: usize = 1280;
+
+/// Copies until more than [`MTU`] bytes come at once while the way `is_narrow`. That blocks it for good.
+async fn carry(
+    mut from: OwnedReadHalf,
+    mut to: OwnedWriteHalf,
+    is_narrow: Arc<AtomicBool>,
+) -> io::Result<()> {
+    let mut packet = [0; MTU + 1];
+    loop {
+        match from.read(&mut packet).await? {
+            0 => return Ok(()),
+            length if length > MTU && is_narrow.load(Relaxed) => std::future::pending().await,
+            length => to.write_all(&packet[..length]).await?,
+        }
+    }
+}
+
+/// A way between the parties and the first replica, on which large packets can be lost.
+#[derive(Default)]
+struct Strait {
+    is_narrow_in: Arc<AtomicBool>,
+    is_narrow_out: Arc<AtomicBool>,
+}
+
+impl Strait {
+    async fn dial(&self, bench: &Bench, party: &Identity) -> Arc<dyn Judge> {
+        let cluster = bench.judge.cluster();
+        loop {
+            let socket = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = socket.local_addr().unwrap().to_string();
+            let door = cluster.replicas[0].parties.clone();
+            let (inward, outward) = (self.is_narrow_in.clone(), self.is_narrow_out.clone());
+            tokio::spawn(async move {
+                let (from_party, to_party) = socket.accept().await?.0.into_split();
+                let (from_door, to_door) = TcpStream::connect(door).await?.into_split();
+                tokio::spawn(carry(from_door, to_party, outward));
+                carry(from_party, to_door, inward).await
+            });
+            let key = TicketKey::of_party(party, cluster.genesis.replicas[0]);
+            if let Ok(line) = cluster.dial_at(0, &address, key).await {
+                return line;
             }
-            std::future::pending::<io::Result<()>>().await
-        });
-        cluster.dial_at(0, &address, TicketKey::of_party(&party, cluster.genesis.replicas[0])).await
-    };
-    let mut lines = vec![];
-    while lines.len() < 2 {
-        lines.extend(dial_narrowly().await);
+        }
     }
+}
+
+impl Bench {
+    /// Waits until the clock has stood still through 4 s of a hold for absent parties. Till then it
+    /// may gain less than `most_ms`.
+    async fn assert_clock_waits_within(&self, most_ms: u64) {
+        let machines =
+            || (0..REPLICAS as ReplicaId).map(|id| &self.judge.replica(id).unwrap().machine);
+        let held_ms = || machines().map(|it| it.meters.absence_held_clock_ms.get()).sum::<u64>();
+        let now = || machines().map(|it| it.now()).max().unwrap();
+        let began_at = now();
+        loop {
+            let (before, stopped_at) = (held_ms(), now());
+            until(|| held_ms() >= before + 4000 || now() != stopped_at).await;
+            assert!(now().since(began_at) < most_ms, "the clock ran");
+            if now() == stopped_at {
+                return;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn log_time_stands_still_while_no_large_packet_gets_from_a_party_to_any_replica() {
+    let (bench, party, strait) = (Bench::new().await, new_identity(), Strait::default());
+    bench.bond(std::slice::from_ref(&party)).await;
+    strait.is_narrow_in.store(true, Relaxed);
+    let lines = [strait.dial(&bench, &party).await, strait.dial(&bench, &party).await];
     let large = Submission { id: 0, term: None, batch: vec![0; 8 * MTU].into() };
-    let (mut acks, began_at) = (lines[0].submit(stream::iter([large]).boxed()), bench.now());
+    let mut acks = lines[0].submit(stream::iter([large]).boxed());
     tokio::spawn(async move { acks.next().await });
-    for _ in 0..1200 {
-        assert!(bench.now().since(began_at) < 3000, "the clock ran");
-        tokio::time::sleep(Duration::from_millis(100)).await;
+    bench.assert_clock_waits_within(3000).await;
+
+    strait.is_narrow_in.store(false, Relaxed);
+    let _line = strait.dial(&bench, &party).await;
+    bench.wait_for_clock().await;
+}
+
+#[tokio::test]
+async fn log_time_stands_still_once_no_large_packet_gets_from_any_replica_to_an_idle_party() {
+    let (bench, party, strait) = (Bench::new().await, new_identity(), Strait::default());
+    bench.bond(std::slice::from_ref(&party)).await;
+    let _line = strait.dial(&bench, &party).await;
+    until(|| bench.doors[0].replica.pings.soundings.attendance.settled_lines() == 1).await;
+    strait.is_narrow_out.store(true, Relaxed);
+    bench.assert_clock_waits_within(5000).await;
+
+    strait.is_narrow_out.store(false, Relaxed);
+    let _line = strait.dial(&bench, &party).await;
+    bench.wait_for_clock().await;
+}
+
+#[tokio::test]
+async fn log_time_still_stands_still_after_all_five_have_restarted_during_an_outage() {
+    let (mut bench, party, strait) = (Bench::new().await, new_identity(), Strait::default());
+    bench.bond(std::slice::from_ref(&party)).await;
+    strait.is_narrow_in.store(true, Relaxed);
+    let _line = strait.dial(&bench, &party).await;
+    bench.assert_clock_waits_within(5000).await;
+    until(|| bench.judge.data(0).join("attendance").metadata().is_ok_and(|it| it.len() > 16)).await;
+
+    bench.doors.clear();
+    // Only the first has heard of the party.
+    (0..REPLICAS as ReplicaId).rev().for_each(|id| bench.judge.stop(id));
+    for id in 0..REPLICAS as ReplicaId {
+        // The small door's tasks hold the replica's files until they have seen it stop.
+        while bench.judge.restart(id).is_err() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
+    bench.judge.ready().await;
+    bench.assert_clock_waits_within(5000).await;
 }
 
 #[tokio::test]

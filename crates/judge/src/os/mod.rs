@@ -16,6 +16,7 @@ mod network;
 mod pass;
 mod peer_port;
 mod reserve;
+mod roll_file;
 mod route;
 mod state;
 #[cfg(test)]
@@ -34,5 +35,6 @@ pub(crate) use self::footprint::report_footprint;
 pub(crate) use self::log::FileLog;
 pub(crate) use self::network::{GrpcNetwork, MAX_MESSAGE_BYTES, serve_peers};
 pub(crate) use self::reserve::touch_program;
+pub(crate) use self::roll_file::keep_roll;
 pub(crate) use self::state::FileState;
 pub(crate) use self::threads::{Threads, cores};
