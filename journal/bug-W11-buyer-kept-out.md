@@ -5,7 +5,7 @@
 **Cause.** A ticket counted only for a bonded key, and a buyer stakes only when it challenges. Its handshake waited in one line with every address, and outlasted the dial.
 
 **Fix.** Only the operator opens accounts. So the ticket of any key with an account gives it a line apart from addresses: for its handshake, for turns on the processor, and for its reads.
-When memory is short, an address is hung up on before a holder of about its size. A holder takes no seat and holds no clock. `tollgate stake` and `unstake` now show their ticket, and a
+When memory is short, an address is hung up on before a holder of about its size. A holder takes no seat. `tollgate stake` and `unstake` now show their ticket, and a
 gateway without `--key` shows one of its users'.
 
 **Tests.** judge `a_buyer_with_an_account_and_no_stake_gets_in`; listener `the_holder_of_an_account_does_not_wait_in_line_with_addresses`.
@@ -20,6 +20,5 @@ Tests: `log_time_waits_for_the_contradiction_of_a_buyer_that_has_an_account`, `i
 **A review of the door.** Each account could take eight places in the holders' line for handshakes, so 57 accounts could fill it and keep a buyer out. Seven eighths of it are now only for holders that have no place yet, so that takes about 400.
 Test: `it_takes_an_account_for_nearly_every_place_to_fill_the_line_of_holders`. A holder with over a mebibyte in flight is still hung up on before smaller addresses, and dials again (read).
 
-**Still open.** This was not attempted, and has a test that is expected to fail.
-
-- A gateway keeps the signed tokens of an unfinished purchase only in memory, and has no disk. Test: `so_is_one_that_claims_once_the_buyer_has_been_restarted`.
+**Still open.** Some 400 accounts can still fill that line, and log time does not wait for a buyer that is outside. A sure place for every holder, as each party has, was not tried: enough accounts would then
+stop the lobby for the parties too. `no_number_of_accounts_keeps_another_out_of_line` is expected to fail. A gateway that restarts [now keeps its evidence](bug-W11-forgotten-tokens.md).

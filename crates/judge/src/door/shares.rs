@@ -144,4 +144,14 @@ mod tests {
         let _flood = Vec::from_iter((1..=80).flat_map(|it| std::iter::from_fn(move || place(it))));
         assert!(place(0).is_some());
     }
+
+    /// A known issue, W11. Log time does not wait for a buyer that is outside.
+    #[test]
+    #[should_panic(expected = "the buyer is kept out")]
+    fn no_number_of_accounts_keeps_another_out_of_line() {
+        let shares = Shares::new(1200);
+        let place = |number| shares.place_in_line(Owner::Holder(PartyKey([number; 32])));
+        let _flood = Vec::from_iter((1..=200).filter_map(place));
+        assert!(place(0).is_some(), "the buyer is kept out");
+    }
 }
