@@ -83,9 +83,11 @@ Three signatures on each receipt would also make a saved receipt hold by itself.
 
 **Tests.** gateway `an_answer_that_was_never_claimed_is_not_delivered_on_any_one_replicas_receipt`, and `a_true_receipt_is_borne_out_with_two_replicas_down`.
 judge `one_replicas_key_makes_no_receipt_for_an_answer_that_was_never_claimed` was an expected failure, which asked that the signature be refused. It now asks that no client believe the receipt,
-though the thief also answers at its replica's address.
+though the thief also answers at its replica's address. The first fails with the read switched off, and the last if the signer may be its own witness.
 
 **What it cost.** Each purchase makes one more linearizable read, which takes a round trip to a follower and one from there to the leader. The read asks for no games, and so weighs as little as any.
+At 200 purchases a second the median purchase took 145 and 131 ms, against 81 and 86 with the read switched off, and the p99 267 and 253 against 191 and 186. That was the optimised debug build on four cores of an overloaded machine,
+where the median receipt took 31 to 37 ms, six times its usual. The top rate was not measured again.
 A gateway keeps a second connection while it buys. If it reaches only the signer, or the judge stops just after the receipt, the purchase waits, and after 30 s fails as it does when the judge is away. It is paid for, and a retry gets it.
 
 ## The operator's calls, and a peer's memory

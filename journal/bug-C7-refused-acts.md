@@ -60,7 +60,7 @@ A key with an account could still fill the log, with acts that the rules accept.
 An honest retry follows a try that got no outcome, so its receipt is the first at that replica, and it pays nothing. A replica remembers receipts in 65,536 slots, and forgets them when it restarts.
 So each true claim can be repeated for free once at each replica and each start. The third kind is charged to the signer and not to the connection, since `load` stakes thousands of keys on one.
 
-**Tests.** `acts_that_change_nothing_get_a_bounded_share_of_the_log` is no longer an expected failure. `a_piece_of_a_claim_that_is_never_finished` and `changes_that_cost_nothing` cover the next two kinds, and the fourth has no test.
+**Tests.** `acts_that_change_nothing_get_a_bounded_share_of_the_log` is no longer an expected failure. `a_piece_of_a_claim_that_is_never_finished` and `changes_that_cost_nothing` cover the next two kinds, and the fourth has no test. Those three fail with the charges switched off.
 `claims_that_are_all_retried_at_a_new_leader_are_held_to_no_quota` holds the other side. Two tests had pinned the bug. `accepted_acts_are_held_to_no_quota` sent repeats, and now sends as many new claims.
 rules `a_long_claim_counts_only_once_its_last_piece_is_in` now expects `Repeated` for a piece that comes twice.
 

@@ -22,5 +22,9 @@ judge `a_party_that_starts_is_not_held_up_by_flooders_who_started_together` and 
 |---|---|--:|--:|
 | Before | Broke `allowance-kept` | 5.8 s | 6.4 s |
 | With no savings in the line | Held | 0.7 s | 2.7 s |
+| With all of it | Held | 3.2 s | 1.7 s |
+
+Each ran once, at a load of 170 to 260 on 32 cores. The times are from about when the processes started. So a start is still slower than with no flood: some reads took 0.4 to 0.9 s in the last run, of which
+the line for the rules took at most 0.07 s. Why was not traced. Nor do these runs show that the savings help.
 
 **What it cost.** Nothing that was measured. A port forgets an owner that has no connection, so a flooder that hangs up after every 32 ms of work is never a hog. That was not run.
