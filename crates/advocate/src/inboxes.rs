@@ -16,6 +16,8 @@ pub(crate) enum Message<D> {
     Call(Box<dyn FnOnce(&mut D) + Send>),
     News(News, OwnedSemaphorePermit),
     Move(Line, Interval, Act),
+    /// Transcripts that were asked for have come.
+    Fetched,
     Outcomes(PartyNo, Vec<(Act, Outcome)>),
     Duties(PartyNo, Scope, Vec<Duty>),
     Status(AnswerNo, Status),

@@ -70,6 +70,8 @@ pub(crate) struct Shard<D> {
     open_answers: usize,
     /// Whether the judge has said what was owed at the start.
     has_looked: bool,
+    /// Whether a move or a fetch has ended, and so may have made room for more transcripts.
+    may_have_room: bool,
 }
 
 impl<D: Docket + 'static> Shard<D> {
@@ -78,7 +80,18 @@ impl<D: Docket + 'static> Shard<D> {
         let listener = |party| Arc::new(Forwarder { party, inbox: inbox.clone() }) as _;
         let listeners = (0..shared.parties.len() as u32).map(PartyNo).map(listener).collect();
         let (queries, planned_at, open_answers, has_looked) = Default::default();
-        Self { shared, number, docket, listeners, queries, planned_at, open_answers, has_looked }
+        let may_have_room = false;
+        Self {
+            shared,
+            number,
+            docket,
+            listeners,
+            queries,
+            planned_at,
+            open_answers,
+            has_looked,
+            may_have_room,
+        }
     }
 
     pub async fn run(mut self, mut messages: mpsc::UnboundedReceiver<Message<D>>) {
@@ -135,7 +148,11 @@ impl<D: Docket + 'static> Shard<D> {
         match message {
             Message::Call(call) => call(&mut self.docket),
             Message::News(news, _unread) => self.handle_news(news),
-            Message::Move(line, interval, act) => self.docket.handle_move(line, interval, act),
+            Message::Move(line, interval, act) => {
+                self.may_have_room = true;
+                self.docket.handle_move(line, interval, act);
+            }
+            Message::Fetched => self.may_have_room = true,
             Message::Outcomes(party, outcomes) => {
                 for (act, outcome) in outcomes {
                     self.docket.handle_outcome(party, act, outcome);
@@ -183,7 +200,9 @@ impl<D: Docket + 'static> Shard<D> {
     /// Takes the scheduler's lock once for all the requests, and does the rest of them without it.
     fn serve(&mut self, requests: Vec<Request>, arrivals: Vec<Arrival>) {
         let now = self.shared.client.now();
+        let may_have_room = mem::take(&mut self.may_have_room);
         if mem::replace(&mut self.planned_at, now) == now
+            && !may_have_room
             && requests.is_empty()
             && arrivals.is_empty()
         {
@@ -225,9 +244,11 @@ impl<D: Docket + 'static> Shard<D> {
         });
         for answers in to_fetch.chunks(TRANSCRIPTS_AT_ONCE).map(<[_]>::to_vec) {
             let (client, solver) = (self.shared.client.clone(), self.shared.solver.clone());
+            let inbox = self.shared.inboxes.of_shard(self.number).clone();
             self.ask(async move {
                 let found = client.transcripts_of(answers.clone()).await;
                 solver.supply(answers, found);
+                _ = inbox.send(Message::Fetched);
             });
         }
         rest.into_iter().for_each(|request| self.serve_unlocked(request));
