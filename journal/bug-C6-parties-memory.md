@@ -40,3 +40,9 @@ On real processes with four cores, in the optimised build for tests. Every answe
 |---|---|---|
 | 8,000 lies at a watcher with little stake | 638 MiB, and growing | 231 MiB at 2,000 lies, and 240 MiB at 8,000 |
 | 8,000 challenged answers at a server that restarts | Not run | 613 MiB, and every move made within 4 s |
+| The same with 24,000 | Not run | 649 MiB |
+| Orders from 16 buyers for 30 s, at a server that is told that it has 2 GiB | 3.6 GiB after 16 s, and growing, with no such limit | Level at 850 MiB, with about 1,200 sales under way |
+
+With all of a large machine's memory the last reached 4.3 GiB, well inside its budget. A sale took about 570 KiB, where the budget counts 448.
+
+The 24,000 moves took 165 s. More transcripts were fetched only when the time was next told, and a response window of ten minutes made that rare. Now they are fetched whenever a move or a fetch ends. No test in CI covers that.

@@ -9,7 +9,10 @@ It also sent the judge refused challenges as fast as it could.
 cheapest and 256 others, in turn, go again behind all new challenges. Each challenge that is accepted lets out the two cheapest.
 
 **Tests.** adversary `an_auditors_challenge_is_sent_though_older_lies_cannot_be_afforded`, `lies_that_cannot_be_afforded_are_tried_again_in_turn_and_keep_no_new_one_waiting` and
-`stake_that_comes_free_is_used_within_a_moment_on_all_that_it_covers`, on the docket in simulated time. The flood of 250,000 lies on real processes was not run again.
+`stake_that_comes_free_is_used_within_a_moment_on_all_that_it_covers`, on the docket in simulated time. The third failed when an accepted challenge let none out.
+
+The flood of 250,000 lies was run again on real processes, against a watcher with about 1,000,000 of stake. It challenged an audited lie 47 ms after that was sent to the judge, and kept its seat.
+It sent 360 refused challenges a second, where it had sent 140,000 or more, and its memory peaked at 510 MiB.
 
 **Cost.** With over 256 lies parked, stake that comes free goes to the cheapest first, and not the oldest. A parked lie whose window has closed is dropped only when its turn comes.
 
