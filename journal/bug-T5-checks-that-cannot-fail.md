@@ -9,7 +9,7 @@ Fixed, but for four fault tests that CI still leaves out.
 
 | Check | The rule | A planted fault |
 |---|---|---|
-| `guaranteed-batch` | Log time passes over a waiting move or challenge only as fast as its process's others are served: 1 MB a second, and a tick for each batch ahead. A response window, or at most 3 s, is allowed for the way there and back | Every replica stopped reading batches for 5 s, and kept its clock going. Nobody forfeited. The run failed: "waited 4972 ms of log time, for 63 ms of service" |
+| `guaranteed-batch` | Log time passes over a waiting move or challenge only as fast as its process's others are served: 32 KiB a tick, which is 800 moves a second by default, and a tick for each batch ahead. A response window, or at most 3 s, is allowed for the way there and back | Every replica stopped reading batches for 5 s, and kept its clock going. Nobody forfeited. The run failed: "waited 4972 ms of log time, for 63 ms of service" |
 | A freeze | `load` fails a run in which log time took over `max_freeze_s` to gain a second. That is 5 s, or 10 with faults, plus the time for which parties are silenced | The ticker stood still for 5 s: "log time took 6.7 s to gain one, and may take 5" |
 
 The two surges get 2 s more, since the README already gave 6 s for a surge. The default tests get 20 s, since they share their machine.

@@ -13,9 +13,9 @@ use crate::time::{LogTime, Micros, Span};
 /// What was sent this long before the run ended is not merely delayed.
 pub const PATIENCE_US: Micros = 10_000_000;
 
-/// The guaranteed rate, in bytes for each millisecond of log time. An act counts as at least
+/// The guaranteed rate, in bytes for each `max_tick_ms` of log time. An act counts as at least
 /// [`LEAST_BYTES`], and each batch that is ahead of another may take a tick more.
-const GUARANTEED_BYTES: u64 = 1000;
+const GUARANTEED_BYTES: u64 = 32 << 10;
 const LEAST_BYTES: u32 = 1024;
 /// The log time that may pass while a batch and its answer are on their way, and in a busy client,
 /// unless the response window is shorter.
@@ -157,7 +157,7 @@ fn rate_is_kept(evidence: &Evidence, batches: &[&Batch], finding: &mut Finding) 
         let (before, after) = (served_by(from_us), served_by(until_us));
         let ahead = sent_us.partition_point(|&at_us| at_us <= from_us).saturating_sub(before);
         let bytes = running_bytes[after].saturating_sub(running_bytes[before]);
-        max_tick_ms.saturating_mul(ahead as i64).saturating_add((bytes / GUARANTEED_BYTES) as i64)
+        max_tick_ms.saturating_mul(ahead as i64 + (bytes / GUARANTEED_BYTES) as i64)
     };
 
     for batch in batches.iter().filter(|it| is_served(it) || it.response == Response::Waiting) {
