@@ -50,6 +50,8 @@ Four planted patches take the fixes out. These runs had the same changes behind 
 | W3 | `hung-follower-looks-well` | `hangs`, when that had only hung disks, seed 12: a watcher did. It takes out W2's fix too, which covered for W3's in 12 runs |
 | W4 | `slow-query-is-given-up` | `reads`, seed 0: the server did |
 
+Fresh seeds from 880000000 found one failure, [C14](bug-C14-flooders-backlog.md), in 300 runs of `faults`, 120 of `restores`, 100 of `steered` and 80 of `standby`.
+
 A simulated replica has one thread. So a hung disk stops its flushes and not its pings, which is milder than W3 was. The simulator still has no door, so it does not cover attendance or W24.
 
 ## CI
