@@ -45,4 +45,5 @@ On real processes with four cores, in the optimised build for tests. Every answe
 
 With all of a large machine's memory the last reached 4.3 GiB, well inside its budget. A sale took about 570 KiB, where the budget counts 448.
 
-The 24,000 moves took 165 s. More transcripts were fetched only when the time was next told, and a response window of ten minutes made that rare. Now they are fetched whenever a move or a fetch ends. No test in CI covers that.
+The 24,000 moves took 165 s, and none was late. By reading, more transcripts were fetched only when the time was next told, so now they are fetched whenever a move or a fetch ends. No test in CI covers that.
+It was not the main cause, since 12,000 moves then took 57 s. The likely one is older, and was not confirmed: with 8,192 answers in play, the scheduler begins more only at the declared speed.
