@@ -12,6 +12,7 @@ use tempfile::NamedTempFile;
 #[expect(unused_imports, reason = "it exports a macro for the tests")]
 #[path = "../../crates/rules/tests/rules/courtroom.rs"]
 pub mod courtroom;
+pub mod fields;
 #[path = "../../crates/judge/tests/judge/memory.rs"]
 pub mod memory;
 #[path = "../../crates/rules/tests/rules/toy.rs"]

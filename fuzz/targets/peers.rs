@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use libfuzzer_sys::fuzz_target;
+use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::{sleep, timeout};
@@ -36,6 +36,10 @@ const REQUEST: u8 = 0;
 const RESPONSE: u8 = 1;
 /// The receiver starts again on an empty disk.
 const WIPE: u8 = 2;
+
+fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
+    tollgate_fuzz::fields::mutate(3, data, size, most, seed)
+});
 
 fuzz_target!(init: tollgate_fuzz::sow("peers", paused(seeds())), |input: &[u8]| paused(play(input)));
 

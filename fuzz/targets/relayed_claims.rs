@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use libfuzzer_sys::fuzz_target;
+use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use tollgate_client::{Client, News, Relay};
 use tollgate_fuzz::courtroom::Courtroom;
 use tollgate_fuzz::toy::Run;
@@ -36,6 +36,10 @@ static MARKET: LazyLock<Market> = LazyLock::new(|| {
     let claims = room.rules.events().into_iter().filter(|it| matches!(it, Event::Claimed(_)));
     let genesis = Genesis { settings: Settings::default(), ..room.genesis.clone() };
     Market { genesis, claims: claims.collect(), overviews: [before, room.overview()] }
+});
+
+fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
+    tollgate_fuzz::fields::mutate(1, data, size, most, seed)
 });
 
 fuzz_target!(init: sow(), |input: &[u8]| {

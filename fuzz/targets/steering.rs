@@ -20,8 +20,8 @@ const VOCABULARY: u32 = 288;
 
 /// Each is a constraint, and then a text that fits it.
 const SEEDS: [[&str; 2]; 5] = [
-    [r"r[0-9]{2}-(a|bé)*\w?", "12-abé"],
-    [r"r(?i)^k[^x-z&&\pL]+?$", "Kq"],
+    [r"r[0-9]{2}-(a|bé)*(?-u:\w)?", "12-abé"],
+    [r"r(?i)^k[^x-z&&[a-zé]]+?$", "Kq"],
     [r#"s{"enum":["a",1.5,null,{"b":[]}]}"#, "1.5"],
     [
         r##"s{"type":"object","properties":{"a":{"$ref":"#/$defs/b"},"c":{"anyOf":[{"const":1},{}]}},

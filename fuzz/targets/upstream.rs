@@ -16,7 +16,7 @@ use futures::future::{BoxFuture, ready};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use judge::{Scripted, issue};
-use libfuzzer_sys::fuzz_target;
+use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use tokio::time::{sleep, timeout};
 use tollgate_fuzz::memory::{Log, Processor, State};
 use tollgate_fuzz::{join, paused, split};
@@ -41,6 +41,10 @@ static JUDGE: LazyLock<Scripted> = LazyLock::new(|| {
         judge.second(issue(2)).await;
         judge
     })
+});
+
+fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
+    tollgate_fuzz::fields::mutate(2, data, size, most, seed)
 });
 
 fuzz_target!(init: sow(), |input: &[u8]| {
