@@ -95,7 +95,8 @@ impl Dial for Source {
 
 impl Judge for Source {
     fn pulses(&self, _: Pace) -> BoxStream<'static, Pulse> {
-        let pulse = || Pulse { term: 1, leader: Some(0), now: LogTime(1), lag_ms: 0 };
+        let pulse =
+            || Pulse { term: 1, leader: Some(0), now: LogTime(1), lag_ms: 0, history: None };
         let later = move |()| tokio::time::sleep(Duration::from_millis(500)).map(move |()| pulse());
         stream::iter([pulse()]).chain(stream::repeat(()).then(later)).boxed()
     }
