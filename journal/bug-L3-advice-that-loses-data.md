@@ -67,11 +67,13 @@ Of the two scripts that showed the bug, one now finds the judge waiting, and the
 
 `a_true_vouch_loses_nothing` pinned that a plain `vouch` keeps the epoch. It now pins the new ones. Two tests of mirrors put five replicas on copies, and now remove the time from those, as an image would keep it.
 
+**Runs.** The fault run that the first design broke, `lose-two`, held with a plain `vouch`. So did `amnesia`, `restore`, `replace`, `same-name` and `move-back`, one seed each on a crowded machine, and the scripts behind L1, L2, L3 and L6.
+
 **What it cost.**
 
 - A pulse and an acknowledgement each have one more field. Speed was not measured.
 - Three directories that are copied at once need `salvage`, even if nothing was lost.
-- After any `vouch`, a watcher that restarts checks every open answer again. A mirror that was away until the log had been purged stops, as after a restore. So does a party start again if it missed the last election before the `vouch`.
+- After any `vouch`, a watcher that restarts checks every open answer again. A mirror that was away until the log had been purged stops, as after a restore. A party starts again if it missed the last election before the `vouch`.
 - A replica that lies about its log can make a party start again. It could already set that party's clock.
 
 ## What no replica can know
