@@ -35,6 +35,9 @@ use crate::court::{Court, ModelNo};
 use crate::dispute::Dispute;
 use crate::ledger::AccountNo;
 
+/// An audit that is past its wait looks again after this fraction of it.
+const LOOKS_A_WAIT: u64 = 100;
+
 /// What a claim fixes about its audit.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Commission {
@@ -318,7 +321,15 @@ impl Court {
         Ok(())
     }
 
+    /// Not while a seat is finishing other audits. It may have been left for having too many, and a
+    /// flood of them could then bury any lie.
     fn give_audit_up(&mut self, answer: &mut Answer) {
+        if self.rosters.is_any_finishing(answer.model) {
+            let pause_ms = self.head.terms.audit_wait_ms / LOOKS_A_WAIT;
+            let pause_ms = pause_ms.max(self.genesis.settings.response_window_ms);
+            answer.audit.as_mut().expect("it is open").lapses_at = self.head.now.after(pause_ms);
+            return;
+        }
         self.head.counts.unaudited += 1;
         self.advance_audit(answer, Stage::Unaudited);
     }

@@ -9,7 +9,7 @@
 //! A seat that the operator bars ends the same way. Its bond is *withheld* until its games are over, or to
 //! be barred would make false challenges free.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
@@ -83,28 +83,43 @@ impl Auditor {
 /// The parties that each model's audits are drawn among, in order of account. It mirrors their seats,
 /// and is not saved.
 #[derive(Default)]
-pub(crate) struct Rosters(BTreeMap<ModelNo, Vec<AccountNo>>);
+pub(crate) struct Rosters {
+    taken: BTreeMap<ModelNo, Vec<AccountNo>>,
+    /// The seats that have been left, and still have audits in hand.
+    finishing: BTreeSet<(ModelNo, AccountNo)>,
+}
 
 impl Rosters {
     pub fn new(ledger: &Ledger) -> Self {
         let mut rosters = Self::default();
         for party in ledger.numbers() {
             let seats = ledger[party].auditor.iter().flat_map(|auditor| &auditor.seats);
-            for (&model, _) in seats.filter(|(_, seat)| seat.is_taken()) {
-                rosters.set(model, party, true);
+            for (&model, seat) in seats.filter(|(_, seat)| seat.tenure.is_some()) {
+                rosters.set(model, party, seat);
             }
         }
         rosters
     }
 
     pub fn of(&self, model: ModelNo) -> &[AccountNo] {
-        self.0.get(&model).map_or(&[], Vec::as_slice)
+        self.taken.get(&model).map_or(&[], Vec::as_slice)
     }
 
-    fn set(&mut self, model: ModelNo, party: AccountNo, is_listed: bool) {
-        let roster = self.0.entry(model).or_default();
+    /// Whether a seat that is in no draw is still at work, and so may be taken again.
+    pub fn is_any_finishing(&self, model: ModelNo) -> bool {
+        let all = (model, AccountNo(0))..=(model, AccountNo(u32::MAX));
+        self.finishing.range(all).next().is_some()
+    }
+
+    fn set(&mut self, model: ModelNo, party: AccountNo, seat: &Seat) {
+        if seat.tenure.is_some_and(|tenure| tenure.is_leaving) {
+            self.finishing.insert((model, party));
+        } else {
+            self.finishing.remove(&(model, party));
+        }
+        let roster = self.taken.entry(model).or_default();
         charge(Unit::CopiedByte, size_of_val(&roster[..]));
-        match (roster.binary_search(&party), is_listed) {
+        match (roster.binary_search(&party), seat.is_taken()) {
             (Err(place), true) => roster.insert(place, party),
             (Ok(place), false) => _ = roster.remove(place),
             (Ok(_), true) | (Err(_), false) => {}
@@ -307,7 +322,7 @@ impl Court {
         if let Some(done) = seat.tenure.take_if(|tenure| tenure.is_leaving && tenure.audits == 0) {
             self.ledger.unlock(party, done.bond);
         }
-        self.rosters.set(model, party, seat.is_taken());
+        self.rosters.set(model, party, &seat);
         self.ledger[party].auditor.get_or_insert_default().seats.insert(model, seat);
     }
 

@@ -1,8 +1,8 @@
 //! What audits, seats and decoys may cost a party that does everything right.
 
 use tollgate_protocol::{
-    Act, AnswerNo, Credits, Done, FloorSpeed, LONGEST_AUDIT_WAIT_MS, MILLION, MOST_SEAT_LOAD_MS,
-    Manifest, Order, Refusal, Settings, Speed, Status, Tariff, Terms,
+    Act, AnswerNo, AuditStatus, Credits, Done, FloorSpeed, LONGEST_AUDIT_WAIT_MS, MILLION,
+    MOST_SEAT_LOAD_MS, Manifest, Order, Refusal, Settings, Speed, Status, Tariff, Terms,
 };
 use tollgate_rules::MemoryStore;
 
@@ -13,11 +13,11 @@ use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
 /// A replay of a typical `7b-shape` answer, at floor speed.
-pub const REPLAY_MS: u64 = 810_000;
+const REPLAY_MS: u64 = 810_000;
 
 /// A market as `operator init` makes it, whose model is as dear to replay as `7b-shape`. Only its ticks
 /// are longer, so that weeks can pass.
-pub fn market_at_7b() -> Courtroom {
+fn market_at_7b() -> Courtroom {
     let floor = FloorSpeed {
         prefill_ns: 0,
         decode_ns: 0,
@@ -184,6 +184,53 @@ fn so_has_an_audit_that_is_drawn_behind_such_games_and_it_is_the_last_that_the_s
     let given_ms = room.deadline(WATCHER, audited).since(room.rules.now());
     assert!(given_ms >= owed_ms && owed_ms > LONGEST_AUDIT_WAIT_MS, "{given_ms} for {owed_ms}");
     assert!(!room.is_auditor(WATCHER, next));
+}
+
+/// The seat is left for being swamped, so its model has none for most of the time.
+#[test]
+fn no_flood_of_audits_buries_a_drawn_lie() {
+    let (mut room, truth) = (market_at_7b(), Run::honest());
+    room.sit(WATCHER);
+    // Eleven days of replays at the floor speed.
+    let flood = Vec::from_iter((0..1200).map(|_| room.sell_and_draw(&truth)));
+    let lie = room.sell_and_draw(&Run::lying(7, 2));
+    for answer in flood {
+        if room.is_auditor(WATCHER, answer) {
+            room.wait(REPLAY_MS);
+            room.must(WATCHER, pass(answer, &truth));
+            _ = room.act(WATCHER, &room.seat_act(WATCHER, true));
+            room.draw();
+        }
+    }
+    assert!(
+        room.status(lie) != Status::Final,
+        "a drawn lie became final beside an auditor that never stopped working"
+    );
+    assert!(room.is_auditor(WATCHER, lie));
+}
+
+#[test]
+fn an_audit_waits_for_a_swamped_seat_though_the_only_other_has_lost_its_game() {
+    let (mut room, truth, wrong) = (market_at_7b(), Run::honest(), Run::lying(7, 2));
+    room.amend(|terms| terms.audit_wait_ms = 0);
+    room.sit(WATCHER);
+    let mut flood = Vec::new();
+    while room.staffing().seats > 0 {
+        flood.push(room.sell_and_draw(&truth));
+    }
+    let answer = room.sell_and_draw(&truth);
+    room.challenge(RIVAL, answer);
+    room.play_out(answer, &[(SERVER, &truth), (RIVAL, &wrong)]);
+    room.sit(RIVAL);
+    room.draw();
+    room.restart();
+    room.wait(room.genesis.settings.challenge_window_ms + 3 * SETTINGS.response_window_ms);
+    assert_eq!(room.audit_status(answer), AuditStatus::Waiting);
+
+    // A seat that does not come back holds it no longer than its own audits.
+    flood.into_iter().for_each(|answer| _ = room.must(WATCHER, pass(answer, &truth)));
+    room.wait(3 * SETTINGS.response_window_ms);
+    assert_eq!(room.audit_status(answer), AuditStatus::Unaudited);
 }
 
 /// The server stays silent on its decoys for longer than a challenge window.

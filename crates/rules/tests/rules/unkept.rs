@@ -1,34 +1,10 @@
 //! Promises that the documents make and the rules do not keep yet. Each is in the README's known issues.
 
-use tollgate_protocol::{Act, AnswerNo, AuditStatus, Credits, Settings, Status};
+use tollgate_protocol::{Act, AnswerNo, AuditStatus, Credits, Settings};
 
 use crate::auditing::*;
-use crate::burdens::{REPLAY_MS, market_at_7b};
 use crate::courtroom::*;
 use crate::toy::Run;
-
-/// W26. The seat is left for being swamped, so the audits that wait for it lapse as if there were none.
-#[test]
-#[should_panic(expected = "a drawn lie became final beside an auditor that never stopped working")]
-fn no_flood_of_audits_buries_a_drawn_lie() {
-    let (mut room, truth) = (market_at_7b(), Run::honest());
-    room.sit(WATCHER);
-    // Eleven days of replays at the floor speed.
-    let flood = Vec::from_iter((0..1200).map(|_| room.sell_and_draw(&truth)));
-    let lie = room.sell_and_draw(&Run::lying(7, 2));
-    for answer in flood {
-        if room.is_auditor(WATCHER, answer) {
-            room.wait(REPLAY_MS);
-            room.must(WATCHER, pass(answer, &truth));
-            _ = room.act(WATCHER, &room.seat_act(WATCHER, true));
-            room.draw();
-        }
-    }
-    assert!(
-        room.status(lie) != Status::Final,
-        "a drawn lie became final beside an auditor that never stopped working"
-    );
-}
 
 /// W27. A gateway gives a refunded answer up, and buys another with an audit of its own.
 #[test]
