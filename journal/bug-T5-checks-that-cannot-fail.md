@@ -1,6 +1,6 @@
 # T5: checks that could not fail, and tests that CI never ran
 
-Fixed, but for four fault tests that CI still leaves out.
+Fixed, but for four fault tests and one search that CI still leaves out.
 
 **How it showed.** By reading. `guaranteed-batch` looked for a refusal that the judge no longer sends. `load` printed its longest freeze of log time, and held it to nothing.
 `sim` had excuses that it did not need, and lacked the faults behind W1 to W4. CI ran no ignored test.
@@ -50,12 +50,12 @@ Four planted patches take the fixes out. These runs had the same changes behind 
 | W3 | `hung-follower-looks-well` | `hangs`, when that had only hung disks, seed 12: a watcher did. It takes out W2's fix too, which covered for W3's in 12 runs |
 | W4 | `slow-query-is-given-up` | `reads`, seed 0: the server did |
 
-Fresh seeds from 880000000 found one failure, [C14](bug-C14-flooders-backlog.md), in 300 runs of `faults`, 120 of `restores`, 100 of `steered` and 80 of `standby`.
+Fresh seeds from 880000000 found one failure, [C14](bug-C14-flooders-backlog.md), in 980 runs of every kind but `overload`.
 
 A simulated replica has one thread. So a hung disk stops its flushes and not its pings, which is milder than W3 was. The simulator still has no door, so it does not cover attendance or W24.
 
 ## CI
 
-It now runs the longer searches of the rejoin and ticker models. It also runs `bedlam`, a random test of every kind of act, and 84 runs of the new kinds.
+It now runs the six longer searches of the rejoin model, which take about 21 minutes of processor time on up to eight threads each. It also runs `bedlam`, a random test of every kind of act, and 84 runs of the new kinds.
 
-It leaves out `a_flipped_bit_in_any_file`, `replicas_rejoin_in_a_flood`, and the two long workloads of `load`. They run real processes against the wall clock or on files that differ each time, so one could fail by chance.
+The ticker's longer search has one thread, and had not ended after two minutes of processor time, so it is left out. So are `a_flipped_bit_in_any_file`, `replicas_rejoin_in_a_flood`, and the two long workloads of `load`. They run real processes against the wall clock or on files that differ each time, so one could fail by chance.
