@@ -447,3 +447,18 @@ async fn a_leader_that_denies_committed_entries_is_refused_and_stops_nobody() {
     }
     bench.assert_unharmed().await;
 }
+
+/// Part of the known issue C2. The next election has no term to take, and Raft panics.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one member has used up the terms")]
+async fn a_member_cannot_use_up_the_terms() {
+    let bench = Bench::new().await;
+    let [others @ .., thief] = bench.roles();
+    let vote = Some(Vote { term: u64::MAX, replica: thief.id, elected: true });
+    let append = Kind::Append(Append { vote, ..Append::default() });
+    let sending = others.map(|node| node.answers(Caller::Replica(thief.id), append.clone()));
+    futures::future::join_all(sending).await;
+    bench.unplug(thief.id);
+    let sale = timeout(30 * SECOND, bench.sell(1)).await;
+    assert!(sale.is_ok(), "one member has used up the terms, and the judge has stopped");
+}
