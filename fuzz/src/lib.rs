@@ -9,7 +9,8 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
-#[expect(unused_imports, reason = "it exports a macro for the tests")]
+#[path = "../../crates/rules/tests/rules/auditing.rs"]
+pub mod auditing;
 #[path = "../../crates/rules/tests/rules/courtroom.rs"]
 pub mod courtroom;
 pub mod fields;

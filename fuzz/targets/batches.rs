@@ -4,6 +4,7 @@
 
 use borsh::BorshDeserialize;
 use libfuzzer_sys::fuzz_target;
+use tollgate_fuzz::auditing::pass;
 use tollgate_fuzz::courtroom::*;
 use tollgate_fuzz::toy::{OUTPUT, PROMPT, Run, TOY, task};
 use tollgate_protocol::{
@@ -19,26 +20,37 @@ type Line = (u8, u8, Vec<u8>);
 fuzz_target!(init: tollgate_fuzz::sow("batches", seeds()), |script: &[u8]| play(script));
 
 fn room() -> Courtroom {
-    Courtroom::with(Settings { max_tick_ms: 1000, ..SETTINGS }, u32::from(PARTIES) - 1)
+    let mut room =
+        Courtroom::with(Settings { max_tick_ms: 1000, ..SETTINGS }, u32::from(PARTIES) - 1);
+    room.amend(|terms| terms.audit_wait_ms = SETTINGS.challenge_window_ms);
+    room
+}
+
+/// Draws as a leader does, since log time waits for that.
+fn wait(room: &mut Courtroom, ms: u64) {
+    room.draw();
+    room.wait(ms);
 }
 
 fn play(mut script: &[u8]) {
-    let (mut room, mut has_operated) = (room(), false);
+    let (mut room, mut may_not_rest) = (room(), false);
     while let Ok((party, seconds, bytes)) = Line::deserialize(&mut script) {
         let party = Party((party % PARTIES).into());
         for act in Batch::decode(&bytes).map_or(vec![], |batch| batch.body.acts) {
             if matches!(act.check(CLUSTER, party.key()), Ok(()) | Err(Refusal::BadSignature)) {
-                has_operated |= room.rules.act(party.key(), &act).is_ok() && party == OPERATOR;
+                let lasts = party == OPERATOR || matches!(act, Act::Seat { .. });
+                may_not_rest |= room.rules.act(party.key(), &act).is_ok() && lasts;
             }
         }
         match seconds {
             RESTART => room.restart(),
-            _ => room.wait(1000 * u64::from(seconds)),
+            _ => wait(&mut room, 1000 * u64::from(seconds)),
         }
     }
-    room.wait(3 * SETTINGS.challenge_window_ms);
+    wait(&mut room, 3 * SETTINGS.challenge_window_ms);
     // The operator can open accounts that the room does not count, and set deadlines a week away.
-    if !has_operated {
+    // A seat keeps its bond locked.
+    if !may_not_rest {
         room.assert_at_rest();
     }
 }
@@ -60,10 +72,15 @@ fn seeds() -> Vec<Vec<u8>> {
         (SERVER, Act::NameStandby { version: 1, standby: Some(RIVAL.key()) }),
         (OPERATOR, Act::Issue { to: STRANGER.key(), total: Credits(5) }),
         (OPERATOR, Act::Register(Box::new(TOY.manifest.clone()))),
-        (OPERATOR, Act::Amend { version: 1, terms: Box::new(Terms::default()) }),
+        (OPERATOR, Act::Amend { version: 2, terms: Box::new(Terms::default()) }),
     ];
     let mut scripts = Vec::from(others.map(|other| [&won[..5], &[other], &won[5..7]].concat()));
-    scripts.extend([won, lost]);
+    let audited = vec![
+        (WATCHER, room().seat_act(WATCHER, true)),
+        (SERVER, room().audited_claim(&honest)),
+        (WATCHER, pass(AnswerNo(0), &honest)),
+    ];
+    scripts.extend([won, lost, audited[1..].to_vec(), audited]);
     let line = |(party, act): (Party, Act)| {
         let batch = party.identity().sign_batch(CLUSTER, Batch { acts: vec![act] });
         encode(&(party.0 as u8, 0u8, encode(&batch)))
