@@ -25,6 +25,8 @@ const PATROL_REST: Duration = Duration::from_secs(60);
 /// A large model's trials are long, so a rest is also so many times as long as the trial before it.
 const RECOVERY_REST_RATIO: u32 = 4;
 const PATROL_REST_RATIO: u32 = 200;
+/// But a trial is also long if it was starved or paused, and windows close while a watcher rests.
+const RESTS_A_WINDOW: u32 = 32;
 
 /// After a failed trial, so many more must fail, this far apart, before a server stops.
 const CONFIRMATIONS: usize = 3;
@@ -125,13 +127,11 @@ impl<D: Docket + 'static> Advocate<D> {
     async fn recover(&self, trial: &Trial) {
         tracing::error!("taking on nothing new, since this machine is too slow for its deadlines");
         let solver = &self.0.shared.solver;
-        loop {
-            let start = Instant::now();
-            if self.passes(trial).await && !solver.plan(|scheduler| scheduler.is_late()) {
-                break;
-            }
-            sleep((start.elapsed() * RECOVERY_REST_RATIO).clamp(RECOVERY_REST, PATROL_REST)).await;
-        }
+        let is_late = || solver.plan(|scheduler| scheduler.is_late());
+        // A trial would take processors from the moves that are late.
+        let is_fast = || async { !is_late() && self.passes(trial).await && !is_late() };
+        let window_ms = self.0.shared.client.genesis().settings.challenge_window_ms;
+        until_fast(is_fast, Duration::from_millis(window_ms)).await;
         solver.too_slow.send_replace(false);
         tracing::info!("this machine is fast enough again");
     }
@@ -149,6 +149,17 @@ impl<D: Docket + 'static> Advocate<D> {
 
     fn suffices(&self, speed: Option<Speed>) -> bool {
         speed >= Some(self.0.shared.solver.plan(|scheduler| scheduler.declared()))
+    }
+}
+
+async fn until_fast<F: Future<Output = bool>>(is_fast: impl Fn() -> F, challenge_window: Duration) {
+    let longest_rest = (challenge_window / RESTS_A_WINDOW).clamp(RECOVERY_REST, PATROL_REST);
+    loop {
+        let start = Instant::now();
+        if is_fast().await {
+            return;
+        }
+        sleep((start.elapsed() * RECOVERY_REST_RATIO).clamp(RECOVERY_REST, longest_rest)).await;
     }
 }
 
@@ -171,6 +182,19 @@ mod tests {
     use std::future::ready;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_trial_that_was_starved_or_paused_does_not_cost_a_watcher_a_window() {
+        let (start, window) = (Instant::now(), Duration::from_secs(60));
+        let back_at = start + Duration::from_secs(20);
+        let is_fast = || async move {
+            let is_fast = Instant::now() >= back_at;
+            tokio::time::sleep_until(back_at).await;
+            is_fast
+        };
+        until_fast(is_fast, window).await;
+        assert!(back_at.elapsed() < window / 10, "it rested for {:?}", back_at.elapsed());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_idle_server_is_found_out_once_it_stays_slow_and_not_for_a_busy_spell() {
