@@ -607,3 +607,34 @@ fn a_fast_spell_buys_no_time_for_a_worker_that_then_hangs() {
     };
     assert_eq!((0..100).find(is_late), Some(MARGIN_MS / 1000 + 1));
 }
+
+/// The opponent is silent, so no game ends, and a fetch takes a while. Two thirds of the transcripts are large.
+#[test]
+fn no_move_waits_for_its_transcript_or_for_room_in_play_beyond_the_declared_speed() {
+    const MOVES: u64 = 2 * MOST_IN_PLAY as u64;
+    const FETCH_MS: u64 = 500;
+    let mut scheduler = scheduler(2, 0);
+    scheduler.mind_lag(Work(1000 * MARGIN_MS));
+    let sequence = |answer| answer * 7919 % MOVES;
+    let mut asked = Vec::new();
+    for answer in 0..MOVES {
+        let duty = pick(answer, Some(sequence(answer)));
+        asked.extend(scheduler.add(Line::default(), duty).then_some(AnswerNo(answer)));
+    }
+    let (mut now, mut made) = (LogTime(0), 0);
+    while made < MOVES {
+        now = now.after(FETCH_MS);
+        assert!(now.0 <= MOVES * MOVE_MS, "it is stuck after {made} moves");
+        scheduler.handle_time(now);
+        for AnswerNo(answer) in asked.drain(..) {
+            scheduler.supply(if answer % 3 == 0 { transcript(answer) } else { steered(answer) });
+        }
+        assert!(!scheduler.is_late());
+        while scheduler.has_job() {
+            let due_ms = sequence(work(&mut scheduler)) * MOVE_MS;
+            assert!(now.0 <= due_ms + WINDOW_MS / 4, "a move of {due_ms} ms is made at {now}");
+            made += 1;
+        }
+        asked.extend(std::iter::from_fn(|| scheduler.poll_fetch()));
+    }
+}
