@@ -47,3 +47,13 @@ With all of a large machine's memory the last reached 4.3 GiB, well inside its b
 
 The 24,000 moves took 165 s, and none was late. By reading, more transcripts were fetched only when the time was next told, so now they are fetched whenever a move or a fetch ends. No test in CI covers that.
 It was not the main cause, since 12,000 moves then took 57 s. The likely one is older, and was not confirmed: with 8,192 answers in play, the scheduler begins more only at the declared speed.
+
+## A third review
+
+No way was found to make an owed move wait for the budget past its deadline. advocate `no_move_waits_for_its_transcript_or_for_room_in_play_beyond_the_declared_speed` owes 16,384 moves in a scrambled order,
+with transcripts of mixed sizes, fetches of half a second and a silent opponent. Each is made within a quarter of a response window of when the declared speed would make it.
+
+The slow floods fit the pacing. Their challenger is silent, so no game ends, and `only_so_many_games_are_begun_until_one_ends` shows that 8,192 are then begun at once and the next 8,192 a quarter of a response window later.
+That was 150 s, and 24,000 moves took 165 s. Between those, moves go at the declared speed: 3,808 in 53 s is 72 a second. That is what deadlines are set for. It was not timed again.
+
+The prompt fetch still has no test. By reading, a party that lacked it would fetch when it is next told the time, and would not hang.

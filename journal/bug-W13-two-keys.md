@@ -39,3 +39,8 @@ but only as a multiple of the allowance, and every cheater would get that multip
 
 **What does hold** is now checked in the same model, for three crashes. A party is never late while its time away, and the work that its crashes after the first lose, fit the allowance together:
 `a_party_is_never_late_while_its_time_away_and_the_work_of_its_later_crashes_fit_the_allowance`.
+
+## A second review
+
+The argument holds, given promise 21, that stalling buys one allowance. If a restart takes some least time, saved work and a longer hidden allowance would cover any number of crashes, but every cheater could then stall for as long.
+So promises 17 and 21 cannot both hold for a party that crashes without limit. The expected failure shows only the smallest case, two crashes. A rule could allow for those, and would then fail at three.

@@ -44,3 +44,12 @@ With the first seed, 253 of the 260 came after the two restarts under a paused j
 The bookmark grows by about 25 bytes for each 64 answers of backlog. Saving it takes at most a twentieth of a core, so a very large one is saved less often.
 
 **Limits.** A watcher that loses its disk must check every right answer that is still open again. In each of the three runs that left it a whole window behind for a moment, and some windows closed unchecked, though none on a lie.
+
+## A second review
+
+A lone watcher with a fifth of the answers to audit was killed over 40 times in 50 s, under 40 sales a second, in each of two runs. In the second its bookmark was also replaced by an older one, cut short,
+stripped of its exceptions, or given a bit for every answer. It refused all 15 damaged ones. All 550 and all 554 lies were overturned.
+
+The rest was by reading. A lost or inherited game may count as checked, since the judge refuses a key a second game on an answer. A challenge that is refused for want of stake does not count.
+The seal covers the epoch, so a restore drops the set. The set has only words beyond the frontier, so it grows by a bit for each answer while that stands still.
+The test of restarts while behind only gained the set, and asserts what it did.

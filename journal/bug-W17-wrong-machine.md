@@ -53,3 +53,21 @@ By hand, a real server was stopped for 200 ms in every 203. It said that it was 
 **Cost.** A server spends a tenth of a second in each minute on trials, and a large model's are rarer. A lie whose window closes while the watcher is too slow stands, unless another watcher finds it.
 
 **Limits.** What is open when a party slows down may still be lost. A watcher that owes no move does not know that it is slow. A standby takes on nothing by itself, and still measures its speed only at its start.
+
+## A third review
+
+It tried to make a sound party too slow, or to keep it so.
+
+**A watcher could be kept from challenging for a minute after its machine was back.** It rested four times as long as its last trial had taken, and that counted a pause or a wait for a worker.
+So one trial that was starved for 15 s cost a minute, which is the whole challenge window of `tollgate up`. A rest is now at most a 32nd of that window, or a second, and no trial is made while a move is late.
+advocate `a_trial_that_was_starved_or_paused_does_not_cost_a_watcher_a_window` failed with the old limit. The cost is more trials for a large model under a short window.
+
+These held:
+- A watcher with a move waiting was paused for 7 s of log time, with a margin of 4 s, against five replicas. It was not too slow in any of eight runs. The sum would count a pause in full if its news came in many small steps, and that was not seen.
+- A real server sold for 150 s to 24 buyers at once on four cores, beside a cheater with 4,162 lies. Neither it nor the watcher left `ready`, and no purchase of 17,511 failed.
+- Nor did they in 150 s on cores that were about ten times oversubscribed.
+
+The tests of the slow server, of parked challenges, of the hung worker and of the patrol each failed with its part of the fix taken out.
+The rewritten test of the slow watcher still asserts that no second game begins. It and the slow server's passed ten times of ten on that busy machine.
+
+**Limit.** A watcher that has lost most of its speed for good can lower its declaration only once its games are over. Opponents can stall those, and it challenges nothing until then.

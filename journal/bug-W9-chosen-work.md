@@ -31,3 +31,8 @@ The advocate's two tests are given their measurements, and failed with the fixes
 
 **Cost.** A GPU server with no standby may have only as much pending as its processor could defend. Once it has reached that cap it sells no faster than a server with no GPU.
 A watcher on a GPU gets a processor's deadlines, and checks as fast as before. A start on a GPU takes two more trials. A speed that was declared earlier stays until nothing is pending.
+
+## A second review
+
+By reading only. A server declares its GPU's speed once it names a standby, and cannot tell whether that runs. If it does not, and the GPU fails too, the processor is held to the GPU's deadlines. The guide now says so.
+The parties of `gpu-siege` and `gpu-storm` still declare their GPU's speed, which no shipped watcher does. The benchmarks now say that too.
