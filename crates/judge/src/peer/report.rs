@@ -35,7 +35,7 @@ pub enum Standing {
     BorshDeserialize,
 )]
 pub enum Disk {
-    /// It began empty or as a copy, and has yet to catch up.
+    /// It began empty or as a copy, or another disk has stood in for it, and it has yet to catch up.
     #[default]
     Blank,
     /// It has found that the judge has yet to be founded.

@@ -40,7 +40,9 @@ pub fn describe(id: ReplicaId, gate: &Gate, own: &Report, peers: &[Option<Report
 /// Why the operator's word is not enough. Nobody can vouch for a disk that is known to be lost.
 pub fn refusal_to_vouch(own: &Report, peers: &[Option<Report>]) -> Option<&'static str> {
     if own.disk < Disk::Whole {
-        Some("this replica began on an empty disk or a copy, and has yet to catch up")
+        Some(
+            "this replica began on an empty disk, a copy or an outdated one, and has yet to catch up",
+        )
     } else if !has_whole_majority(own, peers) {
         Some("fewer than three replicas answer with whole disks")
     } else {

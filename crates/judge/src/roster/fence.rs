@@ -46,7 +46,7 @@ impl Call {
         let sender = incarnation(&stamp, stamp.sender).ok_or(io::ErrorKind::InvalidData)?;
         self.other.get_or_init(|| (stamp.sender, sender));
         if is_heeded {
-            self.roster.merge(&stamp.latest)?;
+            self.roster.merge(&stamp)?;
         }
         Ok(Some(stamp))
     }
@@ -185,6 +185,7 @@ async fn calls_that_are_open_end_both_ways_when_the_other_process_is_superseded(
     let crate::Config { genesis, identity, .. } = &old.config;
     let successor = Incarnation { number: u64::MAX, ..old.known.borrow().own };
     let successor = super::Credential::sign(genesis, identity, successor, None);
-    own.merge(&[None, Some(successor), None, None, None]).unwrap();
+    let latest = [None, Some(successor), None, None, None];
+    own.merge(&Stamp { sender: 1, latest, seated: <_>::default() }).unwrap();
     assert_eq!(passes(Bytes::new()).await, (false, false));
 }

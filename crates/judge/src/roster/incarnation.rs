@@ -19,6 +19,8 @@ pub struct Incarnation {
     pub number: u64,
     /// Breaks a tie.
     pub boot: Boot,
+    /// Its disk: see [`Report::born`](crate::Report::born).
+    pub born: Boot,
 }
 
 /// What the operator has said of a process. Only `operator replace` can outdo it.

@@ -16,6 +16,9 @@
 //!   peers that hold it leave the predecessor no quorum of its own.
 //!
 //! A replica that has lost its disk learns the roster again from whoever gives it its floor.
+//!
+//! The roster also has each replica's latest incarnation that got a floor, and so may have
+//! acknowledged entries. Any other disk than that one's lacks those, and is no longer whole.
 
 mod fence;
 mod incarnation;
@@ -43,6 +46,8 @@ type Credentials = [Option<Credential>; REPLICAS];
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {
     latest: Credentials,
+    /// The latest that have had a floor.
+    seated: Credentials,
     /// The serial under which this disk was first used, or last rejoined.
     serial: Option<u64>,
     disk: Disk,
@@ -73,6 +78,7 @@ struct Stamp {
     /// Its own place in `latest` says which process it is, since a superseded one sends no stamp.
     sender: ReplicaId,
     latest: Credentials,
+    seated: Credentials,
 }
 
 pub(crate) struct Roster {
@@ -96,6 +102,18 @@ impl Known {
     fn latest(&self, replica: ReplicaId) -> Option<Incarnation> {
         Some(self.record.latest.get(replica as usize)?.as_ref()?.incarnation())
     }
+
+    /// Notes that the replica goes on with this process's disk, and says whether that is news.
+    fn seat(&mut self, id: ReplicaId) -> bool {
+        let is_latest = self.latest(id) == Some(self.own);
+        let Record { latest, seated, .. } = &mut self.record;
+        let seat = &mut seated[id as usize];
+        let is_news = is_latest && seat.as_ref().is_none_or(|it| it.incarnation() != self.own);
+        if is_news {
+            seat.clone_from(&latest[id as usize]);
+        }
+        is_news
+    }
 }
 
 impl Roster {
@@ -105,9 +123,9 @@ impl Roster {
         let mut record = saved.transpose().map_err(|it| Stopped::disk(&it))?.unwrap_or_default();
         let serial = host.relocation.as_ref().map_or(0, |it| it.serial);
         let rank = Rank { serial, is_on_own_disk: *record.serial.get_or_insert(serial) >= serial };
-        record.born.get_or_insert(host.boot);
+        let born = *record.born.get_or_insert(host.boot);
         let since = Position::default();
-        let own = Incarnation { rank, since, number: host.started_us, boot: host.boot };
+        let own = Incarnation { rank, since, number: host.started_us, boot: host.boot, born };
         Ok(Arc::new(Self {
             config: config.clone(),
             relocation: host.relocation.clone(),
@@ -173,8 +191,13 @@ impl Roster {
 
     /// What this replica's disk is worth, and the first term after its last restore.
     pub fn disk(&self) -> (Disk, u64) {
-        let Record { disk, restored, .. } = self.known.borrow().record;
-        (disk, restored)
+        let Known { record, own, .. } = &*self.known.borrow();
+        let seated = record.seated[self.config.id as usize].as_ref();
+        let is_outdated = seated.is_some_and(|it| it.incarnation().born != own.born);
+        match record.disk {
+            Disk::Whole if is_outdated => (Disk::Blank, record.restored),
+            disk => (disk, record.restored),
+        }
     }
 
     /// The run that first used this disk, and the disks that it excuses.
@@ -185,8 +208,9 @@ impl Roster {
 
     /// Makes this disk the one that the judge is to go on from, with the help of `disks`.
     pub fn make_source(&self, disks: [Boot; REPLICAS]) -> io::Result<()> {
-        let marking = self.update(|Known { record, .. }| {
-            (record.disk, record.excused) = (Disk::Source, Some(disks));
+        let marking = self.update(|known| {
+            (known.record.disk, known.record.excused) = (Disk::Source, Some(disks));
+            known.seat(self.config.id);
             true
         });
         marking.map(drop)
@@ -202,10 +226,12 @@ impl Roster {
         marking.map(drop)
     }
 
-    /// Makes the disk this process's own, once that has found its place free.
+    /// Makes the disk this process's own, and its replica's, once that has found its place free.
     pub fn adopt_disk(&self) -> io::Result<()> {
-        let adopting = self.update(|Known { record, own, .. }| {
-            record.serial.replace(own.rank.serial) != Some(own.rank.serial)
+        let adopting = self.update(|known| {
+            let serial = Some(known.own.rank.serial);
+            let is_moved = std::mem::replace(&mut known.record.serial, serial) != serial;
+            known.seat(self.config.id) || is_moved
         });
         adopting.map(drop)
     }
@@ -220,11 +246,24 @@ impl Roster {
         Ok(())
     }
 
-    /// Takes up what is news in `latest`, and fails if any of that is forged.
-    fn merge(&self, latest: &Credentials) -> io::Result<()> {
-        for (replica, credential) in (0..).zip(latest) {
+    /// Takes up what is news in `stamp`, and fails if any of that is forged.
+    fn merge(&self, stamp: &Stamp) -> io::Result<()> {
+        self.merge_list(&stamp.latest, |it| &it.latest, |it| &mut it.latest)?;
+        self.merge_list(&stamp.seated, |it| &it.seated, |it| &mut it.seated)
+    }
+
+    fn merge_list(
+        &self,
+        heard: &Credentials,
+        list: fn(&Record) -> &Credentials,
+        list_mut: fn(&mut Record) -> &mut Credentials,
+    ) -> io::Result<()> {
+        for (replica, credential) in (0..).zip(heard) {
             let Some(credential) = credential else { continue };
-            let is_news = |known: &Known| Some(credential.incarnation()) > known.latest(replica);
+            let is_news = |known: &Known| {
+                let listed = list(&known.record)[replica as usize].as_ref();
+                Some(credential.incarnation()) > listed.map(Credential::incarnation)
+            };
             if !is_news(&self.known.borrow()) {
                 continue;
             }
@@ -234,7 +273,7 @@ impl Roster {
             self.update(|known| {
                 let is_news = is_news(known);
                 if is_news {
-                    known.record.latest[replica as usize] = Some(credential.clone());
+                    list_mut(&mut known.record)[replica as usize] = Some(credential.clone());
                 }
                 is_news
             })?;
@@ -248,7 +287,9 @@ impl Roster {
         if known.latest(sender) != Some(known.own) {
             return Err(io::Error::other(format!("this is no longer replica {sender}")));
         }
-        let stamp = || encode(&Stamp { sender, latest: known.record.latest.clone() }).into();
+        let Record { latest, seated, .. } = &known.record;
+        let stamp =
+            || encode(&Stamp { sender, latest: latest.clone(), seated: seated.clone() }).into();
         Ok((told != Some(known.version)).then(|| (stamp(), known.version)))
     }
 

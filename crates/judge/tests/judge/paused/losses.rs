@@ -365,3 +365,25 @@ async fn a_salvage_goes_on_if_two_disks_are_lost_again_and_waits_if_three_are() 
         assert_eq!(hosts.balance(all[0]).await, (lost == 2).then_some(100));
     }
 }
+
+/// All five knew the disk that stood in for it, so this is no power cut to the two that are left.
+#[tokio::test(start_paused = true)]
+async fn a_directory_that_was_moved_aside_is_not_whole_once_another_has_stood_in_for_it() {
+    let (mut hosts, [a, b, c, d, e]) = Hosts::founded().await;
+    let aside = hosts.kill(c);
+    let interim = hosts.start(c, Start::default()).await;
+    hosts.connect(&[a, b, interim, d, e]);
+    hosts.assert_balance(&[interim], 100).await;
+    sleep(SECOND).await;
+    hosts.connect(&[a, b, interim]);
+    hosts.connect(&[d, e]);
+    assert!(hosts.issue(&[a, b, interim], 5000).await);
+
+    hosts.kill(interim);
+    let all = [hosts.wipe(a).await, hosts.wipe(b).await, hosts.start(c, aside).await, d, e];
+    hosts.connect(&all);
+    assert_eq!(hosts.balance(d).await, None, "undone in the same epoch");
+    assert!(hosts.obstacle(all[2]).contains("operator salvage"));
+    hosts.salvage(all[2], &identity(0)).await.unwrap();
+    hosts.assert_balance(&[all[0], all[1], all[2]], 100).await;
+}
