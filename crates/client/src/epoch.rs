@@ -2,12 +2,17 @@
 //!
 //! A restore begins a new epoch of terms. Log time, the feed's cursors and answers' numbers then go
 //! back, so all that a client knew is void. A replica in another epoch is of no use to it until
-//! enough of them agree, so that no one replica can make it start again. A client that hears of a
-//! leader from no other replica must take the word of one, as it would if it had just started.
+//! enough of them agree, so that one which was restored by mistake cannot make it start again. A
+//! client that hears of a leader from no other replica must take the word of one, as it would if it
+//! had just started.
 //!
 //! The client also keeps the last entry that it has been told of, which makes it a witness. A judge
 //! whose log rules that entry out has lost it, even if no replica knows, and is treated as if it had
 //! begun an epoch. And the epoch that a `vouch` begins voids nothing if it goes on from that entry.
+//!
+//! Replicas that go back to images may use the entry's term again, and no log then rules it out. But
+//! a replica names a leader only once it has applied all that it ever told of, so one that comes
+//! back with less is proof by itself.
 
 use std::time::Duration;
 
@@ -29,6 +34,10 @@ pub(crate) struct Epochs {
     fed: u64,
     /// The epoch of each replica's last pulse.
     pulsed: Vec<u64>,
+    /// The last entry that each replica has told of in this era.
+    told: Vec<Position>,
+    /// The same, when its last connection ended. Pulses of one connection may overtake each other.
+    owed: Vec<Position>,
     /// In which each replica names a leader now.
     named: Vec<Option<Named>>,
     /// Since when a later epoch has been named, and the current one has not.
@@ -69,6 +78,8 @@ impl Epochs {
             seen: Position::default(),
             fed: 0,
             pulsed: vec![0; replicas as usize],
+            told: vec![Position::default(); replicas as usize],
+            owed: vec![Position::default(); replicas as usize],
             named: vec![None; replicas as usize],
             deserted_since: None,
             patience: Duration::from_millis(settings.response_window_ms),
@@ -102,7 +113,9 @@ impl Epochs {
         self.pulsed[replica as usize] = epoch;
         self.current = self.current.or(pulse.leader.map(|_| epoch));
         let own = self.current.map(|epoch| Log { epoch, is_undone: false });
-        let is_undone = pulse.history.is_some_and(|it| it.rules_out(self.seen));
+        let has_gone_back = pulse.leader.is_some()
+            && pulse.history.is_some_and(|it| it.applied < self.owed[replica as usize]);
+        let is_undone = has_gone_back || pulse.history.is_some_and(|it| it.rules_out(self.seen));
         let log = Log { epoch, is_undone: is_undone && self.current == Some(epoch) };
         // Until a later epoch has an entry, nobody knows from where it goes on.
         let has_begun =
@@ -116,11 +129,15 @@ impl Epochs {
             self.deserted_since = None;
         }
         if Some(log) == own {
-            pulse.history.inspect(|it| self.handle_entry(it.applied));
+            if let Some(History { applied, .. }) = pulse.history {
+                self.handle_entry(applied);
+                self.told[replica as usize] = self.told[replica as usize].max(applied);
+            }
             return Age::Current;
         }
         let needed = match self.deserted_since {
             _ if Some(log) < own => self.named.len() / 2 + 1,
+            _ if has_gone_back && log.is_undone => 1,
             Some(since) if since.elapsed() >= self.patience => 1,
             _ => WITNESSES,
         };
@@ -134,6 +151,7 @@ impl Epochs {
 
     pub(crate) fn handle_loss(&mut self, replica: ReplicaId) {
         self.named[replica as usize] = None;
+        self.owed[replica as usize] = self.told[replica as usize];
     }
 
     fn witnesses(&self, log: Option<Log>) -> impl Iterator<Item = &Named> {
@@ -150,6 +168,8 @@ impl Epochs {
     fn enter(&mut self, log: Log, history: History) {
         (self.current, self.deserted_since) = (Some(log.epoch), None);
         (self.era, self.seen, self.fed) = (self.era + 1, history.applied, 0);
+        self.told.fill(Position::default());
+        self.owed.fill(Position::default());
         let entered = Named { log: Log { is_undone: false, ..log }, goes_on: false };
         for named in &mut self.named {
             *named = named.filter(|it| it.log == log).map(|_| entered);

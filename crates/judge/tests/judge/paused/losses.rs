@@ -387,3 +387,31 @@ async fn a_directory_that_was_moved_aside_is_not_whole_once_another_has_stood_in
     hosts.salvage(all[2], &identity(0)).await.unwrap();
     hosts.assert_balance(&[all[0], all[1], all[2]], 100).await;
 }
+
+/// The images are made while all five are down, so the next election has the same term both times.
+#[tokio::test(start_paused = true)]
+async fn a_party_starts_again_if_the_judge_goes_back_to_images_and_uses_a_term_again() {
+    for goes_back in [false, true] {
+        let (mut hosts, _) = Hosts::founded().await;
+        let mut all = [0, 1, 2, 3, 4];
+        let images = all.map(|it| Start { log: hosts.kill(it).log, ..Start::default() });
+        for process in &mut all {
+            *process = hosts.restart(*process).await;
+        }
+        hosts.connect(&all);
+        let names = Switch::default();
+        let client = hosts.client(&names, &all);
+        let (restarted, party) = (client.keep_to_epoch(), client.party(identity(0)));
+        sleep(A_WHILE).await;
+        party.act(issue(9, 5000)).await.unwrap();
+
+        for (id, image) in images.into_iter().enumerate() {
+            let disk = hosts.kill(all[id]);
+            all[id] = hosts.start(id, if goes_back { image } else { disk }).await;
+        }
+        hosts.connect(&all);
+        hosts.name(&names, &all);
+        hosts.assert_balance(&all, if goes_back { 100 } else { 5000 }).await;
+        assert_eq!(timeout(A_WHILE, restarted).await.is_ok(), goes_back);
+    }
+}
