@@ -231,6 +231,13 @@ impl Rejoin {
             self.gate.send_replace(Gate::default());
         }
         let (own, peers) = self.call_roll().await?;
+        // Disks that were given up may know of starts that none of these has heard of.
+        let term = everyone(&own, &peers).map(|report| report.term).max().unwrap_or_default();
+        let epoch_start = Position { term: term - term % TERMS_PER_EPOCH, index: 0 };
+        if self.gate().floor().is_none() && self.roster.date(epoch_start)? {
+            self.gate.send_replace(Gate::default());
+            return Ok(describe(self.id, &self.gate(), &own, &peers));
+        }
         let mut gate = self.gate();
         gate.handle_roll_call(&own, &peers);
         if gate.floor().is_none()
@@ -248,8 +255,8 @@ impl Rejoin {
         Ok(describe(self.id, &self.gate(), &own, &peers))
     }
 
-    /// Outdoes the earlier starts that only silent peers have heard of. A roll call that all answer
-    /// needs no such help. Only a process with no floor may, and its roll calls so far are then void.
+    /// Outdoes the earlier starts that only silent peers have heard of. Only a process with no floor
+    /// may, and its roll calls so far are then void.
     fn date(&self, own: &Report, peers: &[Option<Report>]) -> io::Result<bool> {
         let last = everyone(own, peers).map(|report| report.last).max().unwrap_or_default();
         let is_changed = peers.contains(&None) && self.roster.date(last)?;

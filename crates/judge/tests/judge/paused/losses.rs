@@ -415,3 +415,33 @@ async fn a_party_starts_again_if_the_judge_goes_back_to_images_and_uses_a_term_a
         assert_eq!(timeout(A_WHILE, restarted).await.is_ok(), goes_back);
     }
 }
+
+/// Only disks that are given up have heard of the starts, each of which had a place in the log.
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_a_salvage_gave_up_shuts_nobody_out_when_it_comes_back() {
+    let (mut hosts, [a, b, c, d, left]) = Hosts::founded().await;
+    hosts.connect(&[left]);
+    let mut four = [a, b, c, d];
+    for rank in [1, 2] {
+        four[rank] = hosts.restart(four[rank]).await;
+        hosts.connect(&four);
+        hosts.assert_balance(&four, 100).await;
+    }
+    sleep(SECOND).await;
+    let [.., found] = four.map(|it| hosts.kill(it));
+    for (process, id) in four.iter_mut().zip([a, b, c, d]) {
+        *process = hosts.start(id, Start { started_us: 1 << 40, ..Start::default() }).await;
+    }
+    let mut all = [four[0], four[1], four[2], four[3], left];
+    hosts.connect(&all);
+    sleep(SECOND).await;
+    hosts.salvage(left, &identity(0)).await.unwrap();
+    hosts.assert_balance(&all, 100).await;
+
+    hosts.kill(all[3]);
+    all[3] = hosts.start(d, Start { started_us: 1 << 50, ..found }).await;
+    hosts.connect(&all);
+    sleep(A_WHILE).await;
+    assert_eq!(all[..3].iter().map(|&it| hosts.obstacle(it)).collect::<String>(), "");
+    hosts.assert_balance(&all[..3], 100).await;
+}
