@@ -1,14 +1,17 @@
 //! Telling a copy of a data directory from the original.
 //!
 //! A copy may be of any age, and nothing in its bytes says so. But no program can set the time at
-//! which a folder was made, so the directory keeps that of its log's folder in an empty file's name.
-//! An image of the whole file system has the same time, and passes for the original.
+//! which a file was made, so the directory keeps that of its log's watermark in an empty file's name.
+//! That file changes at every flush, so a tool that puts back only what has changed replaces it too.
+//! An image of the whole file system has the same time, and so has a file that is overwritten in
+//! place. Those pass for the original.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
+use super::watermark;
 use crate::host::LogDisk;
 use crate::roster::Record;
 
@@ -16,8 +19,8 @@ const PREFIX: &str = "born-";
 
 /// Has `log`, which is in `folder` of `data`, no longer count as whole if it has been copied.
 pub fn notice_copy(data: &Path, folder: &Path, log: &(dyn LogDisk + 'static)) -> io::Result<()> {
-    let born =
-        fs::metadata(folder)?.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let file = folder.join(watermark::FILE);
+    let born = fs::metadata(file)?.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
     // Some file systems keep no such time.
     let Some(born) = born.filter(|it| !it.is_zero()) else { return Ok(()) };
     let ours = format!("{PREFIX}{}", born.as_nanos());

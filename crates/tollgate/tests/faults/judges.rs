@@ -30,8 +30,10 @@ pub struct Judges {
 pub enum Disk {
     Intact,
     Empty,
-    /// As it was at [`Judges::back_up`].
+    /// An image of it as it was at [`Judges::back_up`], which passes for the original.
     Old,
+    /// The files that it had then, put back into the folders that it has now.
+    Copied,
 }
 
 pub fn name(replica: usize) -> String {
@@ -157,6 +159,13 @@ impl Judges {
             Disk::Intact => {}
             Disk::Empty => fs::remove_dir_all(self.data(replica)).unwrap(),
             Disk::Old => self.restore_disk(replica),
+            Disk::Copied => {
+                let (from, to) = (self.backup(replica).join("."), self.data(replica));
+                let mut emptying = Command::new("find");
+                emptying.arg(&to).args(["-mindepth", "1", "!", "-path"]).arg(to.join("log"));
+                assert!(emptying.arg("-delete").status().unwrap().success());
+                assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
+            }
         }
         self.supervisor.restart(&name(replica)).unwrap();
     }
@@ -178,6 +187,11 @@ impl Judges {
     pub fn restore_disk(&mut self, replica: usize) {
         self.kill(&[replica]);
         copy(&self.backup(replica), &self.data(replica));
+        for entry in fs::read_dir(self.data(replica)).unwrap().map(Result::unwrap) {
+            if entry.file_name().to_string_lossy().starts_with("born-") {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
     }
 
     /// Waits until `replica` ends by itself, and returns its last words.

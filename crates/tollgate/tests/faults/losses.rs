@@ -97,7 +97,8 @@ async fn with_three_or_four_disks_lost_all_that_a_surviving_one_was_sent_stays()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_old_copies_of_directories_wait_for_the_operator_and_cannot_be_vouched_for() {
     let mut judges = Judges::start().await;
-    if judges.layout.dir().metadata().unwrap().created().is_err() {
+    if !judges.layout.dir().metadata().unwrap().created().is_ok_and(|it| it > std::time::UNIX_EPOCH)
+    {
         return eprintln!("this file system keeps no time of birth, so a copy cannot be told");
     }
     let traffic = Traffic::start(&judges).await;
@@ -107,7 +108,7 @@ async fn three_old_copies_of_directories_wait_for_the_operator_and_cannot_be_vou
     traffic.flows().await;
     drop(traffic);
     judges.kill(&holders);
-    holders.into_iter().for_each(|replica| judges.boot(replica, Disk::Old));
+    holders.into_iter().for_each(|replica| judges.boot(replica, Disk::Copied));
     [a, b].into_iter().for_each(|replica| judges.boot(replica, Disk::Intact));
     for replica in ALL {
         let advice = async || {
