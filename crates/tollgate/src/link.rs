@@ -37,6 +37,11 @@ pub fn directory(file: &Path, data: Option<&Path>) -> Result<Directory, FileErro
 /// its stake. A start already rebuilds them all from the judge. The process replaces itself and keeps
 /// its id, so it needs no supervisor.
 pub fn restart_at_a_restore(client: &Client, stop: Stop) {
+    forget_at_a_restore(client, stop, || {});
+}
+
+/// The same, for a role that must first `forget` something that it keeps on disk.
+pub fn forget_at_a_restore(client: &Client, stop: Stop, forget: impl FnOnce() + Send + 'static) {
     let restored = client.keep_to_epoch();
     tokio::spawn(async move {
         tokio::select! {
@@ -44,6 +49,7 @@ pub fn restart_at_a_restore(client: &Client, stop: Stop) {
             () = stop => return,
             () = restored => tracing::warn!("the judge has begun a new epoch, or lost entries; starting again"),
         }
+        forget();
         // The second is this very program, even if its file has since been removed.
         for program in std::env::current_exe().into_iter().chain([PathBuf::from("/proc/self/exe")])
         {

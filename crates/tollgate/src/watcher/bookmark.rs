@@ -22,6 +22,8 @@ const SAVE_EVERY: Duration = Duration::from_millis(200);
 const REST_RATIO: u32 = 20;
 /// With more wrong answers than this in play, the bookmark waits at the first that it has no room for.
 const MOST_EXCEPTIONS: usize = 4096;
+/// The extension of an empty file which says that the bookmark beside it is worth nothing.
+const VOID: &str = "void";
 
 /// What a bookmark is good for.
 #[derive(Clone, Copy)]
@@ -59,7 +61,13 @@ impl Bookmark {
         if let Some(data) = data {
             fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
         }
-        let file = data.map(|data| data.join(format!("checked-{:.16}", watch.cluster)));
+        let file = data.map(|data| file_in(data, watch.cluster));
+        if let Some(file) = file.as_ref().filter(|it| it.with_extension(VOID).exists()) {
+            let removal = file.exists().then(|| fs::remove_file(file)).transpose();
+            removal
+                .and_then(|_| fs::remove_file(file.with_extension(VOID)))
+                .with_context(|| format!("cannot remove {}", file.display()))?;
+        }
         let bytes = file.as_ref().and_then(|file| fs::read(file).ok());
         let found = bytes.as_ref().and_then(|bytes| watch.unseal(bytes));
         if bytes.is_some() && found.is_none() {
@@ -71,6 +79,16 @@ impl Bookmark {
         let found = found.unwrap_or_default();
         let checked = Checked::from_words(found.checked.clone());
         Ok(Self { file, watch, found, checked, accused: Mutex::default() })
+    }
+
+    /// Has the next life find no bookmark, whatever this one still saves. A judge that has lost
+    /// entries gives their numbers to other answers, even if its epoch is the same.
+    pub fn void(data: Option<&Path>, cluster: ClusterId) {
+        let Some(file) = data.map(|data| file_in(data, cluster)) else { return };
+        // A full disk has no room for the mark, nor for another bookmark.
+        if fs::write(file.with_extension(VOID), "").is_err() {
+            let _ = fs::remove_file(file);
+        }
     }
 
     /// Whatever is put in this is saved.
@@ -163,6 +181,10 @@ impl Bookmark {
     fn accused(&self) -> MutexGuard<'_, BTreeSet<AnswerNo>> {
         self.accused.lock().expect("no holder panics")
     }
+}
+
+fn file_in(data: &Path, cluster: ClusterId) -> PathBuf {
+    data.join(format!("checked-{cluster:.16}"))
 }
 
 impl Watch {
@@ -272,6 +294,18 @@ mod tests {
             flipped[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(watch(1).unseal(&flipped), None);
         }
+    }
+
+    #[test]
+    fn a_bookmark_from_before_entries_were_lost_skips_nothing_though_the_epoch_is_the_same() {
+        let data = tempfile::tempdir().unwrap();
+        let open = || Bookmark::open(Some(data.path()), watch(1)).unwrap();
+        let bookmark = open();
+        Bookmark::void(Some(data.path()), watch(1).cluster);
+        save(&bookmark, 9);
+        assert_eq!([open().start(), open().start()], [AnswerNo(0); 2]);
+        save(&open(), 3);
+        assert_eq!(open().start(), AnswerNo(3));
     }
 
     #[test]

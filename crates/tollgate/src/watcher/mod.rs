@@ -110,7 +110,8 @@ async fn start(
     let directory = link::directory(&args.cluster, args.data.as_deref())?;
     let identity = read_key(&args.key)?;
     let client = hooks.connect(&directory.as_party(&identity));
-    link::restart_at_a_restore(&client, stop);
+    let (data, cluster) = (args.data.clone(), client.cluster());
+    link::forget_at_a_restore(&client, stop, move || Bookmark::void(data.as_deref(), cluster));
     link::publish(probes, &client, &directory);
     let party = client.party(identity);
     let account = Account::publish(probes, &client, party.key());
