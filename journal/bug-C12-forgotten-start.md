@@ -16,4 +16,9 @@ A process that is about to rejoin while a peer is silent, by a barrier or a vouc
 
 **What it cost.** One more flush on each peer when a replica rejoins beside a silent one, and 16 bytes in each incarnation.
 
-**What it does not cover** (reasoned). If the forgotten process had itself got as far as asking for a barrier or being vouched for, and the logs that the next one hears of are no longer, their numbers decide as before.
+**What it does not cover** (reasoned). If the forgotten process had itself got as far as asking for a barrier or being vouched for, and the logs that the next one hears of are just as long, their numbers decide as before. If those logs are shorter, the forgotten process wins, until a restart.
+
+## An independent review
+
+By reading, no old process can vote again by this change: only one with no floor takes a later place, and that one could already raise its number.
+But a disk from before a salvage or a restore could shut living replicas out. That is [C16](bug-C16-shut-out-by-a-given-up-disk.md), and is fixed.

@@ -15,3 +15,8 @@ A restored disk makes its list at its first roll call that all five answer, and 
 `a_salvage_goes_on_if_two_disks_are_lost_again_and_waits_if_three_are` has a power cut just after the salvage. The model can begin after a salvage. It loses an entry if any disk is excused, and none as shipped.
 
 **What it cost.** Reports and the log's format changed. Three disks that are emptied again before they have caught up need a second salvage, though they held nothing.
+
+## An independent review
+
+Nothing broke. A reading followed a copy of a listed disk, which gets a new name, a second salvage beside the first source, and two restored disks. On real processes, five copies were salvaged with nothing lost.
+The test's first assertion is unchanged. An image of a listed disk keeps its name, as in [L3](bug-L3-advice-that-loses-data.md#what-no-replica-can-know).

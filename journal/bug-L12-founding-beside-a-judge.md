@@ -12,3 +12,7 @@ The caller took the first step of founding, and the second when it next saw a wh
 **Test.** The model's `a_salvage_excuses_only_the_disks_that_there_were` failed without it.
 
 **What it cost.** Founding takes one more roll call.
+
+## An independent review
+
+Nothing broke. Four real judges were founded after six kills each of all five, within 0.4 s of their starts, and none needed the operator.

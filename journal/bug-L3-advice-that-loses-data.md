@@ -1,6 +1,6 @@
 # L3: the tools' own advice rolled back acknowledged writes
 
-**Fixed, but for old images of whole disks,** which [no replica can detect](#what-no-replica-can-know). Parties and mirrors do.
+**Fixed, but for old images of whole disks,** which [no replica can detect](#what-no-replica-can-know). Mirrors do, and so do most running parties.
 
 **How it showed.** Three unreachable replicas were started on empty disks, which the tools called "always safe", and a balance of 5,000 read as 100. So it did after `vouch` for an empty disk, which that replica itself advised.
 A restore that failed left a directory on which five replicas founded a new judge.
@@ -54,7 +54,7 @@ Of the two scripts that showed the bug, one now finds the judge waiting, and the
 
 ## A second design
 
-1. **A copy of a data directory is known for one.** The directory keeps the time at which its `log` folder was made, which no program can set. A copy counts as an empty disk until it has caught up, though its entries are used.
+1. **A copy of a data directory is known for one.** The directory keeps the time at which a file of its log was made, which no program can set. A copy counts as an empty disk until it has caught up, though its entries are used.
    So three old copies wait for `salvage`, and nobody can vouch for one.
 2. **Every `vouch` begins a new epoch,** and parties need not restart for it. Each pulse names the replica's last entry, and the last before its term and before its epoch. Each acknowledgement names its entry.
    A client keeps the last entry that it was told of, and its feeds' last cursor. It goes on into the very next epoch if that begins after both. In any doubt it starts again. `--accept-loss` skips an epoch, so that all do.
@@ -85,5 +85,25 @@ The first must go on with no operator. So the second does too, and no rule on th
 A new epoch at every power cut would announce both alike, and so tell nobody which had happened. It would also stop every mirror that had been away. Only those who were told of the write can tell the two apart, and they do: a party starts again, and a mirror has proof of a fork.
 `three_old_copies_of_disks_undo_nothing_unannounced` has the second history, and is expected to fail.
 
-A party can miss it (reasoned) if only a query or a feed told it of the lost entries, in the moment since its last pulse. It can too if it stays away while the new log uses its entry's term again, or passes two elections.
-A directory that is moved aside and back is like an image. So is any copy on a file system that keeps no time of birth.
+A party can miss it (reasoned) if only a query or a feed told it of the lost entries, in the moment since its last pulse. It can too if the new log uses its entry's term again or passes two elections, and the party does not hear its old replica until that has got as far as before. A party that was down knows nothing.
+A watcher that misses it passes over the answers whose numbers it has already checked. Old files that are written over the present ones in place are like an image. So is any copy on a file system that keeps no time of birth.
+
+## An independent review of the second design
+
+**Held.** Five real replicas were killed six times around their first start, and twice more with a remount and a change of owner and mode between. That was on ext4, tmpfs, an overlay, and ramfs, which keeps no time of birth.
+None needed the operator. The only directory taken for a copy was one that `mv` had to move on the overlay. With all five copied, the judge waited, and `salvage` kept the balance. The shipped systemd unit filters no system call.
+By reading, no ordinary election can make a party start again. A lying replica can, as it can [tell a party anything](../docs/security.md). The argument above holds for images.
+
+**Broke, and fixed.** Each test failed without its fix.
+
+- **A directory that was moved aside and back undid entries,** and the guide has operators keep such directories and bring lost disks back. The argument does not cover it, since the peers had met the disk that stood in for it.
+  An incarnation now names its disk, and the roster keeps each replica's latest incarnation that had a floor. Any other disk counts as lost until it has caught up. If only lost disks had heard of the stand-in, it is still like an image.
+  Test: `a_directory_that_was_moved_aside_is_not_whole_once_another_has_stood_in_for_it`. It doubles the roster on the wire and on disk, and three such directories at once need `salvage`. It is outside the model.
+- **No party noticed images that were made while the judge was down.** The next election had the same term both times, so no log ruled an entry out. A party now starts again if a replica comes back, names a leader, and has applied less than it had told.
+  On real processes none of four parties started again without that, and all four with it. Test: `a_party_starts_again_if_the_judge_goes_back_to_images_and_uses_a_term_again`.
+  A replaced process that wakes from a pause might, for a moment, make a party that has heard its successor start again for nothing (reasoned).
+- **A watcher that did notice kept its bookmark:** [W30](bug-W30-bookmark-after-lost-entries.md).
+- **Files that were put back into the same `log` folder passed for the original.** The time is now that of the file `log/flushed`. `three_old_copies_of_directories_wait` puts its copies back that way.
+
+**Changed tests.** `a_true_vouch_loses_nothing`, `vouch_falsely`, the mirrors' `copy` and the model's check of progress are as strict as before.
+But the fault tests' old disks had become known copies, so no real replica was tried on an old disk that looks whole. They are images again. The test of copies now also steps aside where the time of birth is zero, as the replica does.
