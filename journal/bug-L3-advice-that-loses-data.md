@@ -98,7 +98,7 @@ By reading, no ordinary election can make a party start again. A lying replica c
 
 - **A directory that was moved aside and back undid entries,** and the guide has operators keep such directories and bring lost disks back. The argument does not cover it, since the peers had met the disk that stood in for it.
   An incarnation now names its disk, and the roster keeps each replica's latest incarnation that had a floor. Any other disk counts as lost until it has caught up. If only lost disks had heard of the stand-in, it is still like an image.
-  Test: `a_directory_that_was_moved_aside_is_not_whole_once_another_has_stood_in_for_it`. It doubles the roster on the wire and on disk, and three such directories at once need `salvage`. It is outside the model.
+  Test: `a_directory_that_was_moved_aside_is_not_whole_once_another_has_stood_in_for_it`. At first that doubled the roster in messages, which then did not pass a narrow link, and two tests of `paused::links` failed. It now adds 45 bytes. Three such directories at once need `salvage`. It is outside the model.
 - **No party noticed images that were made while the judge was down.** The next election had the same term both times, so no log ruled an entry out. A party now starts again if a replica comes back, names a leader, and has applied less than it had told.
   On real processes none of four parties started again without that, and all four with it. Test: `a_party_starts_again_if_the_judge_goes_back_to_images_and_uses_a_term_again`.
   A replaced process that wakes from a pause might, for a moment, make a party that has heard its successor start again for nothing (reasoned).

@@ -78,7 +78,41 @@ struct Stamp {
     /// Its own place in `latest` says which process it is, since a superseded one sends no stamp.
     sender: ReplicaId,
     latest: Credentials,
-    seated: Credentials,
+    seated: [Seat; REPLICAS],
+}
+
+/// Which incarnation of a replica last had a floor, in few bytes. A stamp must fit a small packet.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+enum Seat {
+    /// None, or an earlier one on the latest's disk.
+    #[default]
+    Unsaid,
+    Latest,
+    OnOtherDisk(Box<Credential>),
+}
+
+impl Stamp {
+    fn of(sender: ReplicaId, record: &Record) -> Self {
+        let seat = |replica: usize| {
+            let seated = record.seated[replica].as_ref()?;
+            let latest = record.latest[replica].as_ref()?.incarnation();
+            match seated.incarnation() {
+                it if it == latest => Some(Seat::Latest),
+                it if it.born == latest.born => None,
+                _ => Some(Seat::OnOtherDisk(seated.clone().into())),
+            }
+        };
+        let seated = std::array::from_fn(|replica| seat(replica).unwrap_or_default());
+        Self { sender, latest: record.latest.clone(), seated }
+    }
+
+    fn seated(&self) -> Credentials {
+        std::array::from_fn(|replica| match &self.seated[replica] {
+            Seat::Unsaid => None,
+            Seat::Latest => self.latest[replica].clone(),
+            Seat::OnOtherDisk(credential) => Some((**credential).clone()),
+        })
+    }
 }
 
 pub(crate) struct Roster {
@@ -249,7 +283,7 @@ impl Roster {
     /// Takes up what is news in `stamp`, and fails if any of that is forged.
     fn merge(&self, stamp: &Stamp) -> io::Result<()> {
         self.merge_list(&stamp.latest, |it| &it.latest, |it| &mut it.latest)?;
-        self.merge_list(&stamp.seated, |it| &it.seated, |it| &mut it.seated)
+        self.merge_list(&stamp.seated(), |it| &it.seated, |it| &mut it.seated)
     }
 
     fn merge_list(
@@ -287,9 +321,7 @@ impl Roster {
         if known.latest(sender) != Some(known.own) {
             return Err(io::Error::other(format!("this is no longer replica {sender}")));
         }
-        let Record { latest, seated, .. } = &known.record;
-        let stamp =
-            || encode(&Stamp { sender, latest: latest.clone(), seated: seated.clone() }).into();
+        let stamp = || encode(&Stamp::of(sender, &known.record)).into();
         Ok((told != Some(known.version)).then(|| (stamp(), known.version)))
     }
 
