@@ -107,3 +107,5 @@ By reading, no ordinary election can make a party start again. A lying replica c
 
 **Changed tests.** `a_true_vouch_loses_nothing`, `vouch_falsely`, the mirrors' `copy` and the model's check of progress are as strict as before.
 But the fault tests' old disks had become known copies, so no real replica was tried on an old disk that looks whole. They are images again. The test of copies now also steps aside where the time of birth is zero, as the replica does.
+
+**Runs.** `restore`, `lose-two`, `amnesia`, `replace`, `same-name` and `move-back` held, one seed each on a crowded machine, before the roster was made small again.
