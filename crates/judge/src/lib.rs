@@ -8,6 +8,7 @@
 //! | `peer`, `serve`, `proto` | what replicas ask of each other, and how they answer |
 //! | `pings`, `takeover` | who can be reached, how far away they are, and replacing a leader that is gone |
 //! | `vetting` | what a follower checks before it takes a leader's entries |
+//! | `backlog` | when log time waits for batches that are still at a follower |
 //! | `soundings`, `abdication` | whether batches can reach the leader, and giving way if they cannot |
 //! | `attendance` | whether parties can get in |
 //! | `roster` | which process counts as each replica |
@@ -34,6 +35,7 @@
 
 mod abdication;
 mod attendance;
+mod backlog;
 mod backup;
 mod codec;
 mod comparison;

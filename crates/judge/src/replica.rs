@@ -155,6 +155,7 @@ impl Replica {
             machine.clone(),
             rejoin.clone(),
             leadership.clone(),
+            pings.soundings.backlog.clone(),
             halt.clone(),
         ));
         intake.start(raft.clone(), peers.clone(), pings.clone());

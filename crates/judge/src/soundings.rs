@@ -8,6 +8,7 @@
 //! - The leader's clock runs only while a quorum keeps sounding it.
 //! - A follower whose sounding is unanswered names no leader, so that its parties go elsewhere.
 //! - Each sounding carries its sender's [`Roll`], from which the leader knows who can get in.
+//! - It also says whether its sender is [behind](Backlog) with their batches.
 
 use std::io;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tollgate_wire::REPLICAS;
 
 use crate::ReplicaId;
 use crate::attendance::{Attendance, Roll, Turnout};
+use crate::backlog::{Backlog, Laggards};
 use crate::peer::{Peers, others, unexpected};
 use crate::proto::Sounding;
 use crate::state::Machine;
@@ -36,6 +38,8 @@ pub const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// More than an ordinary packet holds. Where packets are larger, a batch that is lost blocks the
 /// connection, and so the soundings behind it.
 const PADDING_BYTES: usize = 2 << 10;
+/// A follower that has not said so again in this time no longer counts as behind.
+const BEHIND_FOR: Duration = Duration::from_secs(1);
 /// Many times the connections that a replica has room for.
 const MOST_NAMES: usize = 1 << 16;
 /// Surveys are rare, and can afford more than any packet holds.
@@ -43,6 +47,7 @@ static SURVEY_PADDING: [u8; 64 << 10] = [0; 64 << 10];
 
 pub(crate) struct Soundings {
     pub attendance: Attendance,
+    pub backlog: Backlog,
     /// Told whenever [`Soundings::turnout`] may have fallen.
     pub absences: Notify,
     id: ReplicaId,
@@ -57,12 +62,15 @@ struct Call {
     at: Instant,
     log_time: LogTime,
     roll: Roll,
+    is_behind: bool,
+    is_stuck: bool,
 }
 
 impl Soundings {
     pub fn new(id: ReplicaId, machine: Arc<Machine>) -> Self {
         Self {
             attendance: Attendance::new(&machine.genesis.settings),
+            backlog: Backlog::new(machine.clone()),
             absences: Notify::new(),
             id,
             machine,
@@ -90,9 +98,16 @@ impl Soundings {
         Turnout::of(rolls.chain([self.attendance.roll()]))
     }
 
+    pub fn laggards(&self) -> Laggards {
+        let calls = self.calls.lock();
+        let behind =
+            || calls.iter().flatten().filter(|it| it.is_behind && it.at.elapsed() < BEHIND_FOR);
+        Laggards { all: behind().count(), busy: behind().filter(|it| !it.is_stuck).count() }
+    }
+
     /// Takes a peer's sounding, and gives the echo.
     pub fn handle_sounding(&self, sounding: Sounding) -> io::Result<Bytes> {
-        let Sounding { caller, was_echoed, present, absent, gone, calling, padding } = sounding;
+        let Sounding { caller, was_echoed, present, absent, gone, calling, padding, .. } = sounding;
         let is_modest =
             (present.len() + absent.len()).max(gone.len() + calling.len()) <= MOST_NAMES;
         if !is_modest || !others(self.id).any(|peer| peer == caller) {
@@ -107,7 +122,9 @@ impl Soundings {
                 gone: gone.into(),
                 calling: calling.into(),
             };
-            let call = Call { at: Instant::now(), log_time: self.machine.now(), roll };
+            let Sounding { is_behind, is_stuck, .. } = sounding;
+            let log_time = self.machine.now();
+            let call = Call { at: Instant::now(), log_time, roll, is_behind, is_stuck };
             self.calls.lock()[caller as usize] = Some(call);
             if has_absences {
                 self.absences.notify_one();
@@ -129,6 +146,8 @@ impl Soundings {
                 absent: absent.iter().copied().take(MOST_NAMES / 2).collect(),
                 gone: gone.iter().copied().take(MOST_NAMES / 2).collect(),
                 calling: calling.to_vec(),
+                is_behind: self.backlog.is_behind(),
+                is_stuck: self.backlog.is_stuck(),
                 ..self.padded(PADDING_BYTES)
             };
             let sent_at = Instant::now();

@@ -12,6 +12,7 @@ use super::checked::{Checked, Fate};
 use super::pipeline::BATCH_WEIGHT;
 use super::queue::FairQueue;
 use crate::ReplicaId;
+use crate::backlog::Wait;
 use crate::host::Link;
 use crate::peer::Peers;
 use crate::proto::{Forward, request, response};
@@ -23,7 +24,7 @@ const FORWARDED_WEIGHT: u64 = 8 << 20;
 /// The most batches that this comes to.
 pub const MOST_FORWARDED: usize = (FORWARDED_WEIGHT / BATCH_WEIGHT) as usize + 1;
 
-pub type Errand = (Checked, oneshot::Sender<Fate>);
+pub type Errand = (Checked, oneshot::Sender<Fate>, Option<Wait>);
 
 #[derive(Clone, Default)]
 pub struct Forwarder {
@@ -36,9 +37,10 @@ impl Forwarder {
         &self.queue
     }
 
-    pub async fn forward(&self, batch: Checked) -> Fate {
+    /// `wait` ends as the batch is sent. The leader then takes a hold of its own.
+    pub async fn forward(&self, batch: Checked, wait: Option<Wait>) -> Fate {
         let (fate, told) = oneshot::channel();
-        let _place = self.queue.push(batch.flow, batch.weight(), (batch, fate));
+        let _place = self.queue.push(batch.flow, batch.weight(), (batch, fate, wait));
         self.pushed.notify_one();
         told.await.ok()?
     }
@@ -69,7 +71,7 @@ impl Forwarder {
         let (mut waiting, mut ids, mut weight) = (BTreeMap::new(), 0.., 0);
         loop {
             while weight < FORWARDED_WEIGHT
-                && let Some((batch, fate)) = self.queue.pop()
+                && let Some((batch, fate, _wait)) = self.queue.pop()
             {
                 let id = ids.next()?;
                 let forward = Forward { id, batch: encode(&batch).into() };

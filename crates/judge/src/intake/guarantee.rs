@@ -48,6 +48,16 @@ pub struct Hold {
     paid_ms: u64,
 }
 
+/// The log time that `cost` of service to `flow` pays for. None if the clock does not wait for it.
+pub fn paid_ms(settings: &Settings, flow: Flow, cost: u64) -> Option<u64> {
+    let service_ms = settings.service_time(cost).0 / 1000;
+    flow.is_timed().then(|| match flow {
+        Flow::Buyer(_) => service_ms * BUYERS_PER_PARTY,
+        // A full batch of picks must not keep its owner's next move waiting for long.
+        _ => service_ms.min(settings.response_window_ms / 4),
+    })
+}
+
 impl Guarantees {
     pub fn new(settings: Settings) -> Self {
         Self(Arc::new(State { settings, now: LogTime(0), accounts: [].into(), taken: 0 }.into()))
@@ -55,16 +65,7 @@ impl Guarantees {
 
     /// None if the clock does not wait for `flow`.
     pub fn hold(&self, flow: Flow, cost: u64) -> Option<Hold> {
-        if !flow.is_timed() {
-            return None;
-        }
-        let settings = self.0.lock().settings;
-        let service_ms = settings.service_time(cost).0 / 1000;
-        let paid_ms = match flow {
-            Flow::Buyer(_) => service_ms * BUYERS_PER_PARTY,
-            // A full batch of picks must not keep its owner's next move waiting for long.
-            _ => service_ms.min(settings.response_window_ms / 4),
-        };
+        let paid_ms = paid_ms(&self.0.lock().settings, flow, cost)?;
         Some(self.take(flow, paid_ms))
     }
 

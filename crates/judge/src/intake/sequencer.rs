@@ -19,6 +19,7 @@ use super::guarantee::{Guarantees, Hold};
 use super::pipeline::{BATCH_WEIGHT, ENTRY_WEIGHT, Pipeline};
 use super::queue::{FairQueue, Flow};
 use crate::ReplicaId;
+use crate::backlog::Forbearance;
 use crate::host::Job;
 use crate::pings::Pings;
 use crate::raft::{Commands, Landing, Leadership, Raft, Responder, Types};
@@ -138,6 +139,8 @@ impl Sequencer {
             ticked_at: None,
             called_at: None,
             untrusted_since: None,
+            forbearance: Forbearance::new(),
+            for_followers: None,
             pipeline: Pipeline::default(),
         };
         let _closing = Closing(proposer.shared.clone());
@@ -186,6 +189,9 @@ struct Proposer {
     called_at: Option<Instant>,
     /// Since when the clock has waited for a quorum's call without that being counted.
     untrusted_since: Option<Instant>,
+    forbearance: Forbearance,
+    /// Stops the clock while it waits for followers that are behind.
+    for_followers: Option<Hold>,
     pipeline: Pipeline,
 }
 
@@ -277,8 +283,19 @@ impl Proposer {
         self.untrusted_since = is_held.then_some(since);
     }
 
+    fn note_laggards(&mut self) {
+        let Shared { machine, guarantees, .. } = &*self.shared;
+        let holds = self.forbearance.holds(machine.now(), self.pings.soundings.laggards());
+        let stop = || {
+            machine.meters.backlog_holds.add(1);
+            guarantees.stop(machine.genesis.replicas[0])
+        };
+        self.for_followers = holds.then(|| self.for_followers.take().unwrap_or_else(stop));
+    }
+
     async fn propose_entry(&mut self, term: u64) -> bool {
         self.note_calls();
+        self.note_laggards();
         for (flow, _) in self.arrears() {
             self.shared.signatures.expedite(flow);
             self.shared.queue.expedite(flow);
@@ -365,6 +382,7 @@ impl Proposer {
         self.ticker.poll(now.into_std(), None, None);
         self.called_at = self.pings.soundings.quorum_called_at();
         self.untrusted_since = None;
+        self.for_followers = None;
         self.shared.queue.clear();
         self.pipeline = Pipeline::default();
         self.flights.iter_mut().for_each(|flight| flight.fates.clear());

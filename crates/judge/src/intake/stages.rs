@@ -12,13 +12,14 @@ use tollgate_wire::Response;
 
 use super::checked::{Applied, Checked, Fate, Logged};
 use super::forward::Forwarder;
-use super::guarantee::Hold;
+use super::guarantee::{Hold, paid_ms};
 use super::metrics::{Latencies, queue_readings};
 use super::origin::Origin;
 use super::queue::{FairQueue, Flow};
 use super::quota::{Charge, Payer, Quotas, Sizes};
 use super::screen::{self, Screened};
 use super::sequencer::Sequencer;
+use crate::backlog::{Backlog, Wait};
 use crate::halt::Halt;
 use crate::host::{Cpu, Host, Job, Pool};
 use crate::meters::Reading;
@@ -43,6 +44,7 @@ pub(crate) struct Intake {
     rejoin: Arc<Rejoin>,
     leadership: watch::Receiver<Leadership>,
     forwarder: Forwarder,
+    backlog: Backlog,
     signatures: FairQueue<Job>,
     quotas: Quotas,
     origins: AtomicU64,
@@ -55,6 +57,7 @@ impl Intake {
         machine: Arc<Machine>,
         rejoin: Arc<Rejoin>,
         leadership: watch::Receiver<Leadership>,
+        backlog: Backlog,
         halt: Halt,
     ) -> Self {
         let forwarder = Forwarder::default();
@@ -71,6 +74,7 @@ impl Intake {
             rejoin,
             leadership,
             forwarder,
+            backlog,
             signatures,
             quotas: Quotas::new(config.genesis.settings.max_tick_ms),
             origins: AtomicU64::new(0),
@@ -130,9 +134,11 @@ impl Intake {
         let (lane, signer) = (batch.body.lane(), batch.signer);
         // Held from now, so that the wait for a signature check is not log time.
         let flow = origin.flow(&batch.body, &self.machine);
-        let take_hold =
-            || leading.then(|| self.sequencer.hold(flow, batch.body.full_cost())).flatten();
-        let mut hold = matches!(flow, Flow::Bonded(..)).then(take_hold).flatten();
+        let take_hold = || match leading {
+            true => (self.sequencer.hold(flow, batch.body.full_cost()), None),
+            false => (None, self.wait(flow, batch.body.full_cost())),
+        };
+        let mut hold = if matches!(flow, Flow::Bonded(..)) { take_hold() } else { (None, None) };
 
         if let Some(Screened { refusals, .. }) = screen::moot(&self.machine, &batch.body) {
             return Some(Ok((refusals.among(vec![]), None)));
@@ -177,6 +183,16 @@ impl Intake {
         Some(Ok((outcomes, Some(Logged { entry, trip: Duration::from_micros(trip_us) }))))
     }
 
+    /// What stands for a hold on a follower. None if the clock does not wait for `flow`.
+    fn wait(&self, flow: Flow, cost: u64) -> Option<Wait> {
+        let owner = match flow {
+            Flow::Bonded(party, lane) => (party, Some(lane)),
+            Flow::Buyer(buyer) => (buyer, None),
+            Flow::Stranger(_) => return None,
+        };
+        Some(self.backlog.wait(owner, paid_ms(&self.machine.genesis.settings, flow, cost)?))
+    }
+
     /// None if a later term than `term` has begun meanwhile, or the replica is stopping.
     async fn screen(
         self: &Arc<Self>,
@@ -200,10 +216,15 @@ impl Intake {
         Some(if has_account { Payer::Account(signer) } else { Payer::Nobody })
     }
 
-    async fn commit_batch(&self, batch: Checked, term: u64, hold: Option<Hold>) -> Fate {
+    async fn commit_batch(
+        &self,
+        batch: Checked,
+        term: u64,
+        (hold, wait): (Option<Hold>, Option<Wait>),
+    ) -> Fate {
         match self.leader().filter(|_| !self.is_stale(term))? == self.id {
             true => self.sequencer.admit(batch, hold).await,
-            false => self.forwarder.forward(batch).await,
+            false => self.forwarder.forward(batch, wait).await,
         }
     }
 

@@ -124,9 +124,8 @@ async fn a_partys_connections_have_one_guarantee_between_them_and_log_time_keeps
     assert!(passed_ms.abs_diff(10 * paid.ms()) <= 2 * settings.max_tick_ms, "{passed_ms} ms");
 }
 
-/// A known issue, W28. A party that cannot reach the leader has no other way in.
+/// A party that cannot reach the leader has no other way in.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "log time ran while a bonded party's moves waited at the followers")]
 async fn log_time_waits_for_the_moves_of_a_party_that_reaches_only_followers() {
     let bench = Bench::new().await;
     let [leader, followers @ ..] = bench.roles();
@@ -140,6 +139,112 @@ async fn log_time_waits_for_the_moves_of_a_party_that_reaches_only_followers() {
         leader.now().since(sent_at) < 5000,
         "log time ran while a bonded party's moves waited at the followers"
     );
+}
+
+fn one_pick() -> Vec<Act> {
+    picks()[..1].to_vec()
+}
+
+/// The log time that passes while a follower takes `period` for each of 100 moves, of which one
+/// is guaranteed in each tick. As many have gone before.
+async fn passing_ms_at_a_slow_follower(period: Duration) -> u64 {
+    let bench = Bench::new().await;
+    let [leader, follower, ..] = bench.roles();
+    follower.cpu.stall(Pool::Signatures);
+    tokio::spawn(follower.submit(bench.server.identity(), one_pick(), 1000).count());
+    let mut times = vec![];
+    for _ in 0..200 {
+        sleep(period).await;
+        follower.cpu.run_stalled(1);
+        times.push(leader.now());
+    }
+    times[199].since(times[99])
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_time_keeps_to_the_guaranteed_rate_at_one_follower_that_is_overloaded() {
+    let passed_ms = passing_ms_at_a_slow_follower(SECOND / 5).await;
+    assert!(passed_ms.abs_diff(100 * Settings::default().max_tick_ms) < 500, "{passed_ms} ms");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_follower_slows_log_time_to_a_tenth_at_most() {
+    let passed_ms = passing_ms_at_a_slow_follower(SECOND * 4 / 5).await;
+    assert!((8000..10_000).contains(&passed_ms), "{passed_ms} ms in 80 s");
+}
+
+/// A limit. The leader hears just the same from a follower that is sick, or that lies.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "log time outran the guaranteed rate")]
+async fn log_time_keeps_to_the_guaranteed_rate_however_slow_the_one_follower_is() {
+    let passed_ms = passing_ms_at_a_slow_follower(SECOND * 4 / 5).await;
+    assert!(passed_ms < 4500, "log time outran the guaranteed rate");
+}
+
+#[tokio::test(start_paused = true)]
+async fn waits_at_a_follower_add_up_though_none_is_long_and_there_are_pauses_between_them() {
+    let bench = Bench::new().await;
+    let [leader, follower, ..] = bench.roles();
+    let began_at = leader.now();
+    for _ in 0..100 {
+        follower.cpu.stall(Pool::Signatures);
+        let acks = tokio::spawn(follower.submit(bench.server.identity(), one_pick(), 1).count());
+        sleep(MOMENT).await;
+        follower.cpu.resume();
+        acks.await.unwrap();
+        sleep(MOMENT / 30).await;
+    }
+    let passed_ms = leader.now().since(began_at);
+    assert!(passed_ms < 7000, "{passed_ms} ms for 100 moves");
+}
+
+/// Clients count in log time how long they wait before they go another way.
+#[tokio::test(start_paused = true)]
+async fn log_time_does_not_wait_for_two_followers_that_are_stuck() {
+    let bench = Bench::new().await;
+    let [leader, first, second, ..] = bench.roles();
+    for follower in [first, second] {
+        follower.submit(bench.server.identity(), one_pick(), 1).next().await;
+        follower.cpu.stall(Pool::Signatures);
+        tokio::spawn(follower.submit(bench.server.identity(), one_pick(), 1).count());
+    }
+    let stuck_at = leader.now();
+    sleep(20 * SECOND).await;
+    assert!(leader.now().since(stuck_at) > 19_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_waits_for_three_only_until_they_have_caught_up_and_never_for_a_stranger() {
+    let bench = Bench::new().await;
+    let [leader, _, followers @ ..] = bench.roles();
+    for (sender, least_ms, most_ms) in
+        [(bench.server.identity(), 0, 1000), (&identity(99), 19_000, 20_100)]
+    {
+        for follower in followers {
+            follower.cpu.stall(Pool::Signatures);
+            tokio::spawn(follower.submit(sender, one_pick(), 1).count());
+        }
+        let stuck_at = leader.now();
+        sleep(20 * SECOND).await;
+        let passed_ms = leader.now().since(stuck_at);
+        assert!((least_ms..most_ms).contains(&passed_ms), "{passed_ms} ms");
+        followers.iter().for_each(|follower| follower.cpu.resume());
+        sleep(SECOND).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_party_that_floods_the_followers_past_its_quota_does_not_slow_the_clock() {
+    let bench = Bench::new().await;
+    let [leader, _, followers @ ..] = bench.roles();
+    for follower in followers {
+        let flood = (0..10).map(|_| follower.submit(bench.server.identity(), picks(), 100_000));
+        tokio::spawn(stream::select_all(flood).count());
+    }
+    let before = leader.now();
+    sleep(3 * SECOND).await;
+    assert!(leader.now().since(before) > 2900);
+    assert_eq!(leader.reading("backlog_holds"), 0);
 }
 
 #[tokio::test(start_paused = true)]
