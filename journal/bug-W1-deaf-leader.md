@@ -106,3 +106,16 @@ Were it done for any one key, or for half, every cheater that loses by silence w
 
 The brief asks that a server that is cut off during a storm not forfeit. It does not, for as long as its allowance lasts ([promise 17](../docs/promises.md)). No judge can promise that for a cut of any length.
 `the_clock_waits_for_honest_parties_that_are_cut_off_while_as_many_cheaters_get_in` stays as an expected failure that marks this limit.
+
+## A third independent review
+
+**A follower that lagged could hold the clock for parties that it had missed long before.** It forgets absences by its own log time, and the leader took each sounding for news. So one that came back from a partition, or started with an old `attendance` file,
+could begin a hold, and keep it up until it had caught up. A sounding now says when its last absence began, and the leader counts from then. `a_follower_that_lags_holds_nothing_for_those_whom_it_missed_long_ago` failed without that.
+
+The rest was read, and not run:
+
+- A damaged file fails its checksum, and a restore needs an empty directory, so no file outlives its log.
+- A client gives up a line after 2 s, and says that it is deaf after 1.5 s, so the order that the one-way fix needs holds. The changed test is as strict, and the killed crowd's test still demands the opposite of its old history.
+- A crowd that gives up on an overloaded replica, and is killed before it gets in again, stays absent. If it outnumbers the rest, it holds the clock for the reserve, as one whose host lost power always has.
+- The argument above holds for every case, since cheaters may walk out at any moment. But its price differs in one: cheaters cannot cause a restart of all five. If that brings a wrong firewall which spares one caller, the clock runs.
+  The judge sees the same when one machine with the replicas and most parties is restarted, and only some parties come back. Waiting there would stop that market for the whole reserve.

@@ -71,6 +71,8 @@ pub(crate) struct Roll {
     pub gone: Arc<[u64]>,
     /// Those with a line whose first echo has yet to come.
     pub calling: Arc<[u64]>,
+    /// When the last of the absent fell silent. A replica that lags does not know how long ago that is.
+    pub missed_at: LogTime,
 }
 
 impl Roll {
@@ -81,6 +83,7 @@ impl Roll {
             absent: if log_ms <= MISSED_MS { self.absent.clone() } else { Arc::default() },
             gone: if log_ms <= MISSED_MS { self.gone.clone() } else { Arc::default() },
             calling: if age <= FRESH { self.calling.clone() } else { Arc::default() },
+            missed_at: self.missed_at,
         }
     }
 }
@@ -307,6 +310,7 @@ impl Attendance {
             absent: since.keys().copied().collect(),
             gone: gone.iter().copied().collect(),
             calling: calling.into(),
+            missed_at: since.values().copied().max().unwrap_or(now),
         };
         *self.roll.lock() = (Instant::now(), roll);
         if has_losses {

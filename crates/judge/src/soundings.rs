@@ -60,6 +60,7 @@ pub(crate) struct Soundings {
 
 struct Call {
     at: Instant,
+    /// From when its absences age.
     log_time: LogTime,
     roll: Roll,
     is_behind: bool,
@@ -121,9 +122,10 @@ impl Soundings {
                 absent: absent.into(),
                 gone: gone.into(),
                 calling: calling.into(),
+                missed_at: LogTime(sounding.missed_at_ms),
             };
             let Sounding { is_behind, is_stuck, .. } = sounding;
-            let log_time = self.machine.now();
+            let log_time = self.machine.now().min(roll.missed_at);
             let call = Call { at: Instant::now(), log_time, roll, is_behind, is_stuck };
             self.calls.lock()[caller as usize] = Some(call);
             if has_absences {
@@ -139,13 +141,14 @@ impl Soundings {
         let mut patience = shortest;
         loop {
             self.sounding_since.lock().get_or_insert(self.machine.now());
-            let Roll { present, absent, gone, calling } = self.attendance.roll();
+            let Roll { present, absent, gone, calling, missed_at } = self.attendance.roll();
             let sounding = Sounding {
                 was_echoed,
                 present: present.to_vec(),
                 absent: absent.iter().copied().take(MOST_NAMES / 2).collect(),
                 gone: gone.iter().copied().take(MOST_NAMES / 2).collect(),
                 calling: calling.to_vec(),
+                missed_at_ms: missed_at.0,
                 is_behind: self.backlog.is_behind(),
                 is_stuck: self.backlog.is_stuck(),
                 ..self.padded(PADDING_BYTES)

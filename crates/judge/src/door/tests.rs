@@ -31,7 +31,9 @@ use tower::ServiceExt;
 use self::booth::{Booth, OUTPUT, PROMPT};
 use super::*;
 use crate::LocalJudge;
+use crate::attendance::Reserve;
 use crate::intake::Session;
+use crate::proto::Sounding;
 
 const ROOM_BYTES: usize = 8 << 20;
 /// How a TLS hello begins.
@@ -669,6 +671,20 @@ async fn log_time_goes_on_once_parties_that_fell_silent_have_been_killed() {
     // The cables close their sockets, with pings unread.
     drop(is_cut);
     bench.wait_for_clock().await;
+}
+
+/// It was cut off, or it has started again with an old file, and it has yet to catch up with the log.
+#[tokio::test]
+async fn a_follower_that_lags_holds_nothing_for_those_whom_it_missed_long_ago() {
+    let mut bench = Bench::new().await;
+    until(|| bench.doors[0].replica.machine.now() > LogTime(3000)).await;
+    bench.judge.stop(1);
+    let (machine, soundings) =
+        (&bench.doors[0].replica.machine, &bench.doors[0].replica.pings.soundings);
+    let (caller, absent) = (1, vec![1, 2]);
+    let sounding = Sounding { caller, was_echoed: true, absent, missed_at_ms: 0, ..<_>::default() };
+    soundings.handle_sounding(sounding).unwrap();
+    assert!(!Reserve::new(&machine.genesis.settings).holds(soundings.turnout()));
 }
 
 const MTU: usize = 1280;
