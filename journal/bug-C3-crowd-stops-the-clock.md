@@ -46,3 +46,8 @@ So 20,000 passes put the next party's turn half an hour away, and the round held
 A turn is now at most 100 ms away for each key that has one. The test is `keys_that_keep_giving_up_their_turns_do_not_lengthen_the_hold`.
 
 A round is now also at most 2.5 s long, [for the sake of claims](bug-W19-late-claims.md).
+
+## A third review
+
+**Turns that nobody had come for still counted.** They are kept for ever, so the two keys could put off every turn by 100 ms for each key that had ever been turned away and had not come back, staked or not.
+Only turns that are yet to come count now. `nor_do_they_by_the_turns_of_a_crowd_that_left_long_ago` failed without that. The test whose body became a helper asserts what it did before.

@@ -120,12 +120,26 @@ mod tests {
         assert!(longest_ms < 5000, "{longest_ms} ms outside");
     }
 
-    /// Two keys pass one seat to and fro, and each is given a new turn whenever it is outside.
     #[tokio::test(start_paused = true)]
     async fn keys_that_keep_giving_up_their_turns_do_not_lengthen_the_hold() {
+        pass_a_seat_to_and_fro(0).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_do_they_by_the_turns_of_a_crowd_that_left_long_ago() {
+        pass_a_seat_to_and_fro(250).await;
+    }
+
+    /// Two keys pass one seat to and fro, and each is given a new turn whenever it is outside.
+    /// An hour before, so many `others` were given turns and never came for them.
+    async fn pass_a_seat_to_and_fro(others: u8) {
         let (seats, unseated) = (Seats::new(1), Arc::default());
         let ask = |key| seats.make_room(PartyKey([key; 32]), |it| ready(it.0[0] == 0));
         let _in_a_dispute = seats.take(PartyKey([0; 32]), &unseated);
+        for key in 4..4 + others {
+            assert!(!ask(key).await);
+        }
+        tokio::time::advance(Duration::from_secs(3600)).await;
         for key in [1, 2].repeat(10_000) {
             assert!(!ask(key).await);
             drop(seats.take(PartyKey([3 - key; 32]), &unseated));

@@ -155,12 +155,12 @@ impl Seats {
 
 impl Hall {
     /// A party has one turn at a time, so nobody waits for more turns than there are keys. Turns that
-    /// were not needed do not count, or keys that passed a seat to and fro could put off all others.
+    /// were not needed, or are past, do not count: keys that pass a seat to and fro could put off all others.
     fn give_turn(&mut self, party: PartyKey) {
         if !self.turns.contains_key(&party) {
             let now = Instant::now();
-            let turn =
-                self.last_turn.clamp(now, now + TURNOVER * self.turns.len() as u32) + TURNOVER;
+            let ahead = self.turns.values().filter(|&&turn| turn > now).count();
+            let turn = self.last_turn.clamp(now, now + TURNOVER * ahead as u32) + TURNOVER;
             self.last_turn = self.last_turn.max(turn);
             self.turns.insert(party, turn);
         }
