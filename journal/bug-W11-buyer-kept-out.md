@@ -22,3 +22,6 @@ Test: `it_takes_an_account_for_nearly_every_place_to_fill_the_line_of_holders`. 
 
 **Still open.** Some 400 accounts can still fill that line, and log time does not wait for a buyer that is outside. A sure place for every holder, as each party has, was not tried: enough accounts would then
 stop the lobby for the parties too. `no_number_of_accounts_keeps_another_out_of_line` is expected to fail. A gateway that restarts [now keeps its evidence](bug-W11-forgotten-tokens.md).
+
+**An independent review** of the clock's wait found no break, by reading. A buyer's hold ends when it hangs up, begins only after its debt has run off, and ticks wait only for holds that are older than they are. So no number of accounts stops the clock.
+The wait now also covers a contradiction that is [still at a follower](bug-W28-only-followers.md).

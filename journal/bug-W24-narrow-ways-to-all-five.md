@@ -44,3 +44,10 @@ With real processes in network namespaces, `nft` dropped packets of over 1,280 b
 - A new line counts as present one round trip later.
 - With jumbo frames, a path that passes 1,500 bytes and not 9,000 shows only on new lines, and on those that carry something large.
 - The parties' protocol has an optional extension, and soundings have one more list.
+
+## An independent review
+
+The promise check's `narrow-all`, which had broken `allowance-kept`, held in two runs, with seeds 1 and 2. It is now in the default set.
+
+Nothing was found by reading for memory or for narrow links. Paddings are constants, and a line has one in flight. A link that takes longer than a line's silence to carry the first one makes its party absent until it has, which can only hold the clock.
+The changed test of lost large packets keeps its bound of 3 s. It waits for a hold of 4 s in place of watching for 120 s, and now also shows that the clock starts again. The unit tests of attendance watch longer holds.

@@ -781,7 +781,7 @@ def query_flood(s):
     s.recover()
 
 
-@scenario(OPEN_BUGS, **BRIEF)
+@scenario(**BRIEF)
 def narrow_all(s):
     """Large packets from everyone to all five replicas are lost, as behind one router with a wrong MTU. It is the judge's fault, and excuses no party."""
     m = s.m
