@@ -45,3 +45,5 @@ It now offers the seat 50 audits of a day each, as it first did, and holds every
 ## An independent review
 
 The random test of the rules passed on 1,400 fresh seeds.
+
+A second review checked the change to `a_slow_seat_holds`. It holds audits and their games to the same week as before. Its old case, an audit behind 49 games with their own bonds, is the cost that is named above.

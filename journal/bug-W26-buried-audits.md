@@ -26,3 +26,10 @@ In rules, `no_flood_of_audits_buries_a_drawn_lie` and `an_audit_waits_for_a_swam
 
 An answer can wait for its audit for longer than 7 days, with its collateral locked. Promise 134 says so. A slow seat can use that only while it is its model's only one, and the operator can put it out.
 An audit that is past its wait looks again every 100 minutes, by default.
+
+## An independent review
+
+- **The fix let a seat hold every waiting answer for ever.** A draw served new claims first. So the only seat could come back just for a new audit, be swamped by it, and never be given an old one, which could no longer lapse.
+  A draw now serves the audits that wait first. rules `a_seat_cannot_keep_an_audit_waiting_by_taking_only_newer_ones` fails without that.
+- A seat that has lost a game on an answer can still hold that one: [X9](bug-X9-held-for-ever.md).
+- A lie can still lapse beside an honest watcher that is swamped by games and not by audits: [W29](bug-W29-swamped-by-games.md).

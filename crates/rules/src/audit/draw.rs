@@ -30,7 +30,7 @@ pub(crate) struct Undrawn {
 }
 
 impl<S: Store> Rules<S> {
-    /// Makes the draws of claims before `before`, and gives seats to audits that wait. What one call
+    /// Gives seats to audits that wait, and makes the draws of claims before `before`. What one call
     /// cannot get through is left to the next, and to its entropy.
     pub fn draw(&mut self, before: AnswerNo, entropy: Entropy) {
         self.draw_observed(before, entropy, &mut ());
@@ -43,6 +43,10 @@ impl<S: Store> Rules<S> {
         entropy: Entropy,
         observer: &mut impl Observer,
     ) {
+        // These go first, or a seat that one new audit swamps again would never get to them.
+        Budget::for_draw().finish(Budget::ROW, observer, |_, observer| {
+            self.court.next_waiting().is_some_and(|no| self.assign(no, None, entropy, observer))
+        });
         Budget::for_draw().finish(1, observer, |budget, observer| {
             let first = self.court.head.undrawn.first_entry().filter(|first| *first.key() < before);
             let Some((no, Undrawn { commission, .. })) = first.map(|first| first.remove_entry())
@@ -55,9 +59,6 @@ impl<S: Store> Rules<S> {
                 return self.assign(no, Some(commission), entropy, observer);
             }
             true
-        });
-        Budget::for_draw().finish(Budget::ROW, observer, |_, observer| {
-            self.court.next_waiting().is_some_and(|no| self.assign(no, None, entropy, observer))
         });
         observer.checked();
     }

@@ -1,5 +1,7 @@
 //! What audits, seats and decoys may cost a party that does everything right.
 
+use std::collections::VecDeque;
+
 use tollgate_protocol::{
     Act, AnswerNo, AuditStatus, Credits, Done, FloorSpeed, LONGEST_AUDIT_WAIT_MS, MILLION,
     MOST_SEAT_LOAD_MS, Manifest, Order, Refusal, Settings, Speed, Status, Tariff, Terms,
@@ -13,11 +15,11 @@ use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
 /// A replay of a typical `7b-shape` answer, at floor speed.
-const REPLAY_MS: u64 = 810_000;
+pub const REPLAY_MS: u64 = 810_000;
 
 /// A market as `operator init` makes it, whose model is as dear to replay as `7b-shape`. Only its ticks
 /// are longer, so that weeks can pass.
-fn market_at_7b() -> Courtroom {
+pub fn market_at_7b() -> Courtroom {
     let floor = FloorSpeed {
         prefill_ns: 0,
         decode_ns: 0,
@@ -231,6 +233,26 @@ fn an_audit_waits_for_a_swamped_seat_though_the_only_other_has_lost_its_game() {
     flood.into_iter().for_each(|answer| _ = room.must(WATCHER, pass(answer, &truth)));
     room.wait(3 * SETTINGS.response_window_ms);
     assert_eq!(room.audit_status(answer), AuditStatus::Unaudited);
+}
+
+/// It takes its seat only when it has a new claim to be drawn for, and that one audit swamps it again.
+#[test]
+fn a_seat_cannot_keep_an_audit_waiting_by_taking_only_newer_ones() {
+    let (mut room, truth) = (market_at_7b(), Run::honest());
+    room.sit(RIVAL);
+    let mut held = VecDeque::new();
+    while room.staffing().seats > 0 {
+        held.push_back(room.sell_and_draw(&truth));
+    }
+    let oldest = room.sell_and_draw(&truth);
+    while room.audit_status(oldest) == AuditStatus::Waiting {
+        assert!(room.rules.now().0 < 8 * DAY_MS, "newer audits have gone first for over a week");
+        room.wait(REPLAY_MS);
+        room.must(RIVAL, pass(held.pop_front().unwrap(), &truth));
+        room.sit(RIVAL);
+        held.push_back(room.sell_and_draw(&truth));
+    }
+    assert!(room.is_auditor(RIVAL, oldest));
 }
 
 /// The server stays silent on its decoys for longer than a challenge window.

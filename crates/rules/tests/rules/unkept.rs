@@ -1,8 +1,11 @@
 //! Promises that the documents make and the rules do not keep yet. Each is in the README's known issues.
 
-use tollgate_protocol::{Act, AnswerNo, AuditStatus, Credits, Settings};
+use tollgate_protocol::{
+    Act, AnswerNo, AuditStatus, Credits, LONGEST_AUDIT_WAIT_MS, MILLION, Settings, Status,
+};
 
 use crate::auditing::*;
+use crate::burdens::{REPLAY_MS, market_at_7b};
 use crate::courtroom::*;
 use crate::toy::Run;
 
@@ -38,4 +41,58 @@ fn delay_costs_a_seat_what_it_costs_any_other_challenger() {
         paid >= bought_ms,
         "a seat has bought delay below its price: {bought_ms} ms for {paid}"
     );
+}
+
+/// W29. Games with their own bonds swamp the only auditor. It has no audit in hand, so nothing waits for it.
+#[test]
+#[should_panic(
+    expected = "a drawn lie became final beside an auditor that was busy with other lies"
+)]
+fn no_flood_of_lies_buries_a_drawn_one() {
+    let (mut room, truth, lie) = (market_at_7b(), Run::honest(), Run::lying(7, 2));
+    room.sit(WATCHER);
+    room.amend(|terms| terms.audit_share_ppm = 0);
+    let flood = Vec::from_iter((0..1200).map(|_| room.sell_and_draw(&lie)));
+    for &answer in &flood {
+        room.challenge(WATCHER, answer);
+        room.make_move(SERVER, answer, &lie);
+    }
+    // As `tollgate watcher` does, with over half a week of work in hand.
+    room.leave(WATCHER);
+    room.amend(|terms| terms.audit_share_ppm = MILLION);
+    let drawn = room.sell_and_draw(&lie);
+    for answer in flood {
+        room.wait(REPLAY_MS);
+        room.play_out(answer, &[(SERVER, &lie), (WATCHER, &truth)]);
+        if room.act(WATCHER, &room.seat_act(WATCHER, true)).is_ok() {
+            break;
+        }
+    }
+    assert!(
+        room.status(drawn) != Status::Final,
+        "a drawn lie became final beside an auditor that was busy with other lies"
+    );
+}
+
+/// X9. The only seat has lost a game on the answer, and takes its seat only for the draws of other answers.
+#[test]
+#[should_panic(expected = "a seat that cannot audit an answer has held it for four weeks")]
+fn an_audit_does_not_wait_for_a_seat_that_can_never_take_it() {
+    let hour_ms = 3_600_000;
+    let settings = Settings { response_window_ms: 10 * hour_ms, ..LONG_TICKS };
+    let (mut room, truth) = (audited_with(settings, &[]), Run::honest());
+    let answer = room.sell_and_draw(&truth);
+    room.challenge(RIVAL, answer);
+    room.play_out(answer, &[(SERVER, &truth), (RIVAL, &Run::lying(7, 2))]);
+    while room.status(answer) == Status::Pending {
+        assert!(
+            room.rules.now().0 < 4 * LONGEST_AUDIT_WAIT_MS,
+            "a seat that cannot audit an answer has held it for four weeks"
+        );
+        room.sit(RIVAL);
+        let other = room.sell_and_draw(&truth);
+        room.leave(RIVAL);
+        room.wait(9 * hour_ms);
+        room.must(RIVAL, pass(other, &truth));
+    }
 }
