@@ -65,3 +65,6 @@ So each true claim can be repeated for free once at each replica and each start.
 rules `a_long_claim_counts_only_once_its_last_piece_is_in` now expects `Repeated` for a piece that comes twice.
 
 **What it cost.** 512 KiB at each replica. The rules' format changes. A long claim's pieces that are sent twice count as refused, as repeated moves always have.
+
+**An independent review of the rules' part,** by reading. `Party::claim` takes `Repeated` as it took `Partial`, and sends all the pieces again until one brings the receipt. A claim that is complete gets its receipt before
+the draft is looked at. A piece with no chunks is refused earlier, so `Repeated` changes nothing. The changed test is stricter.

@@ -30,3 +30,9 @@ Under the default terms, an answer that costs under 20 credits locks up to 2,000
 A burn of under 50% raises the collateral of dearer answers too.
 
 A cheater who will burn a watcher's whole stake can still disarm it, for as long as the games last. No design with bonds avoids that, which is why an auditor's games lock nothing.
+
+## An independent review
+
+The promise check's `decoys` held on the seed that had broken it, 29051: the cheater's stake ran out after 91 lies, and all 91 fell. It is now in the default set.
+The four collaterals in `docs/security.md` are what `tollgate quote` prints, and those of free answers were worked out by hand for two of them. A server reserves by `Quote::collateral` itself, and a gateway estimates none.
+`amounts.rs` still pins both formulas to the credit.

@@ -792,11 +792,11 @@ def narrow_all(s):
     s.hold(25, m.cut([node for node in m.nodes.values() if node not in m.judges], m.judges, "large", leaves_a_way=True))
 
 
-@scenario(OPEN_BUGS, watchers=1, cheaters=1, accomplices=0, window=15, plays=["silent"], audits=0, pests=0, rate=10,
+@scenario(watchers=1, cheaters=1, accomplices=0, window=15, plays=["silent"], audits=0, pests=0, rate=10,
           shape={"audited": 0, "from": ["server-0", "server-1"]}, stakes={"watcher": 200_000, "cheater": 190_000},
           flags={"watcher": ["--no-seat"], "cheater": ["--prompt-price", 1, "--output-price", 1]})
 def decoys(s):
-    """A cheater with less stake than the only watcher sells 220 of the cheapest lies, and sits on their games for longer than a window.
+    """A cheater with less stake than the only watcher sells as many of 220 cheap lies as it can stake, and sits on their games for longer than a window.
 
     `tollgate cheater` gives nothing away, so these cost it far more than free ones would."""
     s.c.buy_at_once(220, threads=20, bare=True, **{"from": [s.cheaters[0].name]})
