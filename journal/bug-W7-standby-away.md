@@ -43,7 +43,16 @@ A longer deadline from the start was not built. The server could spend that too,
 **Cost.** The most that a cheater can stall is unchanged, at half an allowance more with a standby, so `tollgate quote` gives the same bound. `a_cheater_that_uses_the_grace` pins that, and fails if the grace is free.
 A cheater who names a standby and has spent over half its allowance can now take that time by silence, with no lodged move. A server's deadline can move later, once. Each interval's row has one more byte, or nine.
 
-**Not tested.** A standby sends its moves in the order of the deadlines that it was told, which lack the grace. On an overloaded judge that could put a move with a grace ahead of one that is due sooner.
+**An independent review** broke the grace in two ways, each of which lost a right answer, and found a false alarm.
+
+- **The order of moves.** A standby worked by the deadlines that it was told, which lacked the grace. So it made moves that had time before moves that had none.
+  `Demanded` and `Duty` now give `grace_ms`, and a standby adds it. Tests: rules `nor_when_its_server_has_left_some_answers_half_an_allowance_and_others_none`, whose model of a standby was late by the old order,
+  and player `a_move_with_a_grace_waits`. It costs a field on the wire and in the hash of events.
+- **Ticks that are behind.** Only a tick added the grace, and a tick ends only so many games. Until then the move was refused as late, and the standby never sent it again. Challengers can bring that about by timing out together.
+  The move now adds its own grace. rules `a_grace_holds_while_the_ticks_are_behind` fails without that.
+- **`check`** held a dissection to its deadline without the grace. A history now records it: check `a_dissection_may_be_accepted_after_its_deadline_only_in_a_standbys_grace`.
+
+The archive, stories and `sim`'s checks keep no dissection's deadline, and a mirror runs the rules. The test that now expects `Accepted` for `Lodged` also plays the answer out, so it is stricter. The pledge was only read.
 
 ## Two standbys with one key
 

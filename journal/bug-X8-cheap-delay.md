@@ -10,3 +10,6 @@ On `tiny` that is 41,500 credits for up to two hours. A challenger [past its own
 **To try.** A seat's bond could be at least the price of a horizon. On `tiny` that is 170 times as much, which few honest watchers may have.
 
 **Test.** rules `delay_costs_a_seat_what_it_costs_any_other_challenger` is expected to fail.
+
+**Why no small fix was found.** The time is given when a game starts. The judge cannot then tell an honest seat that has caught 20,000 lies from an accomplice that has challenged 20,000 right answers, and can later take only what is locked.
+So a price for each game must be locked in both cases, which lets stalled lies drain an honest seat again. To charge the server would let a dishonest seat rob an honest one. That leaves the larger bond.

@@ -106,9 +106,18 @@ impl<'h> Dossier<'h> {
     /// The dissections that its server was heard to owe, with their deadlines.
     pub fn demands(&self) -> impl Iterator<Item = (&'h Interval, LogTime)> {
         self.news.iter().filter_map(|(_, news)| match news {
-            News::Demanded { interval, deadline_ms } => Some((interval, *deadline_ms)),
+            News::Demanded { interval, deadline_ms, .. } => Some((interval, *deadline_ms)),
             _ => None,
         })
+    }
+
+    /// What is added to the deadline at `at`, if the server has a standby.
+    pub fn grace_ms(&self, at: &Interval) -> LogTime {
+        let graces = self.news.iter().filter_map(|(_, news)| match news {
+            News::Demanded { interval, grace_ms, .. } if interval == at => Some(*grace_ms),
+            _ => None,
+        });
+        graces.max().unwrap_or(0)
     }
 
     /// When anyone first knew that it exists.

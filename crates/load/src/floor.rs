@@ -112,6 +112,7 @@ fn play(course: Course<'_>, lengths: Lengths, sides: &mut [Box<dyn Trace>; 2]) -
             turn,
             deadline: None,
             sequence: None,
+            grace_ms: 0,
             is_lodged: false,
             is_following: false,
         };

@@ -214,6 +214,7 @@ mod tests {
             turn: Turn::Pick(course.cuts(interval).map(|_| Root::from([0; 32])).collect()),
             deadline: None,
             sequence: None,
+            grace_ms: 0,
             is_lodged: false,
             is_following: false,
         };

@@ -382,6 +382,8 @@ pub struct Duty {
     pub deadline: Option<LogTime>,
     /// Where it stands among the moves that are owed; none while the party owes no move here.
     pub sequence: Option<SequenceNo>,
+    /// What is yet to be added to a dissection's deadline if it is missed, with a standby named and nothing lodged.
+    pub grace_ms: u64,
     /// Whether it is a dissection that the server's present standby has lodged.
     pub is_lodged: bool,
     /// Whether the party is a [follower](crate::Done::Following), which may move but need not.

@@ -156,8 +156,12 @@ impl Court {
             return Err(Refusal::OutOfTurn);
         }
         let spot = self.locate(dispute, interval)?;
-        let debt = match dispute[spot].state {
-            SpotState::Demanded(debt) if now > debt.deadline => return Err(Refusal::Late),
+        let mut debt = match dispute[spot].state {
+            SpotState::Demanded(debt)
+                if now > debt.deadline.after(self.grace_ms(dispute, spot)) =>
+            {
+                return Err(Refusal::Late);
+            }
             SpotState::Demanded(debt) => debt,
             SpotState::Dissected if self.roots(dispute, spot)? == *roots => {
                 return Err(Refusal::Repeated);
@@ -168,6 +172,11 @@ impl Court {
         };
         if roots.len() + 1 != usize::from(self.course(dispute.answer.model).segments(interval)) {
             return Err(Refusal::malformed("a dissection has one root for each cut"));
+        }
+        // The ticks are behind, and have yet to add its grace.
+        if now > debt.deadline {
+            self.ledger[server].clock.allowance.spend(&self.genesis.settings, now, debt.deadline);
+            debt = self.add_grace(dispute, spot).expect("it is not late");
         }
         if let Some(standby) = standby.filter(|_| !dispute.cover.is_taken_over()) {
             return self.lodge(dispute, spot, standby, roots);
@@ -316,6 +325,7 @@ impl Court {
         let (settings, manifest) = (&self.genesis.settings, self.manifest(answer.model));
         let [dissection, effort] = [Side::Server, Side::Challenger]
             .map(|side| Effort::of_move(settings, manifest, answer.lengths, side, interval));
+        let grace = dispute.grace(settings, self.head.now);
         let state = if interval.lone_step().is_some() {
             SpotState::Unproven
         } else {
@@ -336,6 +346,7 @@ impl Court {
                 interval,
                 deadline,
                 standby_at,
+                grace_ms: grace.unused_ms(),
                 sequence,
             });
             SpotState::Demanded(debt)
@@ -350,7 +361,7 @@ impl Court {
             disputed,
             state,
             lodged_by: None,
-            grace: dispute.grace(settings, self.head.now),
+            grace,
             sequence,
             parent: pick.map(|(from, _)| from),
             branches: Few::default(),

@@ -222,16 +222,18 @@ impl<S: Store> Rules<S> {
     fn duties_in(&self, dispute: &Dispute, party: AccountNo) -> (usize, Vec<Duty>) {
         let ledger = &self.court.ledger;
         let is_standby = |by: AccountNo| ledger[party].standby == Some(ledger[by].key);
-        let duty = |&Spot { interval, round, lodged_by, .. }, turn, deadline, sequence| Duty {
-            is_lodged: turn == Turn::Dissect && lodged_by.is_some_and(is_standby),
-            is_following: false,
-            answer: dispute.answer.no,
-            interval,
-            round,
-            turn,
-            deadline,
-            sequence,
-        };
+        let duty =
+            |&Spot { interval, round, lodged_by, grace, .. }, turn, deadline, sequence| Duty {
+                grace_ms: if turn == Turn::Dissect { grace.unused_ms() } else { 0 },
+                is_lodged: turn == Turn::Dissect && lodged_by.is_some_and(is_standby),
+                is_following: false,
+                answer: dispute.answer.no,
+                interval,
+                round,
+                turn,
+                deadline,
+                sequence,
+            };
         let (mut passed_over, mut duties) = (0, Vec::new());
         if party == dispute.answer.server && dispute.open_games > 0 {
             let owed =
@@ -267,6 +269,7 @@ impl<S: Store> Rules<S> {
                 turn: Turn::Audit,
                 deadline: Some(debt.deadline),
                 sequence: Some(sequence),
+                grace_ms: 0,
                 is_lodged: false,
                 is_following: false,
             });

@@ -48,6 +48,12 @@ pub(crate) enum Grace {
     Added(u64),
 }
 
+impl Grace {
+    pub fn unused_ms(self) -> u64 {
+        if let Self::Unused(ms) = self { ms } else { 0 }
+    }
+}
+
 impl Cover {
     pub fn is_taken_over(self) -> bool {
         matches!(self, Self::TakenOver(_))
@@ -157,21 +163,27 @@ impl Court {
         Ok(())
     }
 
-    /// The server has missed the deadline at `spot`, where nothing is lodged. Says whether its standby has longer.
-    pub fn add_grace(&mut self, dispute: &mut Dispute, spot: SpotNo) -> bool {
+    /// What would be added to the deadline at `spot`, if that were missed now.
+    pub fn grace_ms(&self, dispute: &Dispute, spot: SpotNo) -> u64 {
         let has_standby = self.ledger[dispute.answer.server].standby.is_some();
-        let (SpotState::Demanded(debt), Grace::Unused(ms), true) =
-            (dispute[spot].state, dispute[spot].grace, has_standby)
+        let spot = &dispute[spot];
+        if has_standby && spot.lodged_by.is_none() { spot.grace.unused_ms() } else { 0 }
+    }
+
+    /// The server has missed the deadline at `spot`. Gives the debt anew, if its standby has longer.
+    pub fn add_grace(&mut self, dispute: &mut Dispute, spot: SpotNo) -> Option<Debt> {
+        let (SpotState::Demanded(debt), ms @ 1..) =
+            (dispute[spot].state, self.grace_ms(dispute, spot))
         else {
-            return false;
+            return None;
         };
-        dispute[spot].state =
-            SpotState::Demanded(Debt { deadline: debt.deadline.after(ms), ..debt });
+        let debt = Debt { deadline: debt.deadline.after(ms), ..debt };
+        dispute[spot].state = SpotState::Demanded(debt);
         dispute[spot].grace = Grace::Added(ms);
         dispute.spots.tighten(spot.0);
         let sequence = self.next_sequence();
         self.hand_to_standby(dispute, sequence);
-        true
+        Some(debt)
     }
 
     fn hand_to_standby(&self, dispute: &mut Dispute, sequence: SequenceNo) {

@@ -265,7 +265,7 @@ impl Court {
             };
             if dispute[no].lodged_by.is_some() {
                 self.take_over(dispute, no)?;
-            } else if !self.add_grace(dispute, no) {
+            } else if self.add_grace(dispute, no).is_none() {
                 self.defeat(dispute, By::Timeout);
             }
             dispute.answer.server

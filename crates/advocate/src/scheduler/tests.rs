@@ -99,6 +99,7 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
         turn,
         deadline,
         sequence,
+        grace_ms: 0,
         is_lodged: false,
         is_following: false,
     };
@@ -110,6 +111,7 @@ fn owe(scheduler: &mut Scheduler, answer: u64, deadline: u32) {
 /// A pick, which has no deadline. With no `sequence` it is not owed.
 fn pick(answer: u64, sequence: Option<u64>) -> Duty {
     Duty {
+        grace_ms: 0,
         is_lodged: false,
         is_following: false,
         answer: AnswerNo(answer),

@@ -67,7 +67,7 @@ pub fn deadlines(evidence: &Evidence, finding: &mut Finding) {
         for (bulletin, news) in &dossier.news {
             let now = bulletin.log_time_ms;
             match news {
-                News::Demanded { interval, deadline_ms } => {
+                News::Demanded { interval, deadline_ms, .. } => {
                     let since =
                         bulletin.after.and_then(|it| by_cursor.before(it.saturating_add(1)));
                     let given = deadline_ms.saturating_sub(since.unwrap_or(0));
@@ -131,13 +131,16 @@ fn server_timeout(
 
 fn dissections(evidence: &Evidence, finding: &mut Finding, dossier: &Dossier) {
     let deadlines: BTreeMap<_, _> = dossier.demands().collect();
+    let has_standby = dossier.server().is_some_and(|it| evidence.log.standbys.contains_key(&it));
     for attempt in &dossier.attempts {
         let (deed, span) = (&attempt.act.deed, attempt.batch.span);
         let Deed::Dissect { interval, .. } = deed else { continue };
         let Some(&due) = deadlines.get(interval) else { continue };
         if attempt.is_accepted() {
             let now = evidence.earliest(span);
-            require!(finding, now <= due, "{deed:?}, due at {due} ms, was accepted after {now}");
+            let is_graced = || has_standby && now <= due.saturating_add(dossier.grace_ms(interval));
+            let holds = now <= due || is_graced();
+            require!(finding, holds, "{deed:?}, due at {due} ms, was accepted after {now}");
         } else if attempt.refusal() == Some(Refusal::Late) {
             let now = evidence.latest(span);
             require!(finding, now > due, "{deed:?}, due at {due} ms, was late by {now}");

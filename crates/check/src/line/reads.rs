@@ -123,6 +123,8 @@ pub enum News {
     Demanded {
         interval: Interval,
         deadline_ms: LogTime,
+        #[serde(default)]
+        grace_ms: LogTime,
     },
     Dissected {
         interval: Interval,

@@ -46,6 +46,22 @@ fn a_deadline_that_is_short_or_not_kept_to_is_caught() {
 }
 
 #[test]
+fn a_dissection_may_be_accepted_after_its_deadline_only_in_a_standbys_grace() {
+    let dissect = json!({ "acts": { "act": "dissect", "answer": 3, "outcome": "accepted" } });
+    let demand = json!({ "events": { "event": "demanded", "answer": 3 } });
+    let server = json!({ "kind": "party", "key": field(dissect.clone(), "/signer") });
+    let late = |grace_ms: u64, standby| {
+        change(dissect.clone(), json!({ "sent_us": 9_000_000, "returned_us": 9_001_000 }))
+            .change(demand.clone(), json!({ "events": { "grace_ms": grace_ms } }))
+            .change(server.clone(), json!({ "standby": standby }))
+    };
+    let standby = field(json!({ "role": "watcher" }), "/key");
+    assert!(late(10_000, standby.clone()).keeps("deadlines"));
+    late(1, standby).breaks("deadlines");
+    late(10_000, json!(null)).breaks("deadlines");
+}
+
+#[test]
 fn a_game_that_goes_on_too_long_is_caught() {
     change(won_by_step(), json!({ "games": { "rounds": 9 } })).breaks("rounds");
     change(kind("overview"), json!({ "open_games": 1 })).breaks("rounds");

@@ -249,8 +249,9 @@ pub fn bulletin(topics: &[&str], after: Option<Cursor>, bulletin: &Bulletin) -> 
 fn event(event: &Event) -> Value {
     match event {
         Event::Claimed(it) => json!({ "event": "claimed", "answer": it.answer, "id": it.id }),
-        Event::Demanded { answer, interval: at, deadline, .. } => json!({
+        Event::Demanded { answer, interval: at, deadline, grace_ms, .. } => json!({
             "event": "demanded", "answer": answer, "interval": interval(*at), "deadline_ms": deadline,
+            "grace_ms": grace_ms,
         }),
         Event::Dissected { answer, interval: at, .. } => {
             json!({ "event": "dissected", "answer": answer, "interval": interval(*at) })

@@ -22,6 +22,8 @@ pub struct Defence {
     outbox: Outbox<(LogTime, AnswerNo, Interval)>,
     requests: VecDeque<Request>,
     now: LogTime,
+    /// Whether it goes by the ends of the graces, and not by the servers' own deadlines.
+    is_standby: bool,
 }
 
 struct Dispute {
@@ -47,10 +49,19 @@ impl Defence {
             outbox: Outbox::new(servers.len()),
             requests: VecDeque::new(),
             now: LogTime(0),
+            is_standby: false,
         }
     }
 
-    fn owe(&mut self, server: PartyNo, duty: Duty) {
+    pub(super) fn of_standby(servers: &[PartyKey]) -> Self {
+        Self { is_standby: true, ..Self::new(servers) }
+    }
+
+    fn owe(&mut self, server: PartyNo, mut duty: Duty) {
+        if self.is_standby {
+            let grace_ms = std::mem::take(&mut duty.grace_ms);
+            duty.deadline = duty.deadline.map(|deadline| deadline.after(grace_ms));
+        }
         let (Turn::Dissect, Some(deadline)) = (&duty.turn, duty.deadline) else { return };
         let new = Dispute { server, owed: BTreeMap::new(), is_in_doubt: false };
         let dispute = self.disputes.entry(duty.answer).or_insert(new);
@@ -110,7 +121,7 @@ impl Docket for Defence {
 
     fn handle_event(&mut self, event: &Event) {
         match *event {
-            Event::Demanded { answer, server, interval, deadline, sequence, .. } => {
+            Event::Demanded { answer, server, interval, deadline, grace_ms, sequence, .. } => {
                 if let Some(&server) = self.parties.get(&server) {
                     // A dissection names its interval, so the round makes no difference to it.
                     let duty = Duty {
@@ -120,6 +131,7 @@ impl Docket for Defence {
                         turn: Turn::Dissect,
                         deadline: Some(deadline),
                         sequence: Some(sequence),
+                        grace_ms,
                         is_lodged: false,
                         is_following: false,
                     };

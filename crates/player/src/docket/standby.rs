@@ -28,7 +28,7 @@ impl Standby {
     /// An empty docket for the standby of `servers`.
     pub fn new(servers: &[PartyKey], settings: &Settings) -> Self {
         Self {
-            defence: Defence::new(servers),
+            defence: Defence::of_standby(servers),
             held: BTreeMap::new(),
             agenda: BTreeSet::new(),
             retry_after_ms: (settings.response_window_ms / 2).try_into().unwrap_or(u32::MAX),
@@ -153,6 +153,7 @@ mod tests {
             turn: Turn::Dissect,
             deadline: Some(LogTime(100_000)),
             sequence: Some(SequenceNo(answer)),
+            grace_ms: 0,
             is_lodged: false,
             is_following: false,
         }
@@ -165,6 +166,7 @@ mod tests {
             interval: INTERVAL,
             deadline: LogTime(100_000),
             standby_at: STANDBY_AT,
+            grace_ms: 0,
             sequence: SequenceNo(answer),
         }
     }
@@ -207,6 +209,22 @@ mod tests {
         let duties = vec![Duty { is_lodged: true, ..duty(1) }, duty(2)];
         standby.handle_duties(PartyNo(0), &Scope::From(AnswerNo(0)), duties);
         assert_eq!(requests(&mut standby), [Request::Respond(Line::default(), duty(2))]);
+    }
+
+    #[test]
+    fn a_move_with_a_grace_waits_for_those_that_are_due_before_that_ends() {
+        let (mut standby, deadline, grace_ms) = (standby(), LogTime(90_000), 20_000);
+        let (answer, interval, sequence) = (AnswerNo(1), INTERVAL, SequenceNo(1));
+        let (server, standby_at) = (SERVER, STANDBY_AT);
+        let demand =
+            Event::Demanded { answer, server, interval, deadline, standby_at, grace_ms, sequence };
+        standby.handle_event(&demand);
+        standby.handle_time(STANDBY_AT);
+        let duties = vec![Duty { deadline: Some(deadline), grace_ms, ..duty(2) }, duty(3)];
+        standby.handle_duties(PartyNo(0), &Scope::From(AnswerNo(0)), duties);
+        let act = |no| Act::Dissect { answer: AnswerNo(no), interval, roots: [].into() };
+        (1..=3).for_each(|no| standby.handle_move(Line::default(), interval, act(no)));
+        assert_eq!(standby.poll_acts(), Some((PartyNo(0), [3, 1, 2].map(act).into())));
     }
 
     #[test]

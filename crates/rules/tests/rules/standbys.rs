@@ -10,6 +10,7 @@ use tollgate_protocol::{
 };
 use tollgate_rules::{MemoryStore, Store, Table};
 
+use crate::auditing::LONG_TICKS;
 use crate::counting::{Counting, Inspector};
 use crate::courtroom::*;
 use crate::deadlines::{FLOOR, SERVER_MS, SLOW};
@@ -326,6 +327,7 @@ fn an_answer_falls_at_the_servers_deadline_if_it_has_no_standby_and_otherwise_at
     for has_standby in [false, true] {
         let (mut room, answer) = nearly_spent(&Run::honest(), &Run::lying(9, 20));
         room.must(SERVER, name(2, has_standby.then_some(STANDBY)));
+        assert_eq!(room.duties(SERVER, answer)[0].grace_ms, grace_ms(&room));
         let grace_ms = if has_standby { grace_ms(&room) } else { 0 };
         room.wait_until(room.deadline(SERVER, answer).after(grace_ms));
         assert_eq!(room.status(answer), Status::Pending);
@@ -376,6 +378,34 @@ fn every_move_from_before_a_takeover_keeps_its_grace() {
     }
 }
 
+/// A tick ends only so many games, so a move may come after its deadline and before its grace is added.
+#[test]
+fn a_grace_holds_while_the_ticks_are_behind_and_is_no_longer_for_that() {
+    for (past_the_end_ms, outcome) in [(0, Ok(Done::Accepted)), (1, Err(Refusal::Late))] {
+        let (mut room, liar) = (Courtroom::with(LONG_TICKS, 300), Run::lying(9, 20));
+        room.must(SERVER, name(1, Some(STANDBY)));
+        let answer = room.sell(&Run::honest());
+        room.challenge(RIVAL, answer);
+        room.stop_following();
+        (7..300).for_each(|party| room.challenge(Party(party), answer));
+        room.wait_until(room.deadline(SERVER, answer));
+        room.must(SERVER, truth(&room, answer));
+        room.wait(0);
+        room.wait_until(room.deadline(RIVAL, answer));
+        room.make_move(RIVAL, answer, &liar);
+
+        let owed = room.duties(SERVER, answer);
+        let end = room.deadline(SERVER, answer).after(owed[0].grace_ms);
+        room.rules.tick(end.since(room.rules.now()) + past_the_end_ms);
+        assert!(owed[0].grace_ms > 0 && room.duties(SERVER, answer) == owed);
+        assert_eq!(room.act(STANDBY, &truth(&room, answer)), outcome);
+        room.wait(0);
+        room.play_out(answer, &[(SERVER, &Run::honest()), (RIVAL, &liar)]);
+        assert_all_is_cleared_away(&mut room);
+        assert_eq!(room.status(answer) == Status::Final, outcome.is_ok());
+    }
+}
+
 /// The honest challenger's first demand is shared with an accomplice, whose games then run ahead.
 #[test]
 fn an_accomplices_takeover_gives_a_cheater_no_more_than_the_standbys_allowance() {
@@ -415,7 +445,7 @@ fn an_accomplices_takeover_gives_a_cheater_no_more_than_the_standbys_allowance()
 /// A lost server, and a standby with exactly its speed that starts each move when it is told to.
 struct Relief {
     room: Courtroom,
-    /// By deadline, each with the time from which it is the standby's.
+    /// By the end of the grace, each with the time from which it is the standby's.
     owed: BTreeMap<(LogTime, AnswerNo), LogTime>,
     /// It begins no move in this time.
     away: Range<LogTime>,
@@ -448,8 +478,8 @@ impl Relief {
         let end = self.room.rules.now().after(ms);
         while self.room.rules.now() < end {
             for event in self.room.rules.events() {
-                if let Event::Demanded { answer, deadline, standby_at, .. } = event {
-                    self.owed.insert((deadline, answer), standby_at);
+                if let Event::Demanded { answer, deadline, standby_at, grace_ms, .. } = event {
+                    self.owed.insert((deadline.after(grace_ms), answer), standby_at);
                 }
             }
             let now = self.room.rules.now();
@@ -512,6 +542,25 @@ fn nor_is_it_late_in_a_siege_whose_answers_its_server_has_left_no_allowance() {
         relief.work_for(150_000);
         assert!(relief.owed.is_empty());
     }
+}
+
+/// Those with no allowance have the sooner deadlines, and yet must wait.
+#[test]
+fn nor_when_its_server_has_left_some_answers_half_an_allowance_and_others_none() {
+    let mut relief = Relief::new();
+    let half_ms = Relief::SETTINGS.allowance_ms / 2;
+    let answers = relief.besiege(120);
+    for (place, &answer) in answers.iter().enumerate() {
+        let (room, kept_ms) = (&mut relief.room, if place < 60 { half_ms } else { 0 });
+        room.wait_until(LogTime(room.deadline(SERVER, answer).0 - kept_ms));
+        room.must(SERVER, truth(room, answer));
+    }
+    relief.room.rules.events();
+    answers.into_iter().for_each(|answer| relief.press(answer));
+    let now = relief.room.rules.now();
+    relief.away = now..now.after(half_ms);
+    relief.work_for(150_000);
+    assert!(relief.owed.is_empty());
 }
 
 #[test]

@@ -57,7 +57,7 @@ macro_rules! events {
 }
 
 events! {
-    Demanded { answer, server, interval, deadline, standby_at, sequence }
+    Demanded { answer, server, interval, deadline, standby_at, grace_ms, sequence }
     Dissected { answer, server, interval, roots, sequence }
     Called { answer, sequence }
     Refunded { answer, id, challenger }

@@ -63,7 +63,9 @@ messages! {
     Verdict => Verdict { winner, by }
     Story => Story { game, rounds, proof }
     StoryRound => StoryRound { interval, agreed, disputed }
-    Duty => Duty { answer, interval, round, turn, deadline, sequence, is_lodged, is_following }
+    Duty => Duty {
+        answer, interval, round, turn, deadline, sequence, grace_ms, is_lodged, is_following
+    }
 
     AuditView => AuditView { status, is_ordered, price, auditor, deadline, sequence }
     Staffing => Staffing { model, seats, waiting, seat_bond }

@@ -76,6 +76,7 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
             interval: STEPS,
             deadline: LogTime(0),
             standby_at: LogTime(0),
+            grace_ms: 7,
             sequence,
         },
     ];
@@ -90,6 +91,7 @@ fn node_zero_and_empty_lists_are_not_mistaken_for_absent() {
     let turn = Turn::Pick([Root::from([0; 32]); 2].into());
     let deadline = Some(LogTime(0));
     let duty = Duty {
+        grace_ms: 7,
         is_lodged: true,
         is_following: true,
         answer: AnswerNo(0),

@@ -117,6 +117,7 @@ impl Prosecution {
             turn: Turn::Audit,
             deadline: None,
             sequence: Some(sequence),
+            grace_ms: 0,
             is_lodged: false,
             is_following: false,
         };

@@ -339,6 +339,7 @@ impl Planner {
             turn,
             deadline: None,
             sequence,
+            grace_ms: 0,
             is_lodged: false,
             is_following: false,
         };
