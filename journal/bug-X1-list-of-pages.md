@@ -28,3 +28,9 @@ Both tests in rules' `scatterers.rs` failed without the fix. They have 100,000 c
 A new format of the rules. In a dispute with chapters, each page that a check reads may bring its chapter's row too.
 
 The list of chapters still grows, at least 128 times more slowly. So the limit moves to about 1,500,000 challengers on one answer at arity 2 (calculated), where the brief has 30,000 accounts.
+
+## An independent review
+
+The rules were built with two or three items to a page and as many pages to a chapter. `bedlam` then passed on 1,100 fresh seeds, with over 400,000 splits of chapters, and its two judges ended with the same pages.
+On 500 of the seeds every act's and tick's cost was compared too. Of 88 other tests, six failed, on their limits for rows, memory and portions, which count on the real sizes. The hostile crowd passed without its limit on rows.
+The changed tests of `roll` assert what they did.
