@@ -24,3 +24,12 @@ The cost is that a gateway so busy no longer draws by stake and price, except am
 It held. The first checks of one user's uploads, of a body's memory and of a slow expression passed on a real gateway, and so did `load --shipped` through a restart of the judge.
 The tests of pace and places passed six times out of six on two busy cores. No honest server was made to fall behind the pace.
 The first report's test of a dripping server is not in the suite. Three tests cover its parts: the pace, the crowd, and several keys.
+
+## A second review
+
+**The rule for a crush gave orders to keys with next to no stake.** Two honest servers kept 400 orders in flight. Four keys with 1/4,096 of their stake had each sold once, and finished nothing.
+They always had the fewest, and came to hold 780 places. Before the rule their stake would have drawn almost none.
+A server's orders in flight are now divided by its recent sales, so a key holds places only in proportion to what it finishes.
+
+`a_crush_does_not_hand_its_orders_to_a_few_poor_and_slow_keys` failed before that, and they now hold under 64. `nor_do_their_past_sales_let_rich_keys_take_every_place` tries the opposite case.
+In a crush, a quick server still gets orders whatever its stake, and at any price up to the gateway's limit.

@@ -29,8 +29,9 @@ use crate::buyer::{Listing, Route, Service};
 
 /// How many servers one round of a purchase may try.
 const CHOICES: usize = 8;
-/// With so many orders in flight, the next goes to a server that has the fewest. It is well under the places that
-/// any user can have. Servers that are slow on purpose would otherwise come to hold them all, given enough stake.
+/// With so many orders in flight, the next goes to a server that has the least [backlog](Reputation::backlog). It is
+/// well under the places that any user can have. Servers that are slow on purpose would otherwise come to hold them
+/// all, given enough stake.
 const CRUSH: u32 = 384;
 /// How much the latest order to an unproven server counts in the doubt about all of them.
 const LATEST_TRIAL: f64 = 0.25;
@@ -269,8 +270,8 @@ impl State {
         let best = ranked.iter().map(|(standing, _)| *standing).min();
         ranked.retain(|(standing, _)| Some(*standing) == best);
         if self.in_flight >= CRUSH {
-            let fewest = ranked.iter().map(|(_, entry)| entry.reputation.in_flight).min();
-            ranked.retain(|(_, entry)| Some(entry.reputation.in_flight) == fewest);
+            let least = ranked.iter().map(|(_, it)| it.reputation.backlog()).min_by(f64::total_cmp);
+            ranked.retain(|(_, entry)| Some(entry.reputation.backlog()) == least);
         }
         ranked.iter().map(|(_, entry)| (entry.listing.server, draw.weight(entry))).collect()
     }
@@ -320,6 +321,10 @@ impl Route for Lottery {
     fn ended(&self, server: PartyKey, service: Service, took: Duration) {
         let State { entries, newcomer_doubt, in_flight, .. } = &mut *self.directory.state.lock();
         *in_flight -= 1;
+        if service == Service::Sold {
+            let kept = 1.0 - 1.0 / f64::from(CRUSH);
+            entries.values_mut().for_each(|entry| entry.reputation.recent_sales *= kept);
+        }
         let entry = entries.get_mut(&server).expect("a server is kept while it has an order");
         // A user who names a server must not be able to change the doubt about the others.
         if !entry.reputation.is_proven && service != Service::Excused && self.named.is_none() {

@@ -23,6 +23,8 @@ const LONGEST_PROBE_PAUSE: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub struct Reputation {
     pub in_flight: u32,
+    /// Its sales, each of which counts for less with every later sale by any server.
+    pub recent_sales: f64,
     /// Whether it has ever sold to this gateway.
     pub has_sold: bool,
     /// Whether it has sold since it last failed.
@@ -50,6 +52,7 @@ impl Reputation {
     pub fn new(now: Instant) -> Self {
         Self {
             in_flight: 0,
+            recent_sales: 0.0,
             has_sold: false,
             is_proven: false,
             has_declined: false,
@@ -60,6 +63,12 @@ impl Reputation {
             lost_at: None,
             misses: 0,
         }
+    }
+
+    /// Its orders in flight, for each that it has lately finished. By orders alone, a key that finishes
+    /// none would be given as many as a busy honest server has.
+    pub fn backlog(&self) -> f64 {
+        f64::from(self.in_flight) / (1.0 + self.recent_sales)
     }
 
     pub fn answers(&self) -> bool {
@@ -109,6 +118,7 @@ impl Reputation {
         match service {
             Service::Sold => {
                 (self.has_sold, self.is_proven, self.has_declined) = (true, true, false);
+                self.recent_sales += 1.0;
                 self.sales_owed = self.sales_owed.saturating_sub(1);
                 self.handle_probe(true, now);
             }

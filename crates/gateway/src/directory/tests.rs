@@ -1,5 +1,7 @@
 //! Markets in which no time passes but what a test says, and whose draws have a fixed seed.
 
+use std::collections::VecDeque;
+
 use tokio::time::advance;
 use tollgate_protocol::{Funds, LogTime, Record, Work};
 
@@ -300,6 +302,50 @@ async fn servers_that_keep_just_to_the_pace_leave_a_gateway_some_places() {
     for keys in [2, 4, 16, 100] {
         assert!(places_held_by(keys) < 512, "{keys} keys hold every place of a user");
     }
+}
+
+/// How many orders the other servers get, if only the first few are `honest`. A sale `takes` until so many more have come.
+fn held_beside_honest_servers(directory: &Directory, honest: usize, takes: usize) -> usize {
+    let (mut running, mut held) = (VecDeque::new(), 0);
+    for _ in 0..PURCHASES {
+        let route = directory.route(None, LENGTHS).unwrap();
+        let listing = route.next(&[]).unwrap();
+        let is_honest = number(&listing) < honest;
+        held += usize::from(!is_honest);
+        running.push_back(is_honest.then_some(listing.server));
+        if running.len() > takes
+            && let Some(server) = running.pop_front().flatten()
+        {
+            route.ended(server, Service::Sold, Duration::ZERO);
+        }
+    }
+    held
+}
+
+/// Two honest servers keep 400 orders in flight. Four keys with little stake have each sold once, and finish nothing.
+#[tokio::test(start_paused = true)]
+async fn a_crush_does_not_hand_its_orders_to_a_few_poor_and_slow_keys() {
+    let stake = |number| if number < 2 { STAKE << 12 } else { STAKE };
+    let directory = market((0..6).map(|number| server(number, 2, stake(number))));
+    for number in 0..6 {
+        let route = directory.route(Some(&[number.to_string()]), LENGTHS).unwrap();
+        route.ended(route.next(&[]).unwrap().server, Service::Sold, Duration::ZERO);
+    }
+    let held = held_beside_honest_servers(&directory, 2, 400);
+    assert!(held < 64, "they hold {held} places");
+}
+
+/// Four rich keys have made nearly all the sales, and then finish nothing.
+#[tokio::test(start_paused = true)]
+async fn nor_do_their_past_sales_let_rich_keys_take_every_place() {
+    let stake = |number| if number == 0 { STAKE } else { STAKE << 12 };
+    let directory = market((0..5).map(|number| server(number, 2, stake(number))));
+    for number in (0..5).chain((0..4000).map(|it| 1 + it % 4)) {
+        let route = directory.route(Some(&[number.to_string()]), LENGTHS).unwrap();
+        route.ended(route.next(&[]).unwrap().server, Service::Sold, Duration::ZERO);
+    }
+    let held = held_beside_honest_servers(&directory, 1, 8);
+    assert!(held < 1024, "they hold {held} places");
 }
 
 /// Known issue C8. Each has sold once and has nothing in flight, just as the honest server has.
