@@ -76,3 +76,16 @@ A gateway that stays up gives a new id only if it had finished the response or s
 After the fixes above, eight did so in `false-auditor` and `standby-restarts`, of 1,283 purchases with and without keys. Each client hung up within 60 ms, which is about what an answer of `tiny` took. Earlier runs of the two, under a quarter of the load, had one.
 
 An order cannot be withdrawn either: one that ended in 429 or 503 may be claimed until it expires, and only a retry gets its text.
+
+## A fourth review
+
+The flushes did not make double payments more common. A client with no key hung up on a stream of `tiny` after its first chunk, and retried, 100 times for each delay. That was one run of each build.
+
+| It hung up after | Paid twice, with no flushes | With them |
+|---|---|---|
+| 0 ms | 0 | 0 |
+| 2 ms | 3 | 0 |
+| 10 ms | 99 | 97 |
+
+The rest of the response followed its first chunk by 3 to 5 ms, so what counts is how soon a client hangs up, and a busy machine delays that.
+The argument above holds for its first, third and fourth cases. The second rests on a proxy that ends sound connections by a reset. A gateway that took every reset for a lost response would cure it for other clients, and give those behind such a proxy one sample twice.

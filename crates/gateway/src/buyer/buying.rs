@@ -100,7 +100,12 @@ impl<'a, R: Route> Buying<'a, R> {
 
     async fn save(&mut self) {
         if let Some(file) = &mut self.file {
-            file.save(self.last_expiry, &self.evidence.excerpts).await;
+            // The claim must be checked within its window, however long the disk takes.
+            tokio::select! {
+                biased;
+                () = file.save(self.last_expiry, &self.evidence.excerpts) => {}
+                () = self.evidence.keep_watch(self.last_expiry) => {}
+            }
         }
     }
 

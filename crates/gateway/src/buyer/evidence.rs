@@ -67,6 +67,13 @@ impl Evidence {
         }
     }
 
+    /// Does the same beside work that is usually over before the first look. It never ends.
+    pub async fn keep_watch(&self, last_expiry: LogTime) {
+        sleep(between_looks(&self.client)).await;
+        self.await_late_claim(last_expiry).await;
+        std::future::pending().await
+    }
+
     /// Examines any claim, and says whether the evidence is of no further use.
     async fn look(&self, last_expiry: LogTime) -> bool {
         let is_last_look = self.client.now() >= last_expiry;

@@ -5,14 +5,15 @@ use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::future::Shared;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, future};
+use futures::{FutureExt, StreamExt, future};
 use serde_json::json;
 use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
-use tollgate_gateway::buyer::Purchase;
+use tollgate_gateway::buyer::{Failure, Purchase};
 use tollgate_gateway::openai::Gateway;
 use tollgate_listener::Listener;
 use tollgate_protocol::{By, Delivery, PlacedOrder, Status, Token};
@@ -73,6 +74,97 @@ async fn a_server_is_held_to_the_tokens_that_were_streamed_before_its_buyer_was_
         .await;
     assert_eq!(square.status(id).await, Some(Status::Overturned(By::Contradiction)));
     eventually("the evidence is thrown away", async || files(&folder) == 0).await;
+}
+
+/// Sends what another seller does, and then one more message when that is ready.
+struct Postscript(Arc<dyn Seller>, Shared<oneshot::Receiver<Delivery>>);
+
+impl Seller for Postscript {
+    fn sell(&self, order: PlacedOrder, prompt: Vec<Token>) -> BoxStream<'static, Delivery> {
+        self.0.sell(order, prompt).chain(self.1.clone().map(Result::unwrap).into_stream()).boxed()
+    }
+}
+
+/// The order's file becomes a pipe, which cannot be opened until somebody reads it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_is_held_to_its_streamed_tokens_while_the_buyers_disk_hangs() {
+    let square = Square::open().await;
+    let (user, (keep, mut deals)) = (square.party(PLENTY).await, mpsc::unbounded_channel());
+    let liar = square.rogue("liar", move |deal| {
+        let sent = vec![deal.says(&deal.falsehood()[..2])];
+        keep.send(deal).unwrap();
+        async { sent }
+    });
+    let (mut liar, (say, postscript)) = (liar.await, oneshot::channel());
+    let seller = Postscript(square.seller(&liar), postscript.shared());
+    liar.endpoint = square.list("postscript", &user, seller).endpoint;
+    let folder = square.dir.path().join("buyer");
+    square.buyer.remember_in(folder.clone(), []).unwrap();
+    let (sender, mut tokens) = mpsc::unbounded_channel();
+    let plot = async {
+        tokens.recv().await.unwrap();
+        let file = folder.read_dir().unwrap().next().unwrap().unwrap().path();
+        std::fs::remove_file(&file).unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
+        let deal = deals.recv().await.unwrap();
+        say.send(Delivery::Excerpt(deal.excerpt(2, &deal.truth[2..3]))).unwrap();
+        let id = deal.claim(&deal.truth).await.unwrap().body.id;
+        let is_settled = async || square.status(id).await != Some(Status::Pending);
+        eventually("the claim is settled", is_settled).await;
+        let reader = std::fs::File::options().read(true).write(true).open(file).unwrap();
+        (square.status(id).await, reader)
+    };
+    let purchase = Purchase { stream: Some(sender), ..purchase(&user, &[&liar]) };
+    let (bought, (status, _reader)) = tokio::join!(square.buyer.buy(purchase), plot);
+    assert_eq!(status, Some(Status::Overturned(By::Contradiction)));
+    assert_eq!(bought, Err(Failure::Contradicted));
+}
+
+/// Every length that a power cut could leave of a file, and every byte of it flipped, beside an honest claim.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_file_overturns_no_honest_claim() {
+    let square = Square::open().await;
+    let (user, (keep, mut deals)) = (square.party(PLENTY).await, mpsc::unbounded_channel());
+    let honest = square.rogue("honest", move |deal| {
+        let sent = vec![deal.says(&deal.truth)];
+        keep.send(deal).unwrap();
+        async { sent }
+    });
+    let [first, second] = ["first", "second"].map(|name| square.dir.path().join(name));
+    square.buyer.remember_in(first.clone(), []).unwrap();
+    let unserved = square.buyer.buy(purchase(&user, &[&honest.await])).await;
+    assert_eq!(unserved, Err(Failure::Unserved));
+    let file = first.read_dir().unwrap().next().unwrap().unwrap();
+    let (name, bytes) =
+        (file.file_name().into_string().unwrap(), std::fs::read(file.path()).unwrap());
+    let flipped = |at: usize| [&bytes[..at], &[!bytes[at]], &bytes[at + 1..]].concat();
+    let damaged = (0..bytes.len()).flat_map(|at| [bytes[..at].to_vec(), flipped(at)]);
+    std::fs::create_dir(&second).unwrap();
+    for (attempt, damaged) in damaged.enumerate() {
+        let stem = &name[..name.len() - "0123456789abcdef.order".len()];
+        std::fs::write(second.join(format!("{stem}{attempt:016x}.order")), damaged).unwrap();
+    }
+    let deal = deals.recv().await.unwrap();
+    let id = deal.claim(&deal.truth).await.unwrap().body.id;
+    let next = square.new_buyer();
+    next.remember_in(second.clone(), [user]).unwrap();
+    // Those that are too short for an expiry might still be in the making.
+    eventually("they are thrown away", async || files(&second) <= size_of::<u64>()).await;
+    assert!(!matches!(square.status(id).await, Some(Status::Overturned(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_streamed_purchase_goes_on_though_its_folder_is_gone() {
+    let square = Square::open().await;
+    let (user, server) = (square.party(PLENTY).await, square.server("server", |_| {}).await);
+    let folder = square.dir.path().join("buyer");
+    square.buyer.remember_in(folder.clone(), []).unwrap();
+    std::fs::remove_dir(folder).unwrap();
+    let (sender, mut tokens) = mpsc::unbounded_channel();
+    let purchase = Purchase { stream: Some(sender), ..purchase(&user, &[&server]) };
+    square.buyer.buy(purchase).await.unwrap();
+    let streamed = Vec::from_iter(std::iter::from_fn(|| tokens.try_recv().ok()).flatten());
+    assert_eq!(streamed, square.truth());
 }
 
 #[tokio::test(flavor = "multi_thread")]
