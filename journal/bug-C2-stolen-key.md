@@ -90,6 +90,10 @@ At 200 purchases a second the median purchase took 145 and 131 ms, against 81 an
 where the median receipt took 31 to 37 ms, six times its usual. The top rate was not measured again.
 A gateway keeps a second connection while it buys. If it reaches only the signer, or the judge stops just after the receipt, the purchase waits, and after 30 s fails as it does when the judge is away. It is paid for, and a retry gets it.
 
+**An independent review.** It held. A stream on a forged receipt ends in an error, as an unstreamed purchase does. With three replicas that pulse and answer nothing, the read finds the one besides the signer within a response window,
+and the signer's word alone never ends it (client `a_receipt_finds_the_one_replica_besides_its_signer`). By reading, a second replica that says no only sends the purchase on under the same nonce, so it cannot be paid twice,
+and `tollgate ask` buys through a gateway. The test that was an expected failure is as strict for a buyer, and no longer covers a saved receipt, which `tollgate verify` still takes on one signature.
+
 ## The operator's calls, and a peer's memory
 
 | A thief could | Because | Now |

@@ -37,6 +37,28 @@ async fn a_move_a_challenge_and_a_query_find_the_one_way_that_works_inside_a_win
     }
 }
 
+/// The stage knows of no answer, so the second replica's word is no.
+#[tokio::test(start_paused = true)]
+async fn a_receipt_finds_the_one_replica_besides_its_signer_that_works() {
+    let receipt = Receipt {
+        id: AnswerId([0; 32]),
+        answer: AnswerNo(0),
+        root: Root::from([0; 32]),
+        output_len: 1,
+        output_root: Root::from([0; 32]),
+        price: Credits(1),
+        claimed_at: LogTime(0),
+        window_closes_at: LogTime(1),
+    };
+    for (signer, sound) in (0..25).map(|it| (it / 5, it % 5)) {
+        let (stage, party) = Stage::open().await;
+        stage.edit(|it| it.stuck = (0..5).filter(|it| ![signer, sound].contains(it)).collect());
+        let word = party.client().bears_out(&receipt, party.key(), Some(signer));
+        let word = timeout(if signer == sound { MINUTE } else { WINDOW }, word).await;
+        assert_eq!(word.ok(), (signer != sound).then_some(false), "{signer} and {sound}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn claims_and_other_acts_find_it_too() {
     for sound in 0..5 {

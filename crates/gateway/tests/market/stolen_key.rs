@@ -1,7 +1,7 @@
 //! A server that holds one replica's key file.
 
 use tollgate_client::Client;
-use tollgate_gateway::buyer::{Buyer, Failure};
+use tollgate_gateway::buyer::{Buyer, Failure, Purchase};
 use tollgate_protocol::{AnswerNo, Delivery, LogTime, Receipt};
 use tollgate_wire::ReplicaId;
 
@@ -31,6 +31,9 @@ async fn an_answer_that_was_never_claimed_is_not_delivered_on_any_one_replicas_r
         });
         let thief = thief.await;
         assert_eq!(square.buyer.buy(purchase(&user, &[&thief])).await, Err(Failure::Unserved));
+        let (sender, _tokens) = tokio::sync::mpsc::unbounded_channel();
+        let streamed = Purchase { stream: Some(sender), ..purchase(&user, &[&thief]) };
+        assert_eq!(square.buyer.buy(streamed).await, Err(Failure::Unserved));
         let bought = square.buyer.buy(purchase(&user, &[&thief, &honest])).await.unwrap();
         assert_eq!((bought.server, bought.output), (honest.server, square.truth()));
     }
