@@ -13,7 +13,7 @@ A retry also looks for the answer that replaced a refunded one when no other ser
 `a_false_challenge_by_an_auditor_does_not_make_an_audited_purchase_pay_twice` failed before the fix. `a_retry_finds_the_answer_that_replaced_a_refunded_one` is for the retry.
 
 **Cost.** When an honest auditor cannot afford the refund, the buyer waits for the verdict, where it used to buy again at once. A false challenger who does refund
-the price still makes the buyer pay for a second audit, and pays for the first answer to do so.
+the price is [W27](bug-W27-two-audits.md).
 
 ## An independent review
 

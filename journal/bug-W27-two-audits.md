@@ -1,13 +1,31 @@
 # W27: an audited purchase pays for two audits
 
-Open. No fix has been tried.
+Fixed for false challenges. Open for a lie that an accomplice passes.
 
-**How it showed.** By reading, and then in the rules. A false challenger refunds the price of a right answer, whose audit the buyer has ordered. The gateway gives that answer up and buys another.
-The first audit is still passed, and the buyer pays for it: about half a price, each time. Promise 127 says that it pays once. The challenger loses the refund and its bond.
+**How it showed.** By reading, and then in the rules and at a gateway. A false challenger refunded the price of a right answer, whose audit the buyer had ordered. The gateway gave that answer up and bought another.
+The first audit was still passed, and the buyer paid for it: 30 credits for a purchase of 29, and half a price more at the default tariff. Promise 127 says that it pays once.
+A retry that came after the false challenger had lost was also given the first answer, though the second was the one paid for.
 
-**Cause.** `Court::refund` covers the answer's price, and not its audit's.
+**Cause.** `Court::refund` covered the answer's price, and not its audit's. The gateway asked whether an answer had passed before it asked whether it had been refunded.
 
-**To try.** A challenger who refunds could buy the audit's escrow too. That changes the rules' format and what every check of the ledger expects.
-Or the gateway could wait for the verdict, but then a cheater who stalls holds every audited purchase.
+**Fix.**
 
-**Test.** rules `a_refunded_answer_costs_its_user_nothing_though_its_audit_is_passed` is expected to fail.
+- An auditor that offers a refund buys the audit's escrow too (`Court::refund_audit`). It has that back when the answer falls. If it was wrong, it pays its successor.
+- The gateway buys again only once an answer has fallen, or can cost its user nothing. Neither is ever taken back, so a retry follows the same chain.
+  After a refund by anyone else, it waits for the auditor. If that passes the answer, the game decides.
+
+Three other designs were set aside, by reasoning. If every challenger bought the audit, an accomplice that held it could pass a lie at an honest watcher's cost. The lost seat bond cannot pay, since one bond backs any number of false challenges.
+And if the gateway always waited for the verdict, any cheater could hold an audited purchase for as long as it can stall.
+
+**Tests.** gateway `a_strangers_false_refund_does_not_make_a_purchase_pay_for_two_audits` and `an_auditors_false_refund_does_not_make_a_purchase_pay_for_two_audits` failed with the gateway as it was.
+rules `a_refunded_answer_costs_its_user_nothing_though_its_audit_is_passed` was the expected failure. Its challenger is now the auditor, since a stranger's refund is the gateway's to deal with.
+`an_accomplice_cannot_pass_a_lie_at_the_cost_of_the_watcher` guards the design. In `an_accomplices_pass_does_not_deliver`, the buyer now waits for the verdict in both cases, so the server's window is shorter.
+
+**Cost.** An audit's row and its view have one more field. A lie that only a watcher has refunded holds its audited purchase until the auditor challenges or the answer falls.
+So it does if its auditor was drawn after challenging it, and was not the first to refund. An auditor's balance must cover the audit as well as the answer.
+An honest auditor that loses its seat in mid-game pays for the pass, if an accomplice is drawn in its place.
+
+## What is left
+
+An accomplice may pass a lie that a watcher then overturns. A pass is paid at once and never taken back, so the buyer has paid for that audit, and pays for the next answer's too. The cheater loses its collateral.
+The burned part of that collateral could pay the buyer back. That has not been tried. rules `a_lie_costs_its_user_nothing_though_an_accomplice_has_passed_it` is expected to fail.

@@ -27,7 +27,8 @@ pub enum Act {
         answer: AnswerNo,
         /// Whether it offers to buy the purchase: to pay the user the price now, and be paid out of
         /// the escrow if the answer falls. The offer is taken if nobody has refunded the user yet,
-        /// and the challenger's balance covers it. The challenge stands either way.
+        /// and the challenger's balance covers it. The challenge stands either way. The answer's
+        /// auditor offers the same for an ordered audit.
         refunds: bool,
     },
     /// A server states roots inside an interval, for every game that is there or arrives later.

@@ -91,6 +91,8 @@ pub struct AuditView {
     pub deadline: Option<LogTime>,
     /// Where that move stands among those that are owed.
     pub sequence: Option<SequenceNo>,
+    /// The auditor that has paid the user the price of an ordered audit, and pays for a pass in its place.
+    pub refunded_by: Option<PartyKey>,
 }
 
 /// How one model's audits are staffed.

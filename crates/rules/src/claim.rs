@@ -45,6 +45,7 @@ impl Court {
             cache_root: claim.cache_root,
             price: audit_price(self.head.terms, manifest, lengths),
             is_ordered: order.audit,
+            refunded_by: None,
         });
         let for_audit = commission.filter(|it| it.is_ordered).map_or(Credits::ZERO, |it| it.price);
         let user = self.ledger.find(claim.order.signer);

@@ -114,6 +114,9 @@ impl Court {
             self.refund(&mut dispute.answer, challenger);
         }
         if let Some((auditor, debt)) = audit {
+            if refunds {
+                self.refund_audit(&mut dispute.answer, auditor);
+            }
             self.audit_is_challenged(&mut dispute.answer, auditor, debt);
         }
         let game = dispute.enter(challenger, wager, is_over_cap, audit.is_some());

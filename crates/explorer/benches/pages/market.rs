@@ -129,6 +129,7 @@ impl Market {
             auditor: Some(key(SERVERS + answer / 20 % WATCHERS)),
             deadline: None,
             sequence: None,
+            refunded_by: None,
         };
         AnswerView {
             receipt: Receipt {

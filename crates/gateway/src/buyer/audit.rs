@@ -1,8 +1,8 @@
 //! A purchase that ends only once its audit has passed.
 //!
-//! An answer is bought again, from another server and under the next nonce of a chain, only once its price
-//! has come back. A challenge alone proves nothing. A refund is never taken back, so a retry of the whole
-//! purchase follows the same chain, and pays for nothing twice.
+//! An answer is bought again, from another server and under the next nonce of a chain, only once it has fallen,
+//! or can cost its user nothing. A challenge alone proves nothing. Neither is ever taken back, so a retry of the
+//! whole purchase follows the same chain, and pays for nothing twice.
 
 use std::iter::successors;
 use std::sync::{Arc, Weak};
@@ -14,7 +14,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, AuditStatus, Identity, Status, Topics, encode,
+    AnswerNo, AnswerRef, AnswerView, AuditStatus, AuditView, Identity, Status, Topics, encode,
 };
 
 use super::buying::Buying;
@@ -126,16 +126,16 @@ impl Buyer {
             let view = self.client.answer(AnswerRef::No(answer)).await;
             let view = view.ok_or(Failure::Unaudited { id })?;
             let status = view.audit.map(|audit| audit.status);
-            let has_fallen = matches!(view.status, Status::Overturned(_));
-            if status == Some(AuditStatus::Passed) && !has_open_game(&view) && !has_fallen {
-                return Ok(Bought { audit: view.audit, ..bought });
-            }
-            if view.is_refunded() {
+            // This comes first, so that a retry goes the same way even if the answer has since won its games.
+            if matches!(view.status, Status::Overturned(_)) || costs_nothing(&view) {
                 return Err(Failure::Challenged { id });
+            }
+            if status == Some(AuditStatus::Passed) && !has_open_game(&view) {
+                return Ok(Bought { audit: view.audit, ..bought });
             }
             match status.ok_or(Failure::Unaudited { id })? {
                 // An auditor that passes may be the server's accomplice, and one that challenges may be
-                // lying. With no refund, the game decides.
+                // lying. Short of a whole refund, the game decides.
                 AuditStatus::Passed | AuditStatus::Challenged | AuditStatus::Failed => {
                     sleep(BETWEEN_LOOKS).await;
                     continue;
@@ -150,6 +150,14 @@ impl Buyer {
             while matches!(changes.recv().await, Ok(Some(other)) if other != answer) {}
         }
     }
+}
+
+/// Whether the price has come back, and the user cannot be charged for the audit either.
+fn costs_nothing(view: &AnswerView) -> bool {
+    let is_free = |audit: AuditView| {
+        !audit.is_ordered || audit.refunded_by.is_some() || audit.status == AuditStatus::Unaudited
+    };
+    view.is_refunded() && view.audit.is_none_or(is_free)
 }
 
 /// A crowd that fills more than a page is taken to have one.

@@ -120,7 +120,7 @@ pub enum Failure {
     /// The model has no seat, so an audit could only wait. Nothing has been ordered.
     #[error("this model has no auditor; ask the operator for one, or buy without an audit")]
     NoAuditor,
-    /// A challenger has refunded its price, or it has been overturned.
+    /// Challengers have refunded its price and its audit's, or it has been overturned.
     #[error("it has failed its audit; discard it. You have been refunded its price")]
     Challenged {
         /// The answer.

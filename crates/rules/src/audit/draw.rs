@@ -121,6 +121,9 @@ impl Court {
                 answer.audit.as_mut().expect("it is open").auditor = Some(auditor);
                 let tenure = self.burden_seat(auditor, answer.model);
                 if game.is_some() {
+                    if answer.refunded_by == Some(auditor) {
+                        self.refund_audit(answer, auditor);
+                    }
                     Stage::Challenged { tenure }
                 } else {
                     let effort =

@@ -47,6 +47,8 @@ pub(crate) struct Commission {
     /// server's collateral.
     pub price: Credits,
     pub is_ordered: bool,
+    /// The auditor that has paid the user the price of an ordered audit, and owns that escrow in its place.
+    pub refunded_by: Option<AccountNo>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -199,7 +201,7 @@ impl Court {
         if matches!(audit.stage, Stage::Passed) && audit.auditor == signer {
             return Err(Refusal::Repeated);
         }
-        let Commission { cache_root, price, is_ordered } = audit.commission;
+        let Commission { cache_root, price, is_ordered, refunded_by } = audit.commission;
         let (debt, _) = self.audit_owed_by(answer, auditor).ok_or(Refusal::OutOfTurn)?;
         if self.head.now > debt.deadline {
             return Err(Refusal::Late);
@@ -209,7 +211,7 @@ impl Court {
         }
 
         if is_ordered {
-            self.ledger.release(answer.user, auditor, price);
+            self.ledger.release(refunded_by.unwrap_or(answer.user), auditor, price);
         } else {
             self.ledger.advance_audit_price(answer.server, auditor, price);
             answer.collateral -= price;
@@ -219,6 +221,21 @@ impl Court {
         self.spend_allowance(auditor, debt);
         self.advance_audit(answer, Stage::Passed);
         Ok(())
+    }
+
+    /// An auditor that offers a refund buys the audit too, so the user can buy another answer at once. If the
+    /// auditor is wrong, it pays its successor. No other challenger does so, since an accomplice that held the
+    /// audit could pass the lie at that challenger's cost.
+    pub fn refund_audit(&mut self, answer: &mut Answer, auditor: AccountNo) {
+        let commission = &mut answer.audit.as_mut().expect("it has an auditor").commission;
+        if commission.is_ordered
+            && commission.refunded_by.is_none()
+            && auditor != answer.user
+            && self.ledger[auditor].funds().balance >= commission.price
+        {
+            self.ledger.buy_escrow(auditor, answer.user, commission.price);
+            commission.refunded_by = Some(auditor);
+        }
     }
 
     /// What the server of `answer` has paid out of its stake for a drawn audit.
@@ -337,7 +354,8 @@ impl Court {
     pub fn audit_view(&self, answer: &Answer) -> Option<AuditView> {
         let undrawn = self.head.undrawn.get(&answer.no).map(|undrawn| undrawn.commission);
         let audit = answer.audit.as_deref();
-        let Commission { price, is_ordered, .. } = audit.map(|it| it.commission).or(undrawn)?;
+        let Commission { price, is_ordered, refunded_by, .. } =
+            audit.map(|it| it.commission).or(undrawn)?;
         let owed = audit.and_then(Audit::owed);
         Some(AuditView {
             status: audit.map_or(AuditStatus::Undrawn, Audit::status),
@@ -346,6 +364,7 @@ impl Court {
             auditor: audit.and_then(|audit| audit.auditor).map(|no| self.ledger[no].key),
             deadline: owed.map(|(debt, _)| debt.deadline),
             sequence: owed.map(|(_, sequence)| sequence),
+            refunded_by: refunded_by.map(|no| self.ledger[no].key),
         })
     }
 
@@ -366,7 +385,8 @@ impl Court {
         let owed = audit.owed().zip(audit.auditor);
         audit.stage = stage;
         let is_held = audit.tenure().is_some();
-        let Commission { price, is_ordered, .. } = audit.commission;
+        let Commission { price, is_ordered, refunded_by, .. } = audit.commission;
+        let payer = refunded_by.unwrap_or(answer.user);
         if let Some(((debt, _), auditor)) = owed {
             self.ledger[auditor].clock.waive(debt);
             self.ledger[auditor].obligations.close(Side::Challenger, answer);
@@ -375,7 +395,7 @@ impl Court {
             self.relieve_seat(auditor, answer.model);
         }
         if is_ordered && matches!(stage, Stage::Failed | Stage::Unaudited) {
-            self.ledger.release(answer.user, answer.user, price);
+            self.ledger.release(payer, payer, price);
         }
         self.open_audits.insert(answer);
         let audit = Box::new(self.audit_view(answer).expect("it has an audit"));

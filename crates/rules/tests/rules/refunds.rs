@@ -1,7 +1,8 @@
 //! A challenger buys the purchase.
 
-use tollgate_protocol::{Act, AnswerNo, Credits, Event, Status};
+use tollgate_protocol::{Act, AnswerNo, AuditStatus, Credits, Event, Status};
 
+use crate::auditing::{audited, pass};
 use crate::courtroom::*;
 use crate::least_stake::{contradict, with_least_stake};
 use crate::toy::Run;
@@ -123,4 +124,57 @@ fn a_challenger_that_loses_its_game_still_owns_the_escrow() {
     room.play_out(answer, &[(SERVER, &lie), (WATCHER, &Run::honest())]);
     assert_eq!([USER, RIVAL, WATCHER].map(|party| balance(&room, party)), [STAKE, PRICE, PRICE]);
     room.assert_at_rest();
+}
+
+/// The false auditor challenges once it is drawn, or just before.
+#[test]
+fn a_refunded_answer_costs_its_user_nothing_though_its_audit_is_passed() {
+    for is_drawn_first in [true, false] {
+        let (mut room, truth) = (audited(&[RIVAL]), Run::honest());
+        let answer = room.sell_with_audit_ordered(&truth);
+        if is_drawn_first {
+            room.draw();
+        }
+        offer(&mut room, RIVAL, Credits(100_000), answer);
+        room.draw();
+        room.restart();
+        room.sit(WATCHER);
+        room.play_out(answer, &[(SERVER, &truth), (RIVAL, &Run::lying(2, 1))]);
+        room.wait(1);
+        room.draw();
+        room.must(WATCHER, pass(answer, &truth));
+        let audit = room.audit(answer);
+        assert!(room.answer(answer).is_refunded() && audit.status == AuditStatus::Passed);
+        assert_eq!(balance(&room, USER), STAKE, "the user has paid for a refunded answer's audit");
+        assert_eq!((audit.refunded_by, balance(&room, WATCHER)), (Some(RIVAL.key()), audit.price));
+        room.assert_conserved();
+    }
+}
+
+#[test]
+fn an_auditor_that_can_buy_a_lies_audit_has_that_price_back_when_it_falls() {
+    for can_pay in [true, false] {
+        let mut room = audited(&[WATCHER]);
+        let answer = room.sell_with_audit_ordered(&Run::lying(4, 4));
+        room.draw();
+        let purse = PRICE + room.audit(answer).price - Credits((!can_pay).into());
+        offer(&mut room, WATCHER, purse, answer);
+        assert_eq!(room.audit(answer).refunded_by, can_pay.then_some(WATCHER.key()));
+        assert_eq!(balance(&room, USER) == STAKE, can_pay);
+        room.wait_until(room.deadline(SERVER, answer).after(1));
+        assert_eq!([USER, WATCHER].map(|party| balance(&room, party)), [STAKE, purse]);
+        room.assert_conserved();
+    }
+}
+
+#[test]
+fn an_accomplice_cannot_pass_a_lie_at_the_cost_of_the_watcher_that_refunded_it() {
+    let (mut room, lie) = (audited(&[RIVAL]), Run::lying(4, 4));
+    let answer = room.sell_with_audit_ordered(&lie);
+    room.draw();
+    room.sit(WATCHER);
+    offer(&mut room, WATCHER, Credits(100_000), answer);
+    room.must(RIVAL, pass(answer, &lie));
+    room.wait_until(room.deadline(SERVER, answer).after(1));
+    assert_eq!(balance(&room, WATCHER), Credits(100_000));
 }

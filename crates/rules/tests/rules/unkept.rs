@@ -1,29 +1,24 @@
 //! Promises that the documents make and the rules do not keep yet. Each is in the README's known issues.
 
-use tollgate_protocol::{
-    Act, AnswerNo, AuditStatus, Credits, LONGEST_AUDIT_WAIT_MS, MILLION, Settings, Status,
-};
+use tollgate_protocol::{AnswerNo, LONGEST_AUDIT_WAIT_MS, MILLION, Settings, Status};
 
 use crate::auditing::*;
 use crate::burdens::{REPLAY_MS, market_at_7b};
 use crate::courtroom::*;
 use crate::toy::Run;
 
-/// W27. A gateway gives a refunded answer up, and buys another with an audit of its own.
+/// W27. A gateway buys another answer once this one has fallen, with an audit of its own.
 #[test]
-#[should_panic(expected = "the user has paid for the audit of an answer that was refunded")]
-fn a_refunded_answer_costs_its_user_nothing_though_its_audit_is_passed() {
-    let (mut room, truth) = (audited(&[WATCHER]), Run::honest());
-    let answer = room.sell_with_audit_ordered(&truth);
+#[should_panic(expected = "the user has paid for the audit of a lie")]
+fn a_lie_costs_its_user_nothing_though_an_accomplice_has_passed_it() {
+    let (mut room, lie) = (audited(&[RIVAL]), Run::lying(7, 2));
+    let answer = room.sell_with_audit_ordered(&lie);
     room.draw();
-    room.must(RIVAL, Act::Unstake { total: Credits(1_000_000) });
-    room.must(RIVAL, Act::Challenge { answer, refunds: true });
-    room.must(WATCHER, pass(answer, &truth));
-    assert!(room.answer(answer).is_refunded() && room.audit_status(answer) == AuditStatus::Passed);
-    assert!(
-        room.account(USER).funds.balance == STAKE,
-        "the user has paid for the audit of an answer that was refunded"
-    );
+    room.must(RIVAL, pass(answer, &lie));
+    room.challenge(WATCHER, answer);
+    room.play_out(answer, &[(SERVER, &lie), (WATCHER, &Run::honest())]);
+    assert!(room.answer(answer).is_refunded());
+    assert!(room.account(USER).funds.balance == STAKE, "the user has paid for the audit of a lie");
 }
 
 /// X8. An ordinary challenger pays a credit for each millisecond that it adds to a server's deadlines.

@@ -67,7 +67,7 @@ messages! {
         answer, interval, round, turn, deadline, sequence, grace_ms, is_lodged, is_following
     }
 
-    AuditView => AuditView { status, is_ordered, price, auditor, deadline, sequence }
+    AuditView => AuditView { status, is_ordered, price, auditor, deadline, sequence, refunded_by }
     Staffing => Staffing { model, seats, waiting, seat_bond }
     SeatView => SeatView { model, version, is_taken, bond, audits }
     Permit => Permit { version, is_granted }
