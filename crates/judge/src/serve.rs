@@ -103,7 +103,7 @@ impl Replica {
             }
             Asked::Footing(_) => {
                 let footing = Footing {
-                    checkpoint: *self.machine.checkpoints().borrow(),
+                    earliest: self.witness.take_earliest(),
                     last: self.host.log.state().last,
                     admits_leader: self.rejoin.gate().admits_leader(),
                 };
@@ -113,7 +113,7 @@ impl Replica {
                 let entry = raft::position(Wire::decode(entry)?);
                 // The gate speaks of the log, so it is read first.
                 let is_open = self.rejoin.gate().is_open();
-                let testimony = self.witness.testify(entry, self.host.log.state().last, is_open);
+                let testimony = self.witness.testify(entry, self.host.log.state().last, is_open)?;
                 Answer::Testimony(encode(&testimony).into())
             }
             Asked::Export(_) => return self.export().await,
@@ -240,7 +240,7 @@ impl Replica {
         self.admit_leader()?;
         tracing::info!("too far behind for the log; receiving a snapshot");
         let peers = Peers::new(self.host.network.clone());
-        let mut inquiry = Inquiry::new(peers, self.id, sender, position);
+        let mut inquiry = Inquiry::new(peers, &self.witness, self.id, sender, position);
         let Received { staged, end, last_head, hash } = tokio::select! {
             biased;
             received = snapshot::receive(parts, &self.host, &self.halt) => received?,

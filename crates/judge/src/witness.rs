@@ -40,24 +40,44 @@ pub(crate) struct Witness {
     halt: Halt,
     /// The latest first. Only that one can be [`Testimony::Working`].
     replays: Arc<Mutex<VecDeque<(Position, Testimony)>>>,
+    /// How far past the last snapshot that this replica was sent its witnesses were.
+    passed_to: Arc<Mutex<Position>>,
 }
 
 impl Witness {
     pub fn new(machine: Arc<Machine>, halt: Halt) -> Self {
-        Self { machine, halt, replays: Arc::default() }
+        Self { machine, halt, replays: Arc::default(), passed_to: Arc::default() }
     }
 
-    /// Answers at once, and starts on the hash if it has yet to be made.
-    pub fn testify(&self, position: Position, last: Position, is_open: bool) -> Testimony {
+    /// The earliest entry for a snapshot. A leader may not reach the witnesses that this replica does.
+    /// What those said is passed on only once, since it may be stale or false.
+    pub fn take_earliest(&self) -> Position {
+        std::mem::take(&mut *self.passed_to.lock()).max(self.machine.earliest())
+    }
+
+    /// Answers at once, and starts on the hash if it has yet to be made. One that is hung must be as
+    /// silent as one that is down.
+    pub fn testify(&self, at: Position, last: Position, is_open: bool) -> io::Result<Testimony> {
+        match self.testimony(at, last, is_open) {
+            Testimony::Working if self.machine.is_hashing_hung() => {
+                Err(io::Error::other("this replica's hashing has come to a stop"))
+            }
+            testimony => Ok(testimony),
+        }
+    }
+
+    fn testimony(&self, position: Position, last: Position, is_open: bool) -> Testimony {
         if let Some(testimony) = self.hashed_by_the_log(position) {
             return testimony;
         }
         let mut replays = self.replays.lock();
-        if let Some(&(_, testimony)) = replays.iter().find(|(at, _)| *at == position) {
-            return testimony;
-        }
-        if self.machine.checkpoints().borrow().index > position.index {
-            return Testimony::Unable;
+        let earliest = self.machine.earliest();
+        match replays.iter().find(|(at, _)| *at == position).map(|&(_, testimony)| testimony) {
+            None | Some(Testimony::Unable) if earliest.index > position.index => {
+                return Testimony::Past(earliest);
+            }
+            Some(testimony) => return testimony,
+            None => {}
         }
         if !self.machine.reaches(position) {
             return Testimony::Lacks { last, is_open };
@@ -65,6 +85,7 @@ impl Witness {
         if !matches!(replays.front(), Some((_, Testimony::Working))) {
             replays.truncate(REPLICAS);
             replays.push_front((position, Testimony::Working));
+            self.machine.note_hashing();
             let witness = self.clone();
             self.halt.spawn(async move {
                 let hash = witness.replay(position).await;
@@ -99,6 +120,7 @@ impl Witness {
 /// What the receiver of one snapshot has heard from its witnesses.
 pub(crate) struct Inquiry {
     peers: Peers,
+    passed_to: Arc<Mutex<Position>>,
     position: Position,
     began_at: Instant,
     /// Nothing for a witness that is silent.
@@ -114,9 +136,15 @@ enum Finding {
 }
 
 impl Inquiry {
-    pub fn new(peers: Peers, id: ReplicaId, sender: ReplicaId, position: Position) -> Self {
+    pub fn new(
+        peers: Peers,
+        own: &Witness,
+        id: ReplicaId,
+        sender: ReplicaId,
+        position: Position,
+    ) -> Self {
         let heard = others(id).filter(|&peer| peer != sender).map(|peer| (peer, None)).collect();
-        Self { peers, position, began_at: Instant::now(), heard }
+        Self { peers, passed_to: own.passed_to.clone(), position, began_at: Instant::now(), heard }
     }
 
     /// Runs beside the transfer, so that the witnesses hash meanwhile and have forgotten nothing.
@@ -152,6 +180,12 @@ impl Inquiry {
             before.clone_from(&self.heard);
             sleep(SECOND_THOUGHT).await;
         };
+        for testimony in self.testimonies() {
+            if let Some(Testimony::Past(earliest)) = testimony {
+                let mut passed_to = self.passed_to.lock();
+                *passed_to = earliest.max(*passed_to);
+            }
+        }
         let why = format!(
             "refusing a snapshot of {}, since {why}; if this goes on, keep every replica's disk, \
              and see `tollgate operator hashes`",
@@ -192,7 +226,7 @@ fn weigh(hash: Root, heard: &[Testimony], is_open: bool) -> Finding {
         Finding::Refused("a replica has other rows there, and no quorum has these")
     } else if heard.contains(&Testimony::Hash(hash)) {
         Finding::BorneOut
-    } else if heard.iter().any(|it| matches!(it, Testimony::Working | Testimony::Unable)) {
+    } else if heard.iter().any(|it| !matches!(it, Testimony::Lacks { .. })) {
         Finding::Refused("the replicas that hold that entry have given no hash of its rows")
     } else if lacking.count() + usize::from(is_open) >= QUORUM {
         // A replica that has rejoined holds every entry that it helped to commit.

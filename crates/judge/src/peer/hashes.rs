@@ -24,8 +24,8 @@ pub(crate) struct Made {
 /// Where a replica stands, as a leader must know to choose the rows of a snapshot.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Footing {
-    /// It can hash its rows at no earlier entry.
-    pub checkpoint: Position,
+    /// It, or a witness that it has heard, can hash its rows at no earlier entry.
+    pub earliest: Position,
     /// The end of its log.
     pub last: Position,
     pub admits_leader: bool,
@@ -37,7 +37,9 @@ pub(crate) enum Testimony {
     Hash(Root),
     /// It is making their hash.
     Working,
-    /// Its state is past that entry, or its log has another there.
+    /// It can hash its rows at this later entry, and at none before.
+    Past(Position),
+    /// Its state has just passed that entry, or its log has another there.
     Unable,
     /// Its log ends at `last`, short of that entry. It `is_open` if it has rejoined.
     Lacks {

@@ -4,6 +4,7 @@
 //! checkpoint would not do, since nobody else has one at that entry.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +12,11 @@ use futures::future::join_all;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::ReplicaId;
+use super::stall::Muffler;
 use crate::host::{Export, LogDisk};
 use crate::peer::{Footing, Peers, QUORUM, others};
 use crate::state::Machine;
+use crate::{Position, ReplicaId};
 
 /// A log that has not moved for this long is taken to be waiting for the snapshot.
 const STANDSTILL: Duration = Duration::from_secs(2);
@@ -27,6 +29,7 @@ pub struct Chooser {
     pub peers: Peers,
     pub log: Arc<dyn LogDisk>,
     pub machine: Arc<Machine>,
+    pub muffler: Muffler,
     /// Asks for an entry at which all hash their rows.
     pub hash_wanted: Arc<Notify>,
 }
@@ -34,7 +37,8 @@ pub struct Chooser {
 impl Chooser {
     pub async fn rows_for(&self, follower: ReplicaId) -> io::Result<Export> {
         // Every replica will read its whole state, so one that is down must not ask that of them.
-        if !self.peers.footing(follower).await?.admits_leader {
+        let receiver = self.peers.footing(follower).await?;
+        if !receiver.admits_leader {
             return Err(io::Error::other("it is rejoining"));
         }
         let purged = self.log.state().purged;
@@ -46,10 +50,24 @@ impl Chooser {
             }
             footings = self.footings(follower).await;
         }
-        // A checkpoint is of committed entries, and every replica can run its log up to the latest.
-        let theirs = footings.iter().map(|it| it.checkpoint).filter(|&it| self.machine.reaches(it));
-        let own = *self.machine.checkpoints().borrow();
-        self.machine.rows_at(theirs.fold(own, Ord::max)).await
+        // These entries are committed, and every replica can run its log up to the latest.
+        let theirs = footings.iter().chain([&receiver]).map(|it| it.earliest);
+        let theirs = theirs.filter(|&it| self.machine.reaches(it));
+        let position = theirs.fold(self.machine.earliest(), Ord::max);
+        tokio::spawn(self.clone().rows_at(position)).await?
+    }
+
+    /// Gives up the lead for as long as the disk hangs, which is why this must outlast the lead.
+    async fn rows_at(self, position: Position) -> io::Result<Export> {
+        self.machine.note_hashing();
+        let mut rows = pin!(self.machine.rows_at(position));
+        loop {
+            let rows = timeout(STANDSTILL, &mut rows).await;
+            self.muffler.set_hung(rows.is_err() && self.machine.is_hashing_hung());
+            if let Ok(rows) = rows {
+                return rows;
+            }
+        }
     }
 
     async fn footings(&self, follower: ReplicaId) -> Vec<Footing> {

@@ -62,6 +62,7 @@ pub(crate) async fn start(
         peers: Peers::new(network),
         log: host.log.clone(),
         machine: machine.clone(),
+        muffler: muffler.clone(),
         hash_wanted: transfers.hash_wanted.clone(),
     };
     let peers = network::Connector::new(chooser, host, transfers, patience, halt);

@@ -32,17 +32,23 @@ pub struct Muffler(watch::Sender<Reasons>);
 struct Reasons {
     is_stuck: bool,
     is_cut_off: bool,
+    /// It cannot read the rows that a follower needs. Nothing may be committed, so it is not stuck.
+    is_hung: bool,
 }
 
 impl Reasons {
     fn any(&self) -> bool {
-        self.is_stuck || self.is_cut_off
+        self.is_stuck || self.is_cut_off || self.is_hung
     }
 }
 
 impl Muffler {
     pub fn set_cut_off(&self, is_cut_off: bool) {
         self.0.send_modify(|reasons| reasons.is_cut_off = is_cut_off);
+    }
+
+    pub fn set_hung(&self, is_hung: bool) {
+        self.0.send_modify(|reasons| reasons.is_hung = is_hung);
     }
 
     pub fn is_cut_off(&self) -> bool {

@@ -67,6 +67,41 @@ impl Machine {
         // a power cut, its state must not be ahead of a stale end that its log then still has.
         self.halt.disk(self.host.log.sync().await)?;
         let _rewriting = self.rewriting.lock().await;
+        self.write_in_turn(checkpoint).await
+    }
+
+    /// Makes a checkpoint of all that has been applied, unless that is past `limit`. It must run to
+    /// its end, or the next checkpoint would lack these rows.
+    pub(super) async fn write_applied(self: Arc<Self>, limit: Position) -> io::Result<()> {
+        loop {
+            let rewriting = self.rewriting.lock().await;
+            let (machine, mut written) = (self.clone(), self.checkpoints());
+            let freeze = move || {
+                let (mut rules, position) = (machine.rules(), machine.applied());
+                if position.index > limit.index {
+                    return Err(io::Error::other("the state is past that entry"));
+                }
+                Ok((rules.store().frozen_bytes() == 0).then(|| {
+                    machine.schedule.lock().handle_checkpoint();
+                    Checkpoint { changes: machine.freeze(&mut rules), position, hash: None }
+                }))
+            };
+            if let Some(checkpoint) = self.host.cpu.run(Pool::Rules, freeze).await?? {
+                self.halt.disk(self.host.log.sync().await)?;
+                return self.write_in_turn(checkpoint).await;
+            }
+            // An earlier one is on its way.
+            drop(rewriting);
+            tokio::select! {
+                biased;
+                _ = self.halt.stopped() => return self.halt.check(),
+                _ = written.changed() => {}
+            }
+        }
+    }
+
+    /// The log has been flushed, and `rewriting` is held.
+    async fn write_in_turn(self: &Arc<Self>, checkpoint: Checkpoint) -> io::Result<()> {
         let machine = self.clone();
         let write = move || {
             let Checkpoint { changes, position, hash } = checkpoint;

@@ -16,6 +16,8 @@ use crate::host::{Export, Pool};
 const KEPT_SNAPSHOTS: usize = 8192;
 /// How much is hashed in one job, so that checkpoints get a turn in between.
 const HASHED_AT_ONCE_BYTES: u64 = 1 << 20;
+/// Many times the longest step of making a hash, which is a checkpoint in a storm.
+const HUNG: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct Hashes {
@@ -38,6 +40,16 @@ pub(crate) struct Hashing {
 impl Machine {
     pub fn hashes(&self) -> watch::Receiver<Hashes> {
         self.hashes.subscribe()
+    }
+
+    /// The making of a hash has begun, or has come a step further.
+    pub fn note_hashing(&self) {
+        *self.hashed_at.lock() = Instant::now();
+    }
+
+    /// Means something only while a hash, or the rows for one, are being made.
+    pub fn is_hashing_hung(&self) -> bool {
+        self.hashed_at.lock().elapsed() >= HUNG
     }
 
     /// The hash made at `index`, once it is there.
@@ -89,6 +101,7 @@ impl Machine {
                 self.halt.disk(self.host.cpu.run(Pool::Disk, absorb).await.ok()?).ok()?;
             let bytes;
             (export, hasher, bytes) = absorbed;
+            self.note_hashing();
             state_bytes += bytes;
             if bytes < HASHED_AT_ONCE_BYTES {
                 return Some((hasher.finish(), state_bytes));
@@ -99,6 +112,7 @@ impl Machine {
     }
 
     pub(super) fn record_snapshot(&self, index: u64, snapshot: Option<Snapshot>) {
+        self.note_hashing();
         self.hashes.send_modify(|hashes| {
             hashes.snapshots.insert(index, snapshot);
             if hashes.snapshots.len() > KEPT_SNAPSHOTS {

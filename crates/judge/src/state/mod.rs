@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
+use tokio::time::Instant;
 use tollgate_protocol::{
     Act, AnswerNo, Done, Event, Genesis, Head, LogTime, PartyKey, Query, Refusal, Reply,
     encoded_len,
@@ -76,6 +77,8 @@ pub(crate) struct Machine {
     chain: Mutex<Chain>,
     heads: watch::Sender<Heads>,
     hashes: watch::Sender<Hashes>,
+    /// When the making of any hash last began, or came a step further.
+    hashed_at: Mutex<Instant>,
     /// Those who wait for the rows that are hashed next.
     readers: Mutex<Vec<oneshot::Sender<(Head, Export)>>>,
     pub hints: Hints,
@@ -131,6 +134,7 @@ impl Machine {
             chain: Mutex::new(chain),
             heads: watch::Sender::new(heads),
             hashes: watch::Sender::default(),
+            hashed_at: Instant::now().into(),
             readers: Mutex::default(),
             feed: Feed::new(position.index, progress.now, genesis.settings),
             genesis: genesis.clone(),

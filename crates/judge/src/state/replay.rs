@@ -3,6 +3,9 @@
 //! Replicas make their checkpoints at different entries, and only a committed command gives them
 //! one in common. While nothing can be committed, each instead runs its own log on from its own
 //! checkpoint, in a second machine that writes nothing.
+//!
+//! In a storm that would hold every open dispute twice. So there a replica first makes a checkpoint
+//! of what it has applied, and replays only the rest.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -25,8 +28,17 @@ impl Machine {
         last.index >= position.index && last.term >= position.term
     }
 
-    /// Fails if the log does not hold `position`, or the last checkpoint is past it.
-    pub async fn rows_at(&self, position: Position) -> io::Result<Export> {
+    /// The earliest entry from which on this replica can make the rows of any.
+    pub fn earliest(&self) -> Position {
+        if self.is_calm() { *self.checkpoints().borrow() } else { self.applied() }
+    }
+
+    /// Fails if the log does not hold `position`, or the [earliest](Self::earliest) is past it.
+    pub async fn rows_at(self: &Arc<Self>, position: Position) -> io::Result<Export> {
+        if !self.is_calm() && *self.checkpoints().borrow() != position {
+            tokio::spawn(self.clone().write_applied(position)).await??;
+            self.note_hashing();
+        }
         let _rows_stay = self.rewriting.lock().await;
         let base = self.export().await?;
         if base.position == position {
@@ -48,6 +60,7 @@ impl Machine {
                 break;
             }
             let (_, checkpoints) = second.apply(entries).await?;
+            self.note_hashing();
             layers.extend(checkpoints.into_iter().map(|checkpoint| checkpoint.changes));
         }
         if second.applied() != position {

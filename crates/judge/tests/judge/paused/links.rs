@@ -13,8 +13,8 @@ const MTU: usize = 1280;
 #[derive(Clone, Copy)]
 pub struct Packet {
     caller: ReplicaId,
-    from: ReplicaId,
-    to: ReplicaId,
+    pub from: ReplicaId,
+    pub to: ReplicaId,
     link: Link,
     bytes: usize,
 }
@@ -57,7 +57,7 @@ impl<N: Network> Network for Lossy<N> {
 }
 
 impl Bench {
-    fn lose(&self, is_lost: impl Fn(Packet) -> bool + Copy + Send + 'static) {
+    pub(super) fn lose(&self, is_lost: impl Fn(Packet) -> bool + Copy + Send + 'static) {
         self.nodes.iter().for_each(|node| *node.loss.lock() = Some(Box::new(is_lost)));
     }
 

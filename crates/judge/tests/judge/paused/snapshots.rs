@@ -12,13 +12,25 @@ impl Bench {
     /// A judge that has sold an answer, and whose log has since left `count` followers behind.
     /// Gives the leader, the other followers, and last those that are unplugged.
     async fn with_laggards(count: usize) -> (Self, [usize; 5]) {
-        let bench = Self::new().await;
-        let ids = bench.roles().map(|node| node.id as usize);
-        ids[5 - count..].iter().for_each(|&id| bench.unplug(id as ReplicaId));
-        bench.sell(0).await;
+        Self::new().await.leave_behind(count).await
+    }
+
+    async fn leave_behind(self, count: usize) -> (Self, [usize; 5]) {
+        let ids = self.roles().map(|node| node.id as usize);
+        ids[5 - count..].iter().for_each(|&id| self.unplug(id as ReplicaId));
+        self.sell(0).await;
         sleep(15 * SECOND).await;
-        assert!(bench.nodes[ids[0]].log.state().purged > bench.nodes[ids[4]].log.state().last);
-        (bench, ids)
+        assert!(self.nodes[ids[0]].log.state().purged > self.nodes[ids[4]].log.state().last);
+        (self, ids)
+    }
+
+    async fn restart_keeping(&mut self, id: usize, retention_bytes: u64) {
+        let (node, delays) = (&mut self.nodes[id], Delays::default());
+        node.replica.stop();
+        let (log, state) = (node.log.after_power_cut(), node.state.clone());
+        *node = boot_keeping(retention_bytes, genesis(), delays, &self.switch, node.id, log, state)
+            .await;
+        sleep(5 * SECOND).await;
     }
 
     fn replug(&self, id: usize) {
@@ -179,4 +191,89 @@ async fn a_follower_that_is_down_has_nobody_hash_anything() {
     let before = whole.nodes[0].reading("checkpoints");
     sleep(20 * SECOND).await;
     assert!(with_laggard <= whole.nodes[0].reading("checkpoints") - before + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_answers_calls_and_hangs_counts_as_down() {
+    for pool in [Pool::Disk, Pool::Rules] {
+        let (bench, [leader, hung, down, laggards @ ..]) = Bench::with_laggards(2).await;
+        bench.nodes[hung].cpu.stall(pool);
+        bench.unplug(down as ReplicaId);
+        laggards.iter().for_each(|&id| bench.replug(id));
+        sleep(30 * SECOND).await;
+        bench.assert_recovered([leader, laggards[0], laggards[1]]).await;
+    }
+}
+
+/// Nothing is committed without the laggards, so it never falls behind with applying.
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_hangs_gives_way_to_a_holder_that_can_send_the_snapshot() {
+    let (bench, [hung, holder, also_hung, laggards @ ..]) = Bench::with_laggards(2).await;
+    bench.nodes[hung].cpu.stall(Pool::Disk);
+    // This one still answers heartbeats, so there is no election.
+    bench.nodes[also_hung].log.stall();
+    sleep(5 * SECOND).await;
+    laggards.iter().for_each(|&id| bench.replug(id));
+    sleep(75 * SECOND).await;
+    bench.assert_recovered([holder, laggards[0], laggards[1]]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_the_leader_cannot_reach_has_its_say_though_its_checkpoint_is_later() {
+    // A shorter log puts its checkpoints out of step with the leader's.
+    let mut bench = Bench::new().await;
+    bench.restart_keeping(bench.roles()[1].id as usize, RETENTION_BYTES / 3).await;
+    let (bench, [leader, apart, down, laggards @ ..]) = bench.leave_behind(2).await;
+    let checkpoint = |id: usize| bench.nodes[id].state.position().unwrap();
+    while checkpoint(apart) <= checkpoint(leader) {
+        sleep(MOMENT / 30).await;
+    }
+
+    bench.unplug(down as ReplicaId);
+    let (one, other) = (leader as ReplicaId, apart as ReplicaId);
+    bench.lose(move |it| [(one, other), (other, one)].contains(&(it.from, it.to)));
+    laggards.iter().for_each(|&id| bench.replug(id));
+    sleep(30 * SECOND).await;
+    bench.assert_recovered([leader, laggards[0], laggards[1]]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_saves_a_storm_rather_than_replay_it_beside_its_own_copy() {
+    let (mut bench, [holder, other, down, also_down, laggard]) = Bench::with_laggards(1).await;
+    // A log that is kept short forces checkpoints, which save the disputes.
+    bench.restart_keeping(holder, 1 << 30).await;
+    let watcher = bench.booth.party(&bench.client, 2).await;
+    let answers = futures::future::join_all((2..4000).map(|nonce| bench.sell(nonce))).await;
+    let dispute = async |answer| {
+        watcher.act(Act::challenge(answer)).await.unwrap();
+        bench.server.act(bench.booth.dissection(answer, bench.booth.path[0])).await.unwrap();
+    };
+    futures::future::join_all(answers.into_iter().map(dispute)).await;
+    [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));
+    sleep(SECOND).await;
+    let checkpoint = |id: usize| bench.nodes[id].state.position().unwrap();
+    let latest = checkpoint(other);
+    assert!(checkpoint(holder) < latest);
+
+    bench.replug(laggard);
+    let installing = async {
+        while checkpoint(laggard) < latest {
+            sleep(MOMENT / 300).await;
+        }
+    };
+    timeout(15 * SECOND, installing).await.expect("no snapshot is installed");
+    assert!(checkpoint(holder) >= latest, "the storm was replayed");
+    bench.assert_recovered([holder, other, laggard]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn with_two_replicas_down_an_install_of_five_minutes_is_waited_for() {
+    let (bench, [leader, witness, down, also_down, laggard]) = Bench::with_laggards(1).await;
+    [down, also_down].iter().for_each(|&id| bench.unplug(id as ReplicaId));
+    bench.nodes[laggard].cpu.stall(Pool::Rules);
+    bench.replug(laggard);
+    sleep(300 * SECOND).await;
+    bench.nodes[laggard].cpu.resume();
+    bench.assert_recovered([leader, witness, laggard]).await;
+    assert_eq!(bench.nodes[laggard].reading("snapshots_installed"), 1);
 }
