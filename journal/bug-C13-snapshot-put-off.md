@@ -11,3 +11,5 @@ Fixed.
 **Test.** judge `open_disputes_put_a_snapshot_off_for_a_minute_at_most` fails without the fix.
 
 **Cost.** In a storm that lasts for over a minute, the rules may stop once a minute to save every open dispute, if a snapshot is wanted or due. That was not measured on real processes. Each new leader starts the minute again.
+
+**An independent review** read the change and its test, and ran no new attack. A calm moment resets the minute only by letting a snapshot that is due be made.

@@ -33,3 +33,4 @@ One that hangs, recovers, and hangs again in its next install holds the log for 
 
 A second review read this, and ran no new attack. The grace had no upper limit, so a follower that answered each install only just in time could hold the log twice as long every time.
 It is now at most a minute: `a_follower_that_was_very_slow_to_install`. A follower whose every install takes over 80 s, while a whole retention is written, never catches up; a longer retention cures that.
+A third review held an install up for five minutes while the judge needed that follower. It finished, with one snapshot: `with_two_replicas_down_an_install_of_five_minutes`.

@@ -83,9 +83,12 @@ Replicas make their checkpoints at different entries, so nobody else had a hash 
 | Three that have rejoined, itself included, lack the entry. So it was never committed | Refuses |
 | Nobody that answers holds the entry, and no log has grown for a second | Installs, with a warning |
 
-**No rule can do without the last row.** An entry is committed on three disks, and any two may be lost. The third then has the only copy, and two laggards must take it or the judge is gone.
+**With what a holder keeps today, no rule can do without the last row.** An entry is committed on three disks, and any two may be lost. The third then has the only copy, and two laggards must take it or the judge is gone.
 They hear the same whether its rows are right or wrong: one replica has the entry, and no other. `with_two_replicas_down_two_laggards` needs them to install, and
 `wrong_rows_are_not_copied_from_the_only_replica` needs them not to. The second is an expected failure.
+
+That is no proof that it cannot be fixed. The two histories would differ if each replica also kept rows whose hash three had signed, and the log since: laggards could start from those, as a mirror does.
+That takes a second copy of the state, which the store cannot keep across a restart, and a log that is never purged past it. It has not been built.
 
 **Designs that were dropped.** A running digest of the rows at every head would have the rules save every open dispute each second. A sum of hashes is also no defence against a thief.
 Hashing at once, without an entry, fails when a new leader has applied less than its follower.
@@ -99,6 +102,25 @@ Real processes had 60 MiB of claims with one replica down, and then lost two dis
 
 - Each snapshot has every replica make a checkpoint and read its whole state. In a storm that checkpoint saves every open dispute, and the rules wait. A follower that is down causes none,
   and after a snapshot that was sent in vain the leader waits, for up to 8 s.
-- A replay may take as much memory again as the rules do, and holds up that replica's checkpoints. Neither was measured in a storm.
-- If the only two holders disagree, the judge waits for a third replica where it used to go on. So does it if the only other holder answers calls and its disk hangs.
+- A replay holds up that replica's checkpoints. In a storm it is [preceded by one](#an-independent-review-of-snapshots).
+- If the only two holders disagree, the judge waits for a third replica where it used to go on. A holder whose disk hangs costs it 15 s or more.
 - Two more calls between peers, and a field in a snapshot's parts. Replicas from before this cannot exchange snapshots with these. Nothing changes on disk.
+
+### An independent review of snapshots
+
+It looked for a judge that never recovers, on five replicas in memory, and found three with no more than two faults. Each needs two laggards. All are mended.
+
+| The fault, beside one other | What went wrong | Now | Test |
+|---|---|---|---|
+| The other holder's disk or rules hang | It said for ever that it was making its hash, so every snapshot was refused | After 15 s without a step it is silent, and counts as down | `a_holder_that_answers_calls_and_hangs` |
+| The leader cannot reach the other holder, whose checkpoint is later | The leader chose the same entry for ever, and the laggards heard that a holder was past it | A receiver passes on how far its witnesses were | `a_holder_that_the_leader_cannot_reach` |
+| The leader's disk hangs | Nothing was committed, so it was not stuck, and it kept the lead | It gives way after 15 s without a step | `a_leader_whose_disk_hangs_gives_way` |
+
+**A replay held a storm twice.** Beside 282 MiB of open disputes it took 400 MiB more, and the leader made one for each laggard. Any member could ask for one. In a storm a holder now makes a checkpoint of what it has applied,
+and replays only the rest. That took 141 MiB, and gave the same hash. Both figures are from one run in memory; no real process was measured. The test is `a_holder_saves_a_storm`.
+
+Each of the four tests failed without its fix. Every pair of seven faults was then tried on two holders, with one laggard and with two: down, a hung disk, hung rules, a hung log, unable to call, restarted and emptied. The judge recovered from each, in 38 s at worst.
+
+An install of five minutes with two replicas down held: `with_two_replicas_down_an_install_of_five_minutes`. The two former expected failures lost only their `should_panic`, and `a_follower_that_takes_half_a_minute` has the same numbers.
+
+**Cost.** A witness that makes no step for 15 s no longer holds a snapshot back. A member can have a peer make a checkpoint whenever 4 MiB of open disputes are unsaved. One answer between peers has changed.

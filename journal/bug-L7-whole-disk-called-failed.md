@@ -36,3 +36,11 @@ A log that merely ends before its watermark is still taken for an old disk too.
 
 **Cost.** A write of 16 bytes to the system's cache for each flush, one more flush a second on a thread of its own, and three at a start. The format is the same: a log without the file gets one.
 The log's library warns of every file that is not its own, so that module's warnings are now off by default.
+
+### An independent review of the watermark
+
+It made 1,500 random power cuts in a log of entries, votes, truncations and records. Each lost random sectors or pages of the last flush, and half lost its end too. The watermark was that of any earlier flush.
+Of these, 171 came at the turn of a file, and 655 left a hole. Every log opened, twice, with all that had been flushed and some first part of the rest.
+
+Zeros at the very end of the log are still cut without a word, even before the watermark. That too makes an old disk.
+`a_log_whose_last_flush_has_a_hole` gained a watermark that a real flush wrote, and one more assertion. It is as strict as before.

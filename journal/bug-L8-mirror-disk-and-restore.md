@@ -38,3 +38,10 @@ A trigger checks a row before it is changed, or the new checksum would cover the
 **What is left.** A damaged index, or a damaged value that a query selects by, can hide a row: the query never comes to it. `a_flipped_bit_in_an_index` is the expected failure.
 Checksums of pages would find that, and need a layer under SQLite in unsafe code. SQLite's `integrity_check` would too, but it looks up every row in every index, and a mirror that is away for minutes loses the log.
 Neither was built.
+
+## A second independent review
+
+The missed restore was run again on real processes. Its script forced 8,300 heads by ordering hashes, which are now paced, so the replicas were built to keep 16 heads and not 8,192.
+The mirror stopped with `restored`, and had no evidence of a fork, so it was the case in which no head links the two histories. With the checks of the epoch taken out it skipped 1,083 entries, was ready, and showed an undone answer as final.
+
+The checksums were read and not attacked. `a_flipped_bit_in_a_row` lost only its `should_panic`, and `a_write_that_finds_no_room` asserts what it did. No small fix was found for the index.
