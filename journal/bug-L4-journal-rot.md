@@ -123,4 +123,7 @@ Each of the four tests failed without its fix. Every pair of seven faults was th
 
 An install of five minutes with two replicas down held: `with_two_replicas_down_an_install_of_five_minutes`. The two former expected failures lost only their `should_panic`, and `a_follower_that_takes_half_a_minute` has the same numbers.
 
+**Two silent peers were waited out again and again,** a second each time, and the simulator's judge fell behind its pace in one run of 300. The receiver now asks about rows and heads side by side, and asks each witness in its own time.
+`the_leader_and_the_laggard_each_wait_only_once` failed without that.
+
 **Cost.** A witness that makes no step for 15 s no longer holds a snapshot back. A member can have a peer make a checkpoint whenever 4 MiB of open disputes are unsaved. One answer between peers has changed.

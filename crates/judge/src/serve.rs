@@ -4,7 +4,7 @@ use std::future::ready;
 use std::io;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, try_join};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use openraft::raft::{AppendEntriesRequest, VoteRequest};
@@ -246,11 +246,10 @@ impl Replica {
             received = snapshot::receive(parts, &self.host, &self.halt) => received?,
             never = inquiry.gather() => match never {},
         };
-        let vetting = async {
-            inquiry.confirm(hash, self.rejoin.gate().is_open()).await?;
-            OptionFuture::from(last_head.map(|head| self.comparison.admit(head))).await.transpose()
-        };
-        if let Err(refusal) = vetting.await {
+        // Side by side, since each waits out the peers that are silent.
+        let rows = inquiry.confirm(hash, self.rejoin.gate().is_open());
+        let head = OptionFuture::from(last_head.map(|head| self.comparison.admit(head)));
+        if let Err(refusal) = try_join(rows, head.map(Option::transpose)).await {
             snapshot::discard(staged, &self.host);
             return Err(refusal);
         }

@@ -13,7 +13,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, pending};
+use futures::StreamExt;
+use futures::future::pending;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::Root;
@@ -28,6 +30,8 @@ use crate::{Position, ReplicaId};
 const PAUSE: Duration = Duration::from_millis(50);
 /// The same before the sender's word alone is taken. A witness that is catching up moves meanwhile.
 const SECOND_THOUGHT: Duration = Duration::from_secs(1);
+/// A round lasts no longer than a silent witness is waited for.
+const ROUND: Duration = Duration::from_secs(1);
 /// How long witnesses have once the rows have come, on top of twice what the transfer took.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A witness that has applied nothing for this long stops waiting to come to the entry.
@@ -199,18 +203,37 @@ impl Inquiry {
         self.heard.iter().map(|&(_, testimony)| testimony)
     }
 
-    /// Asks each witness that has given no hash, unless a quorum has given `hash` already.
+    /// Asks each witness that has given no hash, until a quorum has given `hash`. One that is working
+    /// is asked again meanwhile, or each silent one would be waited out a second time.
     async fn ask(&mut self, hash: Option<Root>) {
-        let heard = Vec::from_iter(self.testimonies().flatten());
-        if hash.is_some_and(|hash| has_quorum(hash, &heard)) {
-            return;
+        let (peers, position, until) = (self.peers.clone(), self.position, Instant::now() + ROUND);
+        let question = |nth: usize, peer, is_repeated| {
+            let peers = peers.clone();
+            async move {
+                if is_repeated {
+                    sleep(PAUSE).await;
+                }
+                (nth, peers.testify(peer, position).await.ok())
+            }
+        };
+        let mut open = FuturesUnordered::new();
+        for (nth, &(peer, heard)) in self.heard.iter().enumerate() {
+            if !matches!(heard, Some(Testimony::Hash(_))) {
+                open.push(question(nth, peer, false));
+            }
         }
-        let (peers, position) = (&self.peers, self.position);
-        let open = self.heard.iter_mut().filter(|it| !matches!(it.1, Some(Testimony::Hash(_))));
-        join_all(
-            open.map(async |(peer, heard)| *heard = peers.testify(*peer, position).await.ok()),
-        )
-        .await;
+        while !self.is_settled(hash)
+            && let Some((nth, testimony)) = open.next().await
+        {
+            self.heard[nth].1 = testimony;
+            if testimony == Some(Testimony::Working) && Instant::now() < until {
+                open.push(question(nth, self.heard[nth].0, true));
+            }
+        }
+    }
+
+    fn is_settled(&self, hash: Option<Root>) -> bool {
+        hash.is_some_and(|hash| has_quorum(hash, &Vec::from_iter(self.testimonies().flatten())))
     }
 }
 

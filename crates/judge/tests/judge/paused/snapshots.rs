@@ -277,3 +277,16 @@ async fn with_two_replicas_down_an_install_of_five_minutes_is_waited_for() {
     bench.assert_recovered([leader, witness, laggard]).await;
     assert_eq!(bench.nodes[laggard].reading("snapshots_installed"), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_leader_and_the_laggard_each_wait_only_once_for_two_silent_replicas() {
+    let (bench, [.., silent, also_silent, laggard]) = Bench::with_laggards(1).await;
+    let silent = [silent, also_silent].map(|id| id as ReplicaId);
+    bench.lose(move |it| silent.contains(&it.from) || silent.contains(&it.to));
+    bench.replug(laggard);
+    let began_at = tokio::time::Instant::now();
+    while bench.nodes[laggard].reading("snapshots_installed") == 0 {
+        assert!(began_at.elapsed() < 2 * SECOND + 2 * MOMENT, "they are waited out again");
+        sleep(MOMENT / 30).await;
+    }
+}
