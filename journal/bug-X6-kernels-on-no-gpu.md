@@ -1,6 +1,50 @@
 # X6: the present kernels have never run on a GPU
 
-Open. They last ran on an H200 at `8170d3f`, and have changed twice since. No GPU could be had on 5 January 2027.
-No fuzzing is recorded since mirrors, steering and the new tokenizers either.
+Open. They last ran on an H200 at `8170d3f`, and have changed twice since. No GPU could be had on 5 January 2027, though it was tried again.
 
 **Test.** cuda `the_kernels_are_those_that_last_passed_on_a_real_gpu` is expected to fail, until `bench/gpu.sh` has passed and the kernels' digest is noted there.
+
+## Fuzzing
+
+None had been recorded since mirrors, steering and the new tokenizers. Five targets are new: `peers`, `upstream`, `relayed_claims`, `steering` and `tokenizers`.
+Every target has now run for ten minutes in 1 GiB, with overflow checks and debug assertions on. All runs are listed, and each went on from its target's last corpus.
+
+**The campaign was thin.** It ran at a low priority, at a load average of 75 to 530, so ten minutes gave a target one to four of a processor. `peers` starts five replicas for each input, and got through very few.
+
+| Target | Code | Minutes | Processor, s | Executions | Peak, MiB | Result |
+|---|---|--:|--:|--:|--:|---|
+| `batches` | `52f06f4` | 10.0 | 269 | 501,944 | 40 | Nothing |
+| `batches` | `e43d64a` | 9.0 | 178 | 512,803 | 36 | A fault of the target |
+| `deliveries` | `abcb9fa` | 10.0 | 76 | 1,992,762 | 35 | Nothing |
+| `files` | `8076041` | 10.0 | 49 | 281,379 | 33 | Nothing |
+| `gguf` | `8076041` | 10.0 | 87 | 7,140 | 67 | Nothing |
+| `gguf` | `e43d64a` | 10.0 | 238 | 8,364 | 64 | Nothing |
+| `histories` | `abcb9fa` | 10.0 | 179 | 287,732 | 94 | Nothing |
+| `openai` | `8076041` | 10.0 | 58 | 2,189,530 | 40 | Nothing |
+| `peers` | `8076041` | 10.2 | 49 | 520 | 74 | Nothing |
+| `peers` | `8fb52e8` | 10.1 | 204 | 3,253 | 79 | Nothing |
+| `peers` | `e43d64a` | 10.0 | 112 | 1,619 | 69 | **A panic in the leader** |
+| `peers` | `e43d64a` | 10.2 | 173 | 3,352 | 72 | Nothing |
+| `peers` | `e43d64a` | 10.9 | 146 | 2,075 | 71 | Nothing |
+| `protobuf` | `abcb9fa` | 10.0 | 78 | 4,764,483 | 41 | Nothing |
+| `protobuf` | `e43d64a` | 10.0 | 175 | 15,447,535 | 44 | Nothing |
+| `relayed_claims` | `8076041` | 10.0 | 45 | 31,018 | 36 | Nothing |
+| `relayed_claims` | `8fb52e8` | 10.0 | 182 | 140,619 | 38 | Nothing |
+| `steering` | `8076041` | 10.1 | 52 | 6,695 | 42 | Nothing |
+| `steering` | `8fb52e8` | 10.0 | 201 | 45,926 | 56 | Nothing |
+| `steering` | `e43d64a` | 0.8 | 2 | 534 | 37 | A timeout, for lack of a processor |
+| `step_proofs` | `8076041` | 10.0 | 57 | 1,631,021 | 27 | Nothing |
+| `tokenizers` | `8076041` | 10.0 | 45 | 100,744 | 43 | Nothing |
+| `upstream` | `abcb9fa` | 10.0 | 198 | 34,985 | 100 | Nothing |
+| `upstream` | `e43d64a` | 10.1 | 168 | 37,388 | 98 | Nothing |
+| `workloads` | `abcb9fa` | 10.0 | 75 | 1,690,664 | 29 | Nothing |
+
+One more run of `upstream` ended at its start, since a draft of its seeds was wrong.
+
+- **A follower brings its leader down,** by saying that it has flushed an entry that it was never sent. A debug assertion of `openraft` fails. A release build has no such assertion, and was not tried.
+  This is part of [C2](bug-C2-stolen-key.md), and is not fixed. The leader could refuse an answer that names an entry beyond the last that it has sent on that stream.
+  judge `a_leader_outlives_a_follower_that_boasts_of_an_entry_that_it_was_never_sent` is expected to fail.
+- **A member can use up the terms.** An input for `peers` that was written by hand has the greatest term, and the next election panics. That is part of C2 too. A fixed limit on terms would only move the place where elections end.
+  judge `a_member_cannot_use_up_the_terms` is expected to fail. The fuzzer did not find it: most inputs are over before an election is due.
+- **`batches` never drew audits,** and log time waits for a draw. So the first order with an audit stopped its clock. The target now draws as a leader does, and that input passes.
+- **The timeout** was of 20 s by the wall clock, in a run that got 2 s of a processor in 45. Its expression, which begins `[0-9]{62}{62}`, then took 2.2 s of one when run alone.
