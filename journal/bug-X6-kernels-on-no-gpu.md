@@ -41,10 +41,10 @@ Every target has now run for ten minutes in 1 GiB, with overflow checks and debu
 
 One more run of `upstream` ended at its start, since a draft of its seeds was wrong.
 
-- **A follower brings its leader down,** by saying that it has flushed an entry that it was never sent. A debug assertion of `openraft` fails. A release build has no such assertion, and was not tried.
-  This is part of [C2](bug-C2-stolen-key.md), and is not fixed. The leader could refuse an answer that names an entry beyond the last that it has sent on that stream.
-  judge `a_leader_outlives_a_follower_that_boasts_of_an_entry_that_it_was_never_sent` is expected to fail.
-- **A member can use up the terms.** An input for `peers` that was written by hand has the greatest term, and the next election panics. That is part of C2 too. A fixed limit on terms would only move the place where elections end.
+- **A follower brought its leader down,** by saying that it had flushed an entry that it was never sent. A debug assertion of `openraft` failed. A release build has no such assertion, and was not tried.
+  The leader now refuses an answer that names an entry beyond the last that it has sent on that stream. No format or protocol changes.
+  judge `a_leader_outlives_a_follower_that_boasts_of_an_entry_that_it_was_never_sent` fails without that. `peers` has not been run for long since.
+- **A member can use up the terms.** An input for `peers` that was written by hand has the greatest term, and the next election panics. That is part of [C2](bug-C2-stolen-key.md), and is open. A fixed limit on terms would only move the place where elections end.
   judge `a_member_cannot_use_up_the_terms` is expected to fail. The fuzzer did not find it: most inputs are over before an election is due.
 - **`batches` never drew audits,** and log time waits for a draw. So the first order with an audit stopped its clock. The target now draws as a leader does, and that input passes.
 - **The timeout** was of 20 s by the wall clock, in a run that got 2 s of a processor in 45. Its expression, which begins `[0-9]{62}{62}`, then took 2.2 s of one when run alone.

@@ -30,7 +30,7 @@ use super::piggyback::piggyback;
 use super::types::Types;
 use crate::halt::Halt;
 use crate::host::{Cpu, Export, Link};
-use crate::peer::{Peers, snapshot, unexpected};
+use crate::peer::{Peers, refuse, snapshot, unexpected};
 use crate::proto::{self, request, response, snapshot_part};
 use crate::{Host, ReplicaId};
 
@@ -128,10 +128,22 @@ impl NetStreamAppend<Types> for Connection {
     where
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
+        let (peer, last_sent) = (self.peer, Arc::new(AtomicU64::new(0)));
+        let noted = last_sent.clone();
+        let appends = appends.inspect(move |append| {
+            let last = append.entries.last().map(|entry| entry.log_id).or(append.prev_log_id);
+            noted.fetch_max(last.map_or(0, |id| id.index), Relaxed);
+        });
         let requests = piggyback(appends).map(|append| request::Kind::Append(append.encode()));
         let responses = self.via.peers.exchange(self.peer, self.appends, requests);
-        let appended = responses.map(|response| match response? {
-            response::Kind::Appended(appended) => Wire::decode(appended),
+        let appended = responses.map(move |response| match response? {
+            response::Kind::Appended(appended) => match Wire::decode(appended)? {
+                // Raft would believe it, and look for that entry in its own log.
+                AppendResult::<Types>::Ok(Some(last)) if last.index > last_sent.load(Relaxed) => {
+                    Err(refuse(peer, "it says that it has an entry which it was not sent"))
+                }
+                result => Ok(result),
+            },
             _ => Err(unexpected()),
         });
         let appended = match self.appends {

@@ -21,6 +21,7 @@ use tollgate_wire::{Ack, Dial, Judge, ReplicaId, Response, Submission, Unavailab
 use crate::booth::{Booth, OUTPUT, PROMPT, identity};
 use crate::memory::{Cable, Delays, Log, Processor, State, Switch};
 
+mod boasting;
 mod clock;
 mod comparison;
 mod disks;
