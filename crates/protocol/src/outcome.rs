@@ -1,7 +1,8 @@
 //! What becomes of an act, of a game and of an answer.
 
-use std::fmt;
+use std::{fmt, io};
 
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
@@ -38,7 +39,28 @@ pub enum Done<R: Clone = Receipt> {
         ahead: u32,
     },
     /// What became of each part of a [`ChallengeMany`](crate::Act::ChallengeMany).
-    Each(#[borsh(bound(serialize = "", deserialize = ""))] Vec<Result<Self, Refusal>>),
+    Each(
+        #[borsh(bound(serialize = "", deserialize = ""), deserialize_with = "read_parts")]
+        Vec<Result<Self, Refusal>>,
+    ),
+}
+
+/// No part has parts of its own. Otherwise whoever sent the bytes would choose how deep the stack goes.
+fn read_parts<R: Clone + BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Vec<Result<Done<R>, Refusal>>> {
+    const EACH: u8 = 6;
+    struct Part<R: Clone>(Done<R>);
+    impl<R: Clone + BorshDeserialize> BorshDeserialize for Part<R> {
+        fn deserialize_reader<T: io::Read>(reader: &mut T) -> io::Result<Self> {
+            match u8::deserialize_reader(reader)? {
+                EACH => Err(io::Error::new(io::ErrorKind::InvalidData, "outcomes do not nest")),
+                variant => Done::deserialize_variant(reader, variant).map(Self),
+            }
+        }
+    }
+    let parts = Vec::<Result<Part<R>, Refusal>>::deserialize_reader(reader)?;
+    Ok(parts.into_iter().map(|part| part.map(|Part(done)| done)).collect())
 }
 
 impl Done {
@@ -235,3 +257,16 @@ words!(Fund { Self::Balance => "the balance", Self::Stake => "the free stake" })
 words!(Side { Self::Server => "server", Self::Challenger => "challenger" });
 words!(By { Self::Step => "step", Self::Timeout => "timeout", Self::Contradiction => "contradiction" });
 words!(Status { Self::Pending => "pending", Self::Final => "final", Self::Overturned(_) => "overturned" });
+
+#[test]
+fn outcomes_do_not_nest_so_none_can_overflow_the_stack_of_whoever_decodes_it() {
+    let each = |done| Done::<Receipt>::Each(vec![Ok(done), Err(Refusal::Late)]);
+    let decode = |bytes: &[u8]| borsh::from_slice::<Done>(bytes).ok();
+    let flat = each(Done::Following { ahead: 1 });
+    assert_eq!(decode(&crate::encode(&flat)), Some(flat.clone()));
+
+    let mut level = crate::encode(&Done::<Receipt>::Each(vec![Ok(Done::Accepted)]));
+    level.pop();
+    assert_eq!(decode(&level.repeat(100_000)), None);
+    assert_eq!(decode(&crate::encode(&each(flat))), None);
+}
