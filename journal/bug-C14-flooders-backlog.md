@@ -1,13 +1,16 @@
-# C14: a flooder's own batches wait long after its flood
+# C14: a flooder's own batches waited long after its flood
 
-Open. It delays the flooder, and loses nothing.
+Fixed. It delayed the flooder, and lost nothing.
 
 **How it showed.** In one of 300 fresh runs of `faults`, seed 880000224, the mob flooded the judge with refused dissections for most of 17 s. Five seconds after the last fault, the leader had still not answered one of its batches.
 
 **Cause.** [Refused acts have a quota](bug-C7-refused-acts.md). A party that is over it is served at its guaranteed rate, which is 200 kB a second with that run's ticks of 200 ms.
-The batches that the replica has already taken in then wait their turn, and credit allows megabytes of them.
-With the quota's wait taken out, the seed passes. With the simulator's patience raised it still fails at 10 s, and passes at 60 s, so every batch is answered in the end.
+Its credit had grown to megabytes while its batches were answered quickly, and all of that was taken in as the quota ran out. With the simulator's patience raised the seed still failed at 10 s, and passed at 60 s.
 
-**What might cure it.** Credit could shrink as a payer's debt nears its limit. That was not tried. To refuse such batches would break promise 32, and to excuse the wait would weaken the simulator's check.
+**The fix.** Each answer from the log also says how much of its payer's quota is left. Credit lets in no more than that beyond what is unanswered, so it is at its least by the time that batches must wait.
+The least credit still gives the guaranteed rate. Nothing is refused, and the simulator's check is as it was.
 
-**Test.** sim `a_flooders_batches_are_answered_within_seconds_of_its_flood` is expected to fail.
+**Tests.** sim `a_flooders_batches_are_answered_within_seconds_of_its_flood` was an expected failure, and passes. judge `a_flooder_that_keeps_to_its_credit_is_answered_soon_after_it_stops` does not hang on a seed. It floods a leader and a follower, and fails without the fix.
+
+**What it cost.** A payer that owes much has less in flight. Keys with no account share a quota of 1 MiB, so their credit stays near that. No format or protocol changes.
+A party with several sessions at one replica may fill what is left of its quota on each, and one that ignores its credit waits as before.

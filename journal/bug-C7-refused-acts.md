@@ -68,3 +68,6 @@ rules `a_long_claim_counts_only_once_its_last_piece_is_in` now expects `Repeated
 
 **An independent review of the rules' part,** by reading. `Party::claim` takes `Repeated` as it took `Partial`, and sends all the pieces again until one brings the receipt. A claim that is complete gets its receipt before
 the draft is looked at. A piece with no chunks is refused earlier, so `Repeated` changes nothing. The changed test is stricter.
+
+**An independent review** read these changes, and found no honest retry that loses its guaranteed rate. A client takes `Repeated` for a piece as it took `Partial`. A batch with any upkeep in it is in the untimed lane, so that wait never holds the clock.
+A draft ends only by lapsing or in a claim that locks stake, so its pieces cannot be sent anew for nothing. The two changed tests are as strict. What the quota did break is [C14](bug-C14-flooders-backlog.md).

@@ -124,9 +124,8 @@ fn a_restore_loses_nothing_from_before_its_backup_and_parties_play_on() {
     assert_holds_through(&conduct(Kind::Restores, 24, cores()), &events);
 }
 
-/// Known issue C14. Its batches wait for the quota of refused acts.
+/// C14. Its batches waited for the quota of refused acts.
 #[test]
-#[should_panic(expected = "sits on mob's batch")]
 fn a_flooders_batches_are_answered_within_seconds_of_its_flood() {
     let (kind, threads) = (Some(Kind::Faults), NonZeroUsize::MIN);
     let campaign = Campaign { seed: 880_000_224, runs: 1, kind, threads, stops_early: true };

@@ -62,11 +62,12 @@ pub(crate) struct Applied {
     pub trip_us: u64,
 }
 
-/// Where a batch is in the log, and how long its replication took.
+/// Where a batch is in the log, how long its replication took, and what is left of its payer's quota.
 #[derive(Clone, Copy)]
 pub(crate) struct Logged {
     pub entry: Position,
     pub trip: Duration,
+    pub room_bytes: u64,
 }
 
 /// None if the leader changed or could not be reached. The batch may yet be applied.

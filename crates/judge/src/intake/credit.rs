@@ -2,7 +2,8 @@
 //!
 //! The rest waits at its sender, who can still merge it, withdraw it or send it to a new leader.
 //! Credit grows while batches pass the queues quickly and shrinks while they do not, so the queues
-//! hold about the same time's work on a fast replica as on a starved one.
+//! hold about the same time's work on a fast replica as on a starved one. Nor does it outgrow what is left
+//! of a [quota](super::quota), beyond which batches are served slowly.
 
 use std::time::Duration;
 
@@ -38,8 +39,8 @@ impl Credit {
 
     /// In a round trip the credit doubles, halves, or falls to the least. It never falls by more than
     /// this answer frees, so a batch that was within the credit when it was sent is within it when it
-    /// arrives.
-    pub fn handle_answer(&mut self, cost: u64, waited: Duration) {
+    /// arrives. As far as that allows, it lets in no more than `room` beyond what is unanswered.
+    pub fn handle_answer(&mut self, cost: u64, waited: Duration, room: u64) {
         self.unanswered -= cost;
         let granted = if waited <= TARGET_WAIT {
             self.granted + cost
@@ -48,7 +49,8 @@ impl Credit {
         } else {
             self.granted.saturating_sub(cost)
         };
-        self.granted = granted.clamp(MIN_CREDIT, MAX_CREDIT);
+        let most = (self.unanswered + room).max(self.granted.saturating_sub(cost));
+        self.granted = granted.min(most).clamp(MIN_CREDIT, MAX_CREDIT);
     }
 }
 
@@ -69,7 +71,7 @@ mod tests {
                 queue.push_back(served);
             }
             let waited = each * (served - queue.pop_front().unwrap());
-            credit.handle_answer(COST, waited);
+            credit.handle_answer(COST, waited, MAX_CREDIT);
             waited
         });
         waits.skip(4000).max().unwrap()

@@ -134,7 +134,7 @@ impl Quotas {
     }
 
     /// Gives back what the accepted acts took, but for those that can be repeated for nothing.
-    pub fn settle(&self, charge: Charge, sizes: &Sizes, outcomes: &[Outcome]) {
+    pub fn settle(&self, charge: &Charge, sizes: &Sizes, outcomes: &[Outcome]) {
         let earned = |(&size, outcome): (&u64, &Outcome)| match outcome {
             // It is accepted as a whole, even if each of its parts is refused.
             Ok(Done::Each(parts)) => {
@@ -175,6 +175,13 @@ impl Quotas {
 }
 
 impl Charge {
+    /// How much more its payer may be charged without a wait.
+    pub fn room_bytes(&self) -> u64 {
+        let owed = *self.debt.paid_at.lock() - Instant::now();
+        let owed_bytes = owed.as_micros() as u64 * self.debt.bytes_per_second / 1_000_000;
+        self.debt.limit_bytes.saturating_sub(owed_bytes)
+    }
+
     /// Gives back all of it, since it was refused before the log, or the leader has changed.
     pub fn cancel(self) {
         self.debt.refund(self.bytes);

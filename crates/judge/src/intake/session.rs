@@ -9,8 +9,9 @@ use futures::{Stream, StreamExt};
 use tokio::task::{JoinSet, coop};
 use tokio::time::Instant;
 use tollgate_protocol::{Act, Batch, Lane, SignedBatch};
-use tollgate_wire::{Ack, Position, Response, Submission};
+use tollgate_wire::{Ack, MAX_CREDIT, Response, Submission};
 
+use super::checked::Logged;
 use super::credit::Credit;
 use super::origin::Origin;
 use super::stages::Intake;
@@ -25,7 +26,7 @@ pub(crate) struct Session {
     /// Each batch is a task. Were it driven by the stream of acknowledgements, a party that stopped
     /// reading those would hold the clock for ever. The tasks end with the session, and their
     /// batches leave the queues, so hanging up is no way to leave work behind.
-    jobs: JoinSet<(Charge, Response, Option<Position>, Duration)>,
+    jobs: JoinSet<(Charge, Response, Option<Logged>, Duration)>,
     held_bytes: Arc<AtomicUsize>,
 }
 
@@ -85,8 +86,8 @@ impl Session {
             tokio::select! {
                 biased;
                 Some(ended) = self.jobs.join_next() => {
-                    let (charge, response, entry, waited) = ended.ok()?;
-                    return Some(Ack { entry, ..self.finish(charge, response, waited) });
+                    let (charge, response, logged, waited) = ended.ok()?;
+                    return Some(self.finish(charge, response, logged, waited));
                 }
                 Some(submission) = self.submissions.next(), if self.overdrawn.is_none() => {
                     let id = submission.id;
@@ -123,18 +124,29 @@ impl Session {
             let took = read_at.elapsed();
             let waited = took.saturating_sub(logged.map_or(Duration::ZERO, |it| it.trip));
             intake.latencies.observe(charge.lane, waited, took);
-            (charge, response, logged.map(|it| it.entry), waited)
+            (charge, response, logged, waited)
         });
     }
 
-    fn finish(&mut self, charge: Charge, response: Response, waited: Duration) -> Ack {
+    fn finish(
+        &mut self,
+        charge: Charge,
+        response: Response,
+        logged: Option<Logged>,
+        waited: Duration,
+    ) -> Ack {
         // Being sent elsewhere is quick, and no sign of room: an election would leave everyone the most.
         let waited =
             if matches!(response, Response::Elsewhere { .. }) { Duration::MAX } else { waited };
         let credit = &mut self.credits[charge.lane as usize];
-        credit.handle_answer(charge.cost, waited);
+        credit.handle_answer(charge.cost, waited, logged.map_or(MAX_CREDIT, |it| it.room_bytes));
         self.held_bytes.fetch_sub(charge.bytes, Ordering::Relaxed);
-        Ack { id: charge.id, credit: Some(credit.granted()), response, entry: None }
+        Ack {
+            id: charge.id,
+            credit: Some(credit.granted()),
+            response,
+            entry: logged.map(|it| it.entry),
+        }
     }
 }
 

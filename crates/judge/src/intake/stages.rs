@@ -170,17 +170,20 @@ impl Intake {
             Some(charge) => charge,
             None => self.quotas.charge(self.payer(signer).await?, &sizes).await,
         };
-        if let Some(upkeep) = upkeep {
-            self.quotas.charge(Payer::Upkeep(signer), &upkeep).await;
-        }
+        let upkeep = match upkeep {
+            Some(sizes) => Some(self.quotas.charge(Payer::Upkeep(signer), &sizes).await),
+            None => None,
+        };
         let Some(Applied { effects, entry, trip_us }) = self.commit_batch(rest, term, hold).await
         else {
             charge.cancel();
             return None;
         };
         let outcomes = refusals.among(self.seal(flow, effects).await?);
-        self.quotas.settle(charge, &sizes, &outcomes);
-        Some(Ok((outcomes, Some(Logged { entry, trip: Duration::from_micros(trip_us) }))))
+        self.quotas.settle(&charge, &sizes, &outcomes);
+        let room_bytes = upkeep.iter().map(Charge::room_bytes).fold(charge.room_bytes(), u64::min);
+        let trip = Duration::from_micros(trip_us);
+        Some(Ok((outcomes, Some(Logged { entry, trip, room_bytes }))))
     }
 
     /// What stands for a hold on a follower. None if the clock does not wait for `flow`.

@@ -1,6 +1,7 @@
 //! How much of the log goes to acts that the rules refuse, or that cost their sender nothing.
 
 use tollgate_protocol::{Answers, Chunk, Done, NodeIndex, Piece, Speed, StepIndex, Stream};
+use tollgate_wire::MIN_CREDIT;
 
 use super::*;
 use crate::booth::FORTUNE;
@@ -156,4 +157,31 @@ async fn acts_that_change_nothing_get_a_bounded_share_of_the_log() {
     let claims = vec![bench.claim(0).remove(0); 30];
     let acks = leader.submit(bench.server.identity(), claims, 300).take_until(sleep(5 * SECOND));
     assert!(acks.count().await < 300, "repeats filled the log");
+}
+
+/// C14. What has been sent cannot be taken back, so credit must not outgrow the quota.
+#[tokio::test(start_paused = true)]
+async fn a_flooder_that_keeps_to_its_credit_is_answered_soon_after_it_stops() {
+    let bench = Bench::new().await;
+    let server = bench.server.identity();
+    let flood = server.sign_batch(genesis().cluster, Batch { acts: refused() });
+    let (cost, batch) = (flood.body.cost(), Bytes::from(encode(&flood)));
+    for node in &bench.roles()[..2] {
+        let (sender, submissions) = futures::channel::mpsc::unbounded();
+        let mut acks = node.replica.as_party(server.key()).submit(submissions.boxed());
+        let (mut credit, mut sent_at) = (MIN_CREDIT, std::collections::BTreeMap::new());
+        for id in 0..600 {
+            while sent_at.len() as u64 * cost >= credit {
+                let ack = acks.next().await.unwrap();
+                let waited =
+                    sent_at.remove(&ack.id).map(|at: tokio::time::Instant| at.elapsed()).unwrap();
+                assert!(waited < SECOND, "batch {} waited {waited:?}", ack.id);
+                credit = ack.credit.unwrap();
+            }
+            sent_at.insert(id, tokio::time::Instant::now());
+            sender.unbounded_send(Submission { id, term: None, batch: batch.clone() }).unwrap();
+        }
+        drop(sender);
+        assert_eq!(timeout(SECOND, acks.count()).await, Ok(sent_at.len()));
+    }
 }
