@@ -131,3 +131,12 @@ The check also cost availability. It broke `distance_causes_no_election_and_no_w
 
 **What would work.** A follower must hear from all three other followers, by the entries' hashes, and go on without some only after a timeout. An election must do the same, and must not take one voter's word for its log.
 That is safe while the liar and those who are down or late number at most two. It is another consensus protocol, and `openraft` has no place for its election. It was not built.
+
+## A review of the receipts and the operator's calls
+
+- **An audit's pass was one replica's word.** A thief who diverted a gateway's connection to one replica had an audited purchase delivered, though its auditor never moved. The gateway now asks two more times, of two different replicas.
+  gateway `an_audited_answer_is_not_delivered_on_any_one_replicas_word` fails without that. It costs an audited purchase two reads. A thief can still make such a purchase fail, or be bought again, by saying that it was refunded.
+- **A nested reply stopped a follower.** That is [C15](bug-C15-nested-outcomes.md), and fixed.
+- **A replica's key passes for the operator at that replica.** `a_replicas_key_does_not_pass_for_the_operator_at_that_replica` shows it, and is expected to fail. A cure needs a signature in the operator's ticket or call. None was tried.
+
+The allowances and the shared hash were only read. That the fault tests now dial as the operator weakens none of their assertions.

@@ -58,6 +58,19 @@ impl Client {
         first.is_some() && witness_apart_from(first).await.is_some()
     }
 
+    /// Whether two replicas show `answer` in a state that `holds`.
+    pub async fn two_show(&self, answer: AnswerNo, holds: impl Fn(&AnswerView) -> bool) -> bool {
+        let mut barred = None;
+        for _ in 0..2 {
+            let query = Query::Answer { answer: AnswerRef::No(answer), games_from: 0 };
+            match self.query_apart_from(barred, query).await {
+                (replica, Reply::Answer(Some(view))) if holds(&view) => barred = Some(replica),
+                _ => return false,
+            }
+        }
+        true
+    }
+
     /// The reply of any replica but `barred`, and whose it is.
     async fn query_apart_from(
         &self,

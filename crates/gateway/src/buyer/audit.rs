@@ -130,7 +130,8 @@ impl Buyer {
             if matches!(view.status, Status::Overturned(_)) || costs_nothing(&view) {
                 return Err(Failure::Challenged { id });
             }
-            if status == Some(AuditStatus::Passed) && !has_open_game(&view) {
+            // One replica's word is worth no more than its key file.
+            if has_passed(&view) && self.client.two_show(answer, has_passed).await {
                 return Ok(Bought { audit: view.audit, ..bought });
             }
             match status.ok_or(Failure::Unaudited { id })? {
@@ -158,6 +159,12 @@ fn costs_nothing(view: &AnswerView) -> bool {
         !audit.is_ordered || audit.refunded_by.is_some() || audit.status == AuditStatus::Unaudited
     };
     view.is_refunded() && view.audit.is_none_or(is_free)
+}
+
+fn has_passed(view: &AnswerView) -> bool {
+    view.audit.is_some_and(|audit| audit.status == AuditStatus::Passed)
+        && !has_open_game(view)
+        && !matches!(view.status, Status::Overturned(_))
 }
 
 /// A crowd that fills more than a page is taken to have one.

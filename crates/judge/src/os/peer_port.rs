@@ -144,4 +144,19 @@ mod tests {
         operators.write_u8(7).await.unwrap();
         assert_eq!(operators.read_u8().await.unwrap(), 7);
     }
+
+    /// Known issue C2. A ticket rests on a secret that the replica shares.
+    #[tokio::test]
+    #[should_panic(expected = "the thief passed for the operator")]
+    async fn a_replicas_key_does_not_pass_for_the_operator_at_that_replica() {
+        let Founding { cluster, replicas, operator } = founding();
+        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut stream = TcpStream::connect(socket.local_addr().unwrap()).await.unwrap();
+        let forged = TicketKey::of_replica(&replicas[0].identity(), operator.key()).unwrap();
+        stream.write_all(&forged.open_with(0, b"h")).await.unwrap();
+        let connections = admitted(Listener::for_few(socket), &cluster, &replicas[0]);
+        let connection = std::pin::pin!(connections).next().await.unwrap().unwrap();
+        let is_operator = connection.tab().owner() == Some(Owner::Party(operator.key()));
+        assert!(!is_operator, "the thief passed for the operator");
+    }
 }
