@@ -40,4 +40,6 @@ The two tests that showed the replacement passing sound runs now show that such 
 
 **What it cost.** A thread-local counter for each check, and a field in `/v1/status`. About one sound run in five fails on a busy host, as at first.
 
+**An independent review** compared both rules with `b373414`'s. Every run that failed then fails now, and the default tests excuse less than they did. The tests that changed assert on the marking where they had asserted a pass, so none is weaker.
+
 **What is left.** `a_short_run_on_a_busy_machine_is_not_failed` is still an expected failure. The odds assume that stops come independently, and a host that stops in bursts is marked less often than it should be.

@@ -15,7 +15,7 @@ Fixed, but for four fault tests and one search that CI still leaves out.
 The two surges get 2 s more, since the README already gave 6 s for a surge. The default tests get 20 s, since they share their machine.
 On four cores of a host at a load of 80 to 130, `smoke.json`, `every-fault.json` and `flood.json` kept both rules, with freezes of 2.0, 3.2 and 2.0 s. The other workloads have not been run under them.
 
-A history names processes and not connections, so one party can hide behind the service of another in its process. A client that is itself stopped for a whole window, by no fault of the workload's, can fail a sound judge.
+A history names processes and not connections, so one party can hide behind the service of another in its process. A client that is itself stopped for a whole window, by no fault of the workload's, can fail a sound judge. [The violation then says so](#an-independent-review).
 
 Tests: check `a_move_that_waits_for_seconds_of_log_time_is_caught`, which was an expected failure, and `a_move_may_wait_behind_its_partys_own`; tollgate `a_run_in_which_log_time_freezes_for_too_long_fails`.
 
@@ -59,3 +59,12 @@ A simulated replica has one thread. So a hung disk stops its flushes and not its
 It now runs the six longer searches of the rejoin model, which take about 21 minutes of processor time on up to eight threads each. It also runs `bedlam`, a random test of every kind of act, and 84 runs of the new kinds.
 
 The ticker's longer search has one thread, and had not ended after two minutes of processor time, so it is left out. So are `a_flipped_bit_in_any_file`, `replicas_rejoin_in_a_flood`, and the two long workloads of `load`. They run real processes against the wall clock or on files that differ each time, so one could fail by chance.
+
+## An independent review
+
+**`guaranteed-batch` could fail CI by chance.** A stop of one client for 2 s was enough, where the default tests had survived one of 5 s. A history cannot tell that from a slow judge.
+So the violation now ends "the machine's own stops could explain that" if all late batches are one client's or all went to one replica, and none is later than the allowance covers.
+`load` and `check` still fail on it. The default tests excuse only that. They still catch a longer wait, and one that several clients have at several replicas. The planted stall was not run again.
+check `late_moves_are_put_in_doubt_only_if_a_brief_stop_of_one_process_would_explain_them`.
+
+The simulator's checks were read against their old forms, and each excuses no more than before. So were the promise check's. Its `money` has a range in place of a figure only when a seat was lost, and `deadlines` only gains a rule.

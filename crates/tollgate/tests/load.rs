@@ -77,6 +77,7 @@ impl Bench {
 
     /// A busy host bills a run this short for five stops now and then, while the control meets none. So
     /// a few slow checks pass if chance could explain them. One that is slow wherever it runs never does.
+    /// Late batches pass likewise, if a brief stop of one process could explain them all.
     fn assert_promises_kept(&self, output: Output) -> String {
         const BY_THE_CLOCK: [&str; 3] =
             ["check: p99.99", "check: too many were slow", "check-readings:"];
@@ -89,8 +90,8 @@ impl Bench {
         let slow = |name: &str| self.report()["judge"][name]["slow"].as_u64().unwrap();
         let are_few = slow("check_us") < 100 + 16 * slow("control_us");
         let may_be_the_host = |it: &String| {
-            are_few
-                && BY_THE_CLOCK.iter().any(|start| it.starts_with(start))
+            let is_a_reading = BY_THE_CLOCK.iter().any(|start| it.starts_with(start));
+            (are_few && is_a_reading || it.starts_with("guaranteed-batch:"))
                 && it.ends_with("the machine's own stops could explain that")
         };
         assert!(violations.iter().all(may_be_the_host), "{said}{summary}");
@@ -316,7 +317,9 @@ fn every_right_answer_of_a_besieged_server_that_is_lost_for_good_becomes_final()
     let history = fs::read_to_string(bench.path("history.jsonl")).unwrap();
     assert!(history.contains(r#""outcome":"lodged""#));
     let checked = bench.tollgate().args(["check", "history.jsonl"]).output().unwrap();
-    let is_broken = report["violations"].to_string().contains("check-readings");
+    let violations = report["violations"].to_string();
+    let is_broken =
+        violations.contains("check-readings") || violations.contains("guaranteed-batch");
     assert_eq!(
         checked.status.success(),
         !is_broken,

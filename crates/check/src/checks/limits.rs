@@ -13,7 +13,7 @@ const TELLING_COUNT: u64 = 5;
 /// A split of slow readings that chance gives less often than this is not the machine's doing.
 const TELLING_ODDS: f64 = 1e-9;
 /// Ends a violation that a sound run can have too. It fails the run all the same.
-const DOUBT: &str = "; the machine's own stops could explain that";
+pub(super) const DOUBT: &str = "; the machine's own stops could explain that";
 /// Among fewer checks, p99.99 is one of the five longest readings.
 const TELLING_CHECKS: u64 = 50_000;
 /// A stop of the machine does not meet the same check in so many processes.

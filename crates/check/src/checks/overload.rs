@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::limits::DOUBT;
 use crate::dossier::Attempt;
 use crate::evidence::{Absence, Evidence};
 use crate::line::{
@@ -131,12 +132,37 @@ pub fn guaranteed_batch(evidence: &Evidence, finding: &mut Finding) {
         let is_challenge = matches!(first.deed, Deed::Challenge { .. });
         lanes.entry((&batch.client, is_challenge)).or_default().push(batch);
     }
-    lanes.values().for_each(|batches| rate_is_kept(evidence, batches, finding));
+    let waits = Vec::from_iter(lanes.values().flat_map(|batches| waits(evidence, batches)));
+    let transit_ms = TRANSIT_MS.min(evidence.settings.response_window_ms);
+    let excess_ms = |it: &Wait| it.waited_ms.saturating_sub(it.due_ms.saturating_add(transit_ms));
+
+    // A machine that stops one process, for no longer than a party may be away, leaves the same history.
+    let late = Vec::from_iter(waits.iter().filter(|it| excess_ms(it) > 0));
+    let allowance_ms = evidence.history.run.workload.max_cutoff_s * 1e3;
+    let is_one_process = late.iter().all(|it| it.batch.client == late[0].batch.client)
+        || late.iter().all(|it| it.batch.replica == late[0].batch.replica);
+    let is_brief = late.iter().all(|it| excess_ms(it) as f64 <= allowance_ms);
+    let doubt = if is_one_process && is_brief { DOUBT } else { "" };
+    for wait @ Wait { batch, waited_ms, due_ms } in &waits {
+        let (client, at) = (&batch.client, batch.span.sent_us);
+        require!(
+            finding,
+            excess_ms(wait) <= 0,
+            "{client}'s batch of {at} us waited {waited_ms} ms of log time, for {due_ms} ms of service{doubt}"
+        );
+    }
+}
+
+/// The log time that certainly passed over a batch, and that which the service of others accounts for.
+struct Wait<'h> {
+    batch: &'h Batch,
+    waited_ms: LogTime,
+    due_ms: LogTime,
 }
 
 /// Log time passes over a waiting batch only as fast as others of its lane are served. A history does
 /// not name connections, so all the `batches` of one process count as one party's.
-fn rate_is_kept(evidence: &Evidence, batches: &[&Batch], finding: &mut Finding) {
+fn waits<'h>(evidence: &Evidence, batches: &[&'h Batch]) -> Vec<Wait<'h>> {
     let is_served = |it: &&Batch| matches!(it.response, Response::Outcomes | Response::Refused);
     let mut served = Vec::from_iter(batches.iter().copied().filter(is_served));
     served.sort_by_key(|batch| batch.span.returned_us);
@@ -152,7 +178,7 @@ fn rate_is_kept(evidence: &Evidence, batches: &[&Batch], finding: &mut Finding) 
         }
     }
     let served_by = |at_us| served.partition_point(|it| it.span.returned_us <= at_us);
-    let Settings { max_tick_ms, response_window_ms, .. } = evidence.settings;
+    let Settings { max_tick_ms, .. } = evidence.settings;
     let service_ms = |from_us, until_us| {
         let (before, after) = (served_by(from_us), served_by(until_us));
         let ahead = sent_us.partition_point(|&at_us| at_us <= from_us).saturating_sub(before);
@@ -160,6 +186,7 @@ fn rate_is_kept(evidence: &Evidence, batches: &[&Batch], finding: &mut Finding) 
         max_tick_ms.saturating_mul(ahead as i64 + (bytes / GUARANTEED_BYTES) as i64)
     };
 
+    let mut waits = vec![];
     for batch in batches.iter().filter(|it| is_served(it) || it.response == Response::Waiting) {
         let role = batch.signer.and_then(|signer| evidence.role(&signer));
         if !matches!(role, Some(Role::Server | Role::Standby | Role::Watcher)) {
@@ -173,14 +200,9 @@ fn rate_is_kept(evidence: &Evidence, batches: &[&Batch], finding: &mut Finding) 
         let from_us = faults.map(|it| it.until_us).fold(batch.span.sent_us, Micros::max);
         let began_ms = evidence.latest(Span::until(from_us));
         let waited_ms = evidence.reached.before(until_us).unwrap_or(0).saturating_sub(began_ms);
-        let due_ms = service_ms(from_us, until_us);
-        let (client, at) = (&batch.client, batch.span.sent_us);
-        require!(
-            finding,
-            waited_ms <= due_ms.saturating_add(TRANSIT_MS.min(response_window_ms)),
-            "{client}'s batch of {at} us waited {waited_ms} ms of log time, for {due_ms} ms of service"
-        );
+        waits.push(Wait { batch, waited_ms, due_ms: service_ms(from_us, until_us) });
     }
+    waits
 }
 
 fn lone_batches_are_taken(evidence: &Evidence, finding: &mut Finding) {

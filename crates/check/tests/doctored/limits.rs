@@ -58,6 +58,30 @@ fn a_move_may_wait_behind_its_partys_own_at_the_guaranteed_rate_and_no_longer() 
 }
 
 #[test]
+fn late_moves_are_put_in_doubt_only_if_a_brief_stop_of_one_process_would_explain_them() {
+    let with_allowance = |seconds: u64| {
+        with_a_late_pick(0).change(kind("run"), json!({ "workload": { "max_cutoff_s": seconds } }))
+    };
+    let is_sure = |history: History| {
+        let violations = history.report().violations;
+        let late = violations.iter().find(|it| it.starts_with("guaranteed-batch")).unwrap();
+        !late.ends_with("could explain that")
+    };
+    let with_another = |differences: Value| {
+        let mut history = with_allowance(60);
+        let is_late = |line: &&Value| line["kind"] == "batch" && line["sent_us"] == 0;
+        let mut other = history.0.iter().find(is_late).unwrap().clone();
+        other.as_object_mut().unwrap().extend(differences.as_object().unwrap().clone());
+        history.0.push(other);
+        history
+    };
+    assert!(is_sure(with_allowance(0)) && !is_sure(with_allowance(60)));
+    assert!(!is_sure(with_another(json!({ "client": "another" }))));
+    assert!(!is_sure(with_another(json!({ "replica": 9 }))));
+    assert!(is_sure(with_another(json!({ "client": "another", "replica": 9 }))));
+}
+
+#[test]
 fn a_check_that_is_too_large_or_too_slow_is_caught() {
     change(act("prove", "accepted"), json!({ "acts": { "bytes": 4097 } })).breaks("check-size");
     change(kind("status"), json!({ "largest_check_bytes": 4097 })).breaks("check-size");
