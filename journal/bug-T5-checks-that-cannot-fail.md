@@ -68,3 +68,6 @@ So the violation now ends "the machine's own stops could explain that" if all la
 check `late_moves_are_put_in_doubt_only_if_a_brief_stop_of_one_process_would_explain_them`.
 
 The simulator's checks were read against their old forms, and each excuses no more than before. So were the promise check's. Its `money` has a range in place of a figure only when a seat was lost, and `deadlines` only gains a rule.
+
+The twelve tests of `load` ran once with about 20 runnable threads for each core. None of the new rules failed one, and the longest freeze in three reports was 5.5 s. Those three failed on `smoke.json`'s old limit of 28 s, since a starved judge
+slows its clock. They passed on four cores of their own. The longer searches of the rejoin model have only properties that must always hold, and no clock, so chance cannot fail them.

@@ -28,3 +28,10 @@ Each ran once, at a load of 170 to 260 on 32 cores. The times are from about whe
 the line for the rules took at most 0.07 s. Why was not traced. Nor do these runs show that the savings help.
 
 **What it cost.** Nothing that was measured. A port forgets an owner that has no connection, so a flooder that hangs up after every 32 ms of work is never a hog. That was not run.
+
+## An independent review
+
+`query-flood` held on a fresh seed, 335906, on four cores at a load of 207 to 250. It is now in the default set.
+
+A flooder that hangs up does lose its record: `a_hog_that_hangs_up_and_calls_again_is_still_a_hog` shows it, and is expected to fail. What such a flood does to a start was not run.
+To remember owners who have gone is easy, and was not done. Any party that uses over a 500th of a thread becomes a hog in time, so a busy server that restarted would then start behind the flood.

@@ -760,7 +760,7 @@ def unfinished_calls(s):
     s.recover()
 
 
-@scenario(OPEN_BUGS, **BRIEF)
+@scenario(**BRIEF)
 def query_flood(s):
     """100 bonded keys keep five large queries open at each follower. A besieged server and the only watcher are wiped meanwhile, and must read all again."""
     m, seeds = s.m, [s.r.randbytes(32) for _ in range(100)]

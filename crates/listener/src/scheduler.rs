@@ -323,4 +323,15 @@ mod tests {
         let waited = start.await.unwrap();
         assert!(waited < 50, "five turns waited for {waited} of the hogs'");
     }
+
+    /// Known issue X7.
+    #[tokio::test]
+    #[should_panic(expected = "hanging up cleared its record")]
+    async fn a_hog_that_hangs_up_and_calls_again_is_still_a_hog() {
+        let scheduler = Scheduler::new(|| false);
+        let work = async { std::thread::sleep(4 * HOGS_SLICES * SLICE) };
+        scheduler.run(|| party(1), work).await;
+        let turn = scheduler.owners.get(party(1), Queue::default);
+        assert!(turn.lock().await.is_hog(), "hanging up cleared its record");
+    }
 }
