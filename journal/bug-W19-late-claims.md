@@ -18,3 +18,8 @@ It needs a change of model while the last process's claim is still on its way. A
 A party that loses its seat is outside for under [two rounds](bug-C3-crowd-stops-the-clock.md) of log time, and a round was a quarter of a response window. With the default window that is 5 s, so no claim was lost.
 With a window of ten minutes, a party in a crowd of 200 was outside for 19 s of log time. A round is now at most 2.5 s. The test is judge `a_server_that_loses_its_seat_is_back_in_time_to_claim`, which runs the seats and the hold, and no real sale.
 With response windows of over 10 s, a crowd now slows the clock as much as it does by default.
+
+## An independent review
+
+`bedlam` passed on 200 fresh seeds with `Confine` among its rogues' acts, in a build that was not kept. The start was only read: the defence begins before the act, and the act leaves an offer of the same model alone.
+A second process that is started with `--retire` beside a live one shuts out that one's claims, until it offers again.
