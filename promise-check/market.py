@@ -279,6 +279,9 @@ class Market:
             node.data.mkdir()
         if how == "old":
             subprocess.run(["cp", "-a", "--sparse=always", self.dir / "old" / node.name, node.data], check=True)
+            # By this file a replica would know its disk for a copy. An image of a disk gives no such sign, and is the harder case.
+            for mark in node.data.glob("born-*"):
+                mark.unlink()
 
     # Faults. Each is noted with the span in which it was surely in force (`start` to `end`), and the wider one in
     # which it may have been (`begun` to `lifted`). What a scenario expects meanwhile goes with it:
