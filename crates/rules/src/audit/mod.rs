@@ -338,10 +338,10 @@ impl Court {
         Ok(())
     }
 
-    /// Not while a seat is finishing other audits. It may have been left for having too many, and a
-    /// flood of them could then bury any lie.
+    /// Not while a seat is out of the draw for having too much work, or a flood of audits or of lies
+    /// could then bury any lie.
     fn give_audit_up(&mut self, answer: &mut Answer) {
-        if self.rosters.is_any_finishing(answer.model) {
+        if self.awaits_a_seat(answer.model) {
             let pause_ms = self.head.terms.audit_wait_ms / LOOKS_A_WAIT;
             let pause_ms = pause_ms.max(self.genesis.settings.response_window_ms);
             answer.audit.as_mut().expect("it is open").lapses_at = self.head.now.after(pause_ms);

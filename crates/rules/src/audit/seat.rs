@@ -14,8 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_meter::{Unit, charge};
 use tollgate_protocol::{
-    Credits, Fund, MOST_SEAT_LOAD_MS, MOST_SEATS, PartyKey, Permit, Refusal, Root, SeatView,
-    Staffing,
+    Credits, Fund, LogTime, MOST_SEAT_LOAD_MS, MOST_SEATS, PartyKey, Permit, Refusal, Root,
+    SeatView, Staffing,
 };
 
 use crate::answer::Answer;
@@ -45,6 +45,18 @@ struct Seat {
     games: u64,
     /// The bonds of barred tenures. They stay locked while it has such games.
     withheld: Credits,
+    awaited: Awaited,
+}
+
+/// Whether audits wait for a seat that has ended, because its party may only be too busy to have one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Awaited {
+    #[default]
+    No,
+    /// It was swamped when it ended, and has not been seen to catch up.
+    Swamped,
+    /// It has, and has so long to take its seat again.
+    Until(LogTime),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -87,6 +99,7 @@ pub(crate) struct Rosters {
     taken: BTreeMap<ModelNo, Vec<AccountNo>>,
     /// The seats that have been left, and still have audits in hand.
     finishing: BTreeSet<(ModelNo, AccountNo)>,
+    awaited: BTreeSet<(ModelNo, AccountNo)>,
 }
 
 impl Rosters {
@@ -94,7 +107,7 @@ impl Rosters {
         let mut rosters = Self::default();
         for party in ledger.numbers() {
             let seats = ledger[party].auditor.iter().flat_map(|auditor| &auditor.seats);
-            for (&model, seat) in seats.filter(|(_, seat)| seat.tenure.is_some()) {
+            for (&model, seat) in seats {
                 rosters.set(model, party, seat);
             }
         }
@@ -105,17 +118,16 @@ impl Rosters {
         self.taken.get(&model).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether a seat that is in no draw is still at work, and so may be taken again.
-    pub fn is_any_finishing(&self, model: ModelNo) -> bool {
-        let all = (model, AccountNo(0))..=(model, AccountNo(u32::MAX));
-        self.finishing.range(all).next().is_some()
-    }
-
     fn set(&mut self, model: ModelNo, party: AccountNo, seat: &Seat) {
-        if seat.tenure.is_some_and(|tenure| tenure.is_leaving) {
-            self.finishing.insert((model, party));
-        } else {
-            self.finishing.remove(&(model, party));
+        let is_finishing = seat.tenure.is_some_and(|tenure| tenure.is_leaving);
+        let is_awaited = seat.awaited != Awaited::No;
+        for (seats, is_in) in [(&mut self.finishing, is_finishing), (&mut self.awaited, is_awaited)]
+        {
+            if is_in {
+                seats.insert((model, party));
+            } else {
+                seats.remove(&(model, party));
+            }
         }
         let roster = self.taken.entry(model).or_default();
         charge(Unit::CopiedByte, size_of_val(&roster[..]));
@@ -153,8 +165,32 @@ impl Court {
             seat.tenure = Some(Tenure { no, bond, audits: 0, is_leaving: false });
         }
         let tenure = seat.tenure.map(|tenure| Tenure { is_leaving: !is_taken, ..tenure });
-        self.set_seat(party, model, Seat { version, tenure, ..seat });
+        let awaited = if is_taken { Awaited::No } else { seat.awaited };
+        self.set_seat(party, model, Seat { version, tenure, awaited, ..seat });
         Ok(())
+    }
+
+    /// Whether a seat that is in no draw is still at work, and so may be taken again. It looks at one
+    /// seat that has ended, and forgets it if its time is up.
+    pub(super) fn awaits_a_seat(&mut self, model: ModelNo) -> bool {
+        let all = (model, AccountNo(0))..=(model, AccountNo(u32::MAX));
+        if self.rosters.finishing.range(all.clone()).next().is_some() {
+            return true;
+        }
+        let Some(&(_, party)) = self.rosters.awaited.range(all.clone()).next() else {
+            return false;
+        };
+        let (seat, now, settings) =
+            (self.seat(party, model), self.head.now, &self.genesis.settings);
+        let awaited = match seat.awaited {
+            Awaited::Swamped if !self.is_swamped(party) => {
+                Awaited::Until(now.after(settings.response_window_ms).after(settings.allowance_ms))
+            }
+            Awaited::Until(until) if now > until => Awaited::No,
+            Awaited::No | Awaited::Swamped | Awaited::Until(_) => return true,
+        };
+        self.set_seat(party, model, Seat { awaited, ..seat });
+        self.rosters.awaited.range(all).next().is_some()
     }
 
     fn check_may_sit(&self, party: AccountNo, model: ModelNo) -> Result<(), Refusal> {
@@ -216,7 +252,9 @@ impl Court {
             for model in Vec::from_iter(auditor.seats.keys().copied()) {
                 charge(Unit::Step, 1);
                 let bond = self.end_tenure(party, model);
-                self.seat_mut(party, model).withheld += bond;
+                let seat = self.seat(party, model);
+                let (withheld, awaited) = (seat.withheld + bond, Awaited::No);
+                self.set_seat(party, model, Seat { withheld, awaited, ..seat });
                 self.release_withheld(party, model);
             }
         }
@@ -321,6 +359,9 @@ impl Court {
     fn set_seat(&mut self, party: AccountNo, model: ModelNo, mut seat: Seat) {
         if let Some(done) = seat.tenure.take_if(|tenure| tenure.is_leaving && tenure.audits == 0) {
             self.ledger.unlock(party, done.bond);
+            if self.is_swamped(party) {
+                seat.awaited = Awaited::Swamped;
+            }
         }
         self.rosters.set(model, party, &seat);
         self.ledger[party].auditor.get_or_insert_default().seats.insert(model, seat);

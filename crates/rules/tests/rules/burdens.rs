@@ -15,11 +15,11 @@ use crate::toy::{OUTPUT, PROMPT, Run, TOY, task};
 const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
 /// A replay of a typical `7b-shape` answer, at floor speed.
-pub const REPLAY_MS: u64 = 810_000;
+const REPLAY_MS: u64 = 810_000;
 
 /// A market as `operator init` makes it, whose model is as dear to replay as `7b-shape`. Only its ticks
 /// are longer, so that weeks can pass.
-pub fn market_at_7b() -> Courtroom {
+fn market_at_7b() -> Courtroom {
     let floor = FloorSpeed {
         prefill_ns: 0,
         decode_ns: 0,
@@ -253,6 +253,62 @@ fn a_seat_cannot_keep_an_audit_waiting_by_taking_only_newer_ones() {
         held.push_back(room.sell_and_draw(&truth));
     }
     assert!(room.is_auditor(RIVAL, oldest));
+}
+
+/// Games with their own bonds swamp the only auditor, which has no audit in hand.
+#[test]
+fn no_flood_of_lies_buries_a_drawn_one() {
+    let (mut room, truth, lie) = (market_at_7b(), Run::honest(), Run::lying(7, 2));
+    room.sit(WATCHER);
+    room.amend(|terms| terms.audit_share_ppm = 0);
+    let flood = Vec::from_iter((0..1200).map(|_| room.sell_and_draw(&lie)));
+    for &answer in &flood {
+        room.challenge(WATCHER, answer);
+        room.make_move(SERVER, answer, &lie);
+    }
+    // As `tollgate watcher` does, with over half a week of work in hand.
+    room.leave(WATCHER);
+    room.amend(|terms| terms.audit_share_ppm = MILLION);
+    let drawn = room.sell_and_draw(&lie);
+    for answer in flood {
+        room.wait(REPLAY_MS);
+        room.play_out(answer, &[(SERVER, &lie), (WATCHER, &truth)]);
+        if room.act(WATCHER, &room.seat_act(WATCHER, true)).is_ok() {
+            break;
+        }
+    }
+    assert!(
+        room.status(drawn) != Status::Final,
+        "a drawn lie became final beside an auditor that was busy with other lies"
+    );
+}
+
+/// The cheater lets all its lies fall just as the audit's wait ends, so that the auditor is not swamped then.
+#[test]
+fn a_swamped_auditor_is_awaited_for_an_allowance_once_it_has_caught_up_unless_it_is_barred() {
+    for is_barred in [false, true] {
+        let (mut room, lie) = (market_at_7b(), Run::lying(7, 2));
+        room.amend(|terms| (terms.audit_share_ppm, terms.audit_wait_ms) = (0, 0));
+        room.sit(WATCHER);
+        let flood = Vec::from_iter((0..400).map(|_| room.sell_and_draw(&lie)));
+        flood.iter().for_each(|&answer| room.challenge(WATCHER, answer));
+        room.leave(WATCHER);
+        room.amend(|terms| terms.audit_share_ppm = MILLION);
+        let drawn = room.sell_and_draw(&lie);
+        for answer in flood {
+            room.play_out(answer, &[(SERVER, &lie), (WATCHER, &Run::honest())]);
+        }
+        if is_barred {
+            room.must(OPERATOR, permit(WATCHER, 9, false));
+        }
+        room.restart();
+        let settings = room.genesis.settings;
+        room.wait(settings.challenge_window_ms);
+        room.wait(settings.allowance_ms);
+        assert_eq!(room.audit_status(drawn) == AuditStatus::Waiting, !is_barred);
+        (0..3).for_each(|_| room.wait(settings.response_window_ms));
+        assert_eq!(room.audit_status(drawn), AuditStatus::Unaudited);
+    }
 }
 
 /// The server stays silent on its decoys for longer than a challenge window.

@@ -1,9 +1,8 @@
 //! Promises that the documents make and the rules do not keep yet. Each is in the README's known issues.
 
-use tollgate_protocol::{AnswerNo, LONGEST_AUDIT_WAIT_MS, MILLION, Settings, Status};
+use tollgate_protocol::{AnswerNo, LONGEST_AUDIT_WAIT_MS, Settings, Status};
 
 use crate::auditing::*;
-use crate::burdens::{REPLAY_MS, market_at_7b};
 use crate::courtroom::*;
 use crate::toy::Run;
 
@@ -35,37 +34,6 @@ fn delay_costs_a_seat_what_it_costs_any_other_challenger() {
     assert!(
         paid >= bought_ms,
         "a seat has bought delay below its price: {bought_ms} ms for {paid}"
-    );
-}
-
-/// W29. Games with their own bonds swamp the only auditor. It has no audit in hand, so nothing waits for it.
-#[test]
-#[should_panic(
-    expected = "a drawn lie became final beside an auditor that was busy with other lies"
-)]
-fn no_flood_of_lies_buries_a_drawn_one() {
-    let (mut room, truth, lie) = (market_at_7b(), Run::honest(), Run::lying(7, 2));
-    room.sit(WATCHER);
-    room.amend(|terms| terms.audit_share_ppm = 0);
-    let flood = Vec::from_iter((0..1200).map(|_| room.sell_and_draw(&lie)));
-    for &answer in &flood {
-        room.challenge(WATCHER, answer);
-        room.make_move(SERVER, answer, &lie);
-    }
-    // As `tollgate watcher` does, with over half a week of work in hand.
-    room.leave(WATCHER);
-    room.amend(|terms| terms.audit_share_ppm = MILLION);
-    let drawn = room.sell_and_draw(&lie);
-    for answer in flood {
-        room.wait(REPLAY_MS);
-        room.play_out(answer, &[(SERVER, &lie), (WATCHER, &truth)]);
-        if room.act(WATCHER, &room.seat_act(WATCHER, true)).is_ok() {
-            break;
-        }
-    }
-    assert!(
-        room.status(drawn) != Status::Final,
-        "a drawn lie became final beside an auditor that was busy with other lies"
     );
 }
 
