@@ -135,62 +135,77 @@ One file for each. L is lost data, W a wrong answer, C a crash, hang or hole, X 
 | [L4](bug-L4-journal-rot.md) | One flipped bit in the state's journal gave other verdicts and balances | [Yes](../README.md#known-issues) |
 | [L5](bug-L5-list-of-files.md) | A damaged list of files, or a missing file, made a replica deny acknowledged claims | No |
 | [L6](bug-L6-undone-entries.md) | A replica whose applied entries were undone went on serving them | No |
-| [L7](bug-L7-whole-disk-called-failed.md) | A whole disk was called failed, with advice to empty it | [Yes](../README.md#known-issues) |
+| [L7](bug-L7-whole-disk-called-failed.md) | A whole disk was called failed, with advice to empty it | No |
 | [L8](bug-L8-mirror-disk-and-restore.md) | A mirror missed a restore, or blamed the judge for its own disk | [Yes](../README.md#known-issues) |
 | [L9](bug-L9-unflushed-names.md) | Names that were never flushed, and a backup older than its hash | No |
 | [L10](bug-L10-log-length-taken-for-a-tear.md) | One flipped bit in the log passed for a torn tail | No |
-| [L11](bug-L11-source-that-was-down.md) | A source that was down excuses a later loss | [Yes](../README.md#known-issues) |
+| [L11](bug-L11-source-that-was-down.md) | A source that was down excused a later loss | No |
+| [L12](bug-L12-founding-beside-a-judge.md) | An empty disk could take a judge for one that had yet to be founded | No |
 | [W1](bug-W1-deaf-leader.md) | The clock ran while nobody could reach the judge | [Yes](../README.md#known-issues) |
 | [W2](bug-W2-stuck-line.md) | A batch that was stuck beside its pulses never went another way | No |
 | [W3](bug-W3-hung-follower.md) | A follower whose disk hung looked well for good | No |
 | [W4](bug-W4-slow-reads.md) | A query was given up after 10 s, and asked again at the back of the line | No |
 | [W5](bug-W5-starved-shard.md) | A challenger who chose answers by number made a server forfeit | No |
 | [W6](bug-W6-deaf-after-restore.md) | A party that ran through a restore was deaf, and said that it was ready | No |
-| [W7](bug-W7-standby-away.md) | A standby that restarted, or served several servers, lost their answers | [Yes](../README.md#known-issues) |
+| [W7](bug-W7-standby-away.md) | A standby that restarted, or served several servers, lost their answers | No |
 | [W8](bug-W8-unfunded-challenges.md) | Challenges that a watcher could not afford crowded out its auditor's | No |
-| [W9](bug-W9-chosen-work.md) | Opponents chose work that was slower than the declared speed | [Yes](../README.md#known-issues) |
-| [W10](bug-W10-swamped-seat.md) | The first seat is handed every waiting audit | [Yes](../README.md#known-issues) |
+| [W9](bug-W9-chosen-work.md) | Opponents chose work that was slower than the declared speed | No |
+| [W10](bug-W10-swamped-seat.md) | The first seat is handed every waiting audit | No |
 | [W11](bug-W11-buyer-kept-out.md) | Strangers kept a buyer from challenging while log time ran | [Yes](../README.md#known-issues) |
+| [W11](bug-W11-forgotten-tokens.md) | A gateway that restarted forgot the tokens that a server had signed | [Yes](../README.md#known-issues) |
 | [W12](bug-W12-crowd-starves-a-party.md) | Sixty bonded keys held an honest party under its guaranteed rate | No |
 | [W13](bug-W13-two-keys.md) | One key's backlog made another key of the same process late | [Yes](../README.md#known-issues) |
-| [W14](bug-W14-silent-decoys.md) | Silent decoys disarm a watcher | [Yes](../README.md#known-issues) |
-| [W15](bug-W15-skipped-lies.md) | A watcher skipped lies | [Yes](../README.md#known-issues) |
+| [W14](bug-W14-silent-decoys.md) | Silent decoys disarm a watcher | No |
+| [W15](bug-W15-skipped-lies.md) | A watcher skipped lies | No |
 | [W16](bug-W16-open-seats.md) | Open seats pass audited lies under the default terms | No |
-| [W17](bug-W17-wrong-machine.md) | A party whose weights had gone bad went on staking | [Yes](../README.md#known-issues) |
+| [W17](bug-W17-wrong-machine.md) | A party whose weights had gone bad went on staking | No |
 | [W18](bug-W18-three-burdens.md) | An old seat, a drained stake and a short deadline | No |
-| [W19](bug-W19-late-claims.md) | Three ways to lose an answer or its price, found by reasoning | [Yes](../README.md#known-issues) |
+| [W19](bug-W19-late-claims.md) | Three ways to lose an answer or its price, found by reasoning | No |
 | [W20](bug-W20-wrong-tokenizer.md) | A gateway sold nonsense under another model's tokenizer | No |
-| [W21](bug-W21-false-auditor.md) | A false auditor made a buyer pay for twelve answers | [Yes](../README.md#known-issues) |
+| [W21](bug-W21-false-auditor.md) | A false auditor made a buyer pay for twelve answers | No |
 | [W22](bug-W22-refused-and-charged.md) | Refused and charged, and retries that missed their answer | [Yes](../README.md#known-issues) |
 | [W23](bug-W23-small-wrong-answers.md) | Answers that did not fit, settings that were ignored, and a wrong server's name | No |
-| [W24](bug-W24-narrow-ways-to-all-five.md) | The clock runs while no large packet gets from the parties to any replica | [Yes](../README.md#known-issues) |
+| [W24](bug-W24-narrow-ways-to-all-five.md) | The clock ran while no large packet got between the parties and any replica | No |
+| [W25](bug-W25-away-past-the-allowance.md) | A party that is away for longer than its allowance loses | [Yes](../README.md#known-issues) |
+| [W26](bug-W26-buried-audits.md) | A flood of audits buries a drawn lie | No |
+| [W27](bug-W27-two-audits.md) | An audited purchase pays for two audits | [Yes](../README.md#known-issues) |
+| [W28](bug-W28-only-followers.md) | A party that reaches only followers had no guaranteed rate | [Yes](../README.md#known-issues) |
+| [W29](bug-W29-swamped-by-games.md) | A flood of caught lies buries a drawn one | No |
+| [W30](bug-W30-bookmark-after-lost-entries.md) | A watcher kept its bookmark when the judge lost entries in the same epoch | No |
 | [C1](bug-C1-decoded-size.md) | A request was charged for its length, and not for what it became | No |
 | [C2](bug-C2-stolen-key.md) | One replica's key file forged acts, moved the clock and stopped all five | [Yes](../README.md#known-issues) |
 | [C3](bug-C3-crowd-stops-the-clock.md) | 512 idle stakes stopped log time for ever | No |
 | [C4](bug-C4-narrow-leader.md) | Large packets were lost, and the judge stopped or ran on; with the judge's side of W2 | No |
 | [C5](bug-C5-journals-pile-up.md) | The state's journals piled up after the last dispute | No |
 | [C5](bug-C5-hung-follower-holds-the-log.md) | One hung follower stopped every leader from purging its log | No |
-| [C6](bug-C6-parties-memory.md) | Cheap lies filled a watcher's memory, and steered orders a server's | [Yes](../README.md#known-issues) |
-| [C7](bug-C7-refused-acts.md) | A key with no account filled the log | [Yes](../README.md#known-issues) |
+| [C6](bug-C6-parties-memory.md) | Cheap lies filled a watcher's memory, and steered orders a server's | No |
+| [C7](bug-C7-refused-acts.md) | A key with no account filled the log | No |
 | [C8](bug-C8-gateway-places.md) | One server or one API key took every place of a gateway | [Yes](../README.md#known-issues) |
 | [C9](bug-C9-lying-upstream.md) | A lying upstream took a mirror's or a watcher's memory, or filled a mirror's disk | No |
 | [C10](bug-C10-hostile-model-files.md) | A model file aborted any role that opened it | No |
 | [C11](bug-C11-unreadable-row.md) | A replica panicked on an unreadable row | No |
 | [C11](bug-C11-panic-in-a-sale.md) | A panic in the engine ended a server's defence | No |
-| [C12](bug-C12-forgotten-start.md) | A forgotten start shuts its replica out | [Yes](../README.md#known-issues) |
-| [X1](bug-X1-list-of-pages.md) | A check passes 1 ms among very many challengers | [Yes](../README.md#known-issues) |
+| [C12](bug-C12-forgotten-start.md) | A forgotten start shut its replica out | No |
+| [C13](bug-C13-snapshot-put-off.md) | Open disputes put every signed snapshot off | No |
+| [C14](bug-C14-flooders-backlog.md) | A flooder's own batches waited long after its flood | No |
+| [C15](bug-C15-nested-outcomes.md) | One reply from a leader overflowed a follower's stack | No |
+| [C16](bug-C16-shut-out-by-a-given-up-disk.md) | A disk that had been given up shut living replicas out | No |
+| [X1](bug-X1-list-of-pages.md) | A check passes 1 ms among very many challengers | No |
 | [X2](bug-X2-default-chat.md) | A chat with no `max_tokens` always got 503 on `up --model gemma3` | No |
 | [X3](bug-X3-locked-out-buyer.md) | A server shut an honest buyer out for ten minutes | No |
 | [X4](bug-X4-guides-and-unit.md) | An ignored variable, the shipped unit, and three false statements | No |
-| [X5](bug-X5-documents-disagree.md) | The documents disagree with each other, and with the code | [Yes](../README.md#known-issues) |
+| [X5](bug-X5-documents-disagree.md) | The documents disagreed with each other, and with the code | No |
 | [X6](bug-X6-kernels-on-no-gpu.md) | The present kernels have never run on a GPU | [Yes](../README.md#known-issues) |
-| [X7](bug-X7-slow-start-in-a-flood.md) | A start is slow in a flood of queries | [Yes](../README.md#known-issues) |
-| [T1](bug-T1-clock-readings.md) | The rule on clock readings failed sound runs | [Yes](../README.md#known-issues) |
+| [X7](bug-X7-slow-start-in-a-flood.md) | A start was slow in a flood of queries | [Yes](../README.md#known-issues) |
+| [X8](bug-X8-cheap-delay.md) | A seat buys delay below its price | [Yes](../README.md#known-issues) |
+| [X9](bug-X9-held-for-ever.md) | A seat holds an answer that it can never audit | [Yes](../README.md#known-issues) |
+| [T1](bug-T1-clock-readings.md) | The rule on clock readings fails sound runs | [Yes](../README.md#known-issues) |
 | [T2](bug-T2-unfinished-purchases.md) | `load` took every unfinished purchase for a right answer | No |
 | [T3](bug-T3-one-connection.md) | `tollgate load` made its own honest servers forfeit | No |
 | [T4](bug-T4-overtaken-batches.md) | `answered` could fail a flooder whose batches waited behind its own | No |
-| [T5](bug-T5-checks-that-cannot-fail.md) | Checks that cannot fail, and tests that CI never runs | [Yes](../README.md#known-issues) |
+| [T5](bug-T5-checks-that-cannot-fail.md) | Checks that could not fail, and tests that CI never ran | [Yes](../README.md#known-issues) |
 | [T6](bug-T6-untraced-failures.md) | Failures that were never traced | [Yes](../README.md#known-issues) |
+| [T7](bug-T7-false-alarms-of-the-outside-check.md) | The outside check raised false alarms | No |
 
 ## Decisions without a file of their own
 
