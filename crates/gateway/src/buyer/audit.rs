@@ -14,7 +14,8 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, News};
 use tollgate_protocol::{
-    AnswerNo, AnswerRef, AnswerView, AuditStatus, AuditView, Identity, Status, Topics, encode,
+    AnswerNo, AnswerRef, AnswerView, AuditStatus, AuditView, GameView, Identity, Page, Status,
+    Topics, encode,
 };
 
 use super::buying::Buying;
@@ -163,13 +164,14 @@ fn costs_nothing(view: &AnswerView) -> bool {
 
 fn has_passed(view: &AnswerView) -> bool {
     view.audit.is_some_and(|audit| audit.status == AuditStatus::Passed)
-        && !has_open_game(view)
+        && !has_open_game(view.status, &view.games)
         && !matches!(view.status, Status::Overturned(_))
 }
 
-/// A crowd that fills more than a page is taken to have one.
-fn has_open_game(AnswerView { games, .. }: &AnswerView) -> bool {
-    games.next.is_some() || games.items.iter().any(|game| game.verdict.is_none())
+/// A crowd that fills more than a page is taken to have one, until the answer is settled.
+fn has_open_game(status: Status, games: &Page<GameView>) -> bool {
+    let may_have_more = status == Status::Pending && games.next.is_some();
+    may_have_more || games.items.iter().any(|game| game.verdict.is_none())
 }
 
 impl<R> Purchase<R> {
@@ -184,4 +186,17 @@ fn next_nonce(user: &Identity, nonce: [u8; 16]) -> [u8; 16] {
     let material = encode(&(user.secret(), nonce));
     let hash = blake3::derive_key("tollgate 1 nonce after a failed audit", &material);
     std::array::from_fn(|at| hash[at])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its user has paid for it.
+    #[test]
+    fn a_crowd_that_has_lost_does_not_withhold_a_final_answer() {
+        let crowd = Page { items: vec![], next: Some(2048) };
+        assert!(has_open_game(Status::Pending, &crowd));
+        assert!(!has_open_game(Status::Final, &crowd));
+    }
 }
