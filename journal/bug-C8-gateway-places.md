@@ -33,3 +33,7 @@ A server's orders in flight are now divided by its recent sales, so a key holds 
 
 `a_crush_does_not_hand_its_orders_to_a_few_poor_and_slow_keys` failed before that, and they now hold under 64. `nor_do_their_past_sales_let_rich_keys_take_every_place` tries the opposite case.
 In a crush, a quick server still gets orders whatever its stake, and at any price up to the gateway's limit.
+
+**A third review: a user can buy those sales.** In the same crush, a user bought one quick answer from each of the four keys, by name, for each honest order. They came to hold 1,024 places, against 60 without that.
+With 8 or 64 honest orders in flight they held under 10. Leaving named sales out of the count was set aside: a quick key wins unnamed orders in a crush too, and an honest server that is busy with named orders would look slow.
+`nor_do_sales_to_a_user_of_their_own_give_poor_keys_the_places` is marked as expected to fail.

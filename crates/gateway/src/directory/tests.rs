@@ -348,6 +348,36 @@ async fn nor_do_their_past_sales_let_rich_keys_take_every_place() {
     assert!(held < 1024, "they hold {held} places");
 }
 
+/// Known issue C8. The same honest crush, but a user buys quick answers from the four poor keys by name.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bought themselves")]
+async fn nor_do_sales_to_a_user_of_their_own_give_poor_keys_the_places() {
+    let stake = |number| if number < 2 { STAKE << 12 } else { STAKE };
+    let directory = market((0..6).map(|number| server(number, 2, stake(number))));
+    let buy_from = |number: usize| {
+        let route = directory.route(Some(&[number.to_string()]), LENGTHS).unwrap();
+        if let Some(listing) = route.next(&[]) {
+            route.ended(listing.server, Service::Sold, Duration::ZERO);
+        }
+    };
+    (0..6).for_each(buy_from);
+    let (mut running, mut held) = (VecDeque::new(), 0);
+    for _ in 0..PURCHASES {
+        (2..6).for_each(buy_from);
+        let route = directory.route(None, LENGTHS).unwrap();
+        let listing = route.next(&[]).unwrap();
+        let is_honest = number(&listing) < 2;
+        held += usize::from(!is_honest);
+        running.push_back(is_honest.then_some(listing.server));
+        if running.len() > 400
+            && let Some(server) = running.pop_front().flatten()
+        {
+            route.ended(server, Service::Sold, Duration::ZERO);
+        }
+    }
+    assert!(held < 384, "they have bought themselves {held} places");
+}
+
 /// Known issue C8. Each has sold once and has nothing in flight, just as the honest server has.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "they hold every place")]
