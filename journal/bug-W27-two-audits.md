@@ -29,3 +29,16 @@ An honest auditor that loses its seat in mid-game pays for the pass, if an accom
 
 An accomplice may pass a lie that a watcher then overturns. A pass is paid at once and never taken back, so the buyer has paid for that audit, and pays for the next answer's too. The cheater loses its collateral.
 The burned part of that collateral could pay the buyer back. That has not been tried. rules `a_lie_costs_its_user_nothing_though_an_accomplice_has_passed_it` is expected to fail.
+
+## An independent review
+
+The rule held. No credit was lost, made or stuck when a refunded audit lapsed, was deferred, lost its seat to a bar, was offered for twice, or fell by contradiction. A drawn audit is not bought.
+Those are three new tests in the rules' `refunds`. Each of five ways of taking out a part of the rule failed at least one test there.
+
+**The outside check charged the wrong payer.** None of its scenarios had an auditor that refunds falsely. In the new `refunding-auditor`, 86 refunded audits were passed, and `money` was wrong for all four users.
+It now reads the audit's `refunded_by`, and holds to the credit. `false-auditor` held too. By reading, `tollgate check` sees no ordered audits, and the archive and explorer do not say who paid for one.
+
+**A crowd could keep a final answer from its buyer,** which is older than this fix. The gateway took more than a page of games, which is 2,048, for an open game, even once the answer was final and paid for.
+It now does so only while the answer is pending. `a_crowd_that_has_lost_does_not_withhold_a_final_answer` fails without that. It tests the condition alone: no such crowd was run.
+
+The changed tests are as strict, by reading. The simulator's checks are still exact for users, and the stranger's refund has moved to the gateway's tests.

@@ -548,7 +548,8 @@ def money(r):
                 due[user] += end["collateral"] - burn
         if audit and audit["status"] == "passed":
             due[r.named[audit["auditor"]]] += audit["price"]
-            due[user if audit["ordered"] else server] -= audit["price"]
+            payer = r.named[audit["refunded_by"]] if audit.get("refunded_by") else user
+            due[payer if audit["ordered"] else server] -= audit["price"]
         for game in end["games"]:
             burned += game["fees"]
             if game["winner"] == "server":

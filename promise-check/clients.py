@@ -410,7 +410,8 @@ class Challenger:
 
     Against honest servers it comes at any time in the window, or just too late. As a cheater's accomplice it comes at once."""
 
-    def __init__(self, clients, name, role, servers, share):
+    def __init__(self, clients, name, role, servers, share, refunds_audits=False):
+        self.refunds_audits = refunds_audits
         self.clients, self.name, self.role, self.share, self.servers = clients, name, role, share, {s.key for s in servers}
         self.random = random.Random(f"{clients.seed} {name}")
         self.signer = wire.Signer(self.random.randbytes(32))
@@ -436,7 +437,7 @@ class Challenger:
                 heapq.heappush(self.due, (0, no, 0))
 
     def sit(self, is_taken):
-        """Takes or leaves a seat. It then challenges every answer that it is to audit, and refunds nobody."""
+        """Takes or leaves a seat. It then challenges every answer that it is to audit."""
         self.seats += 1
         self.send([("seat", self.seats, self.model, is_taken)])
 
@@ -484,7 +485,7 @@ class Challenger:
                     self.seen.add((turn, duty["deadline"]))
                     deadlines.append([*turn, duty["deadline"]])
                 if duty["audit"] is not None:
-                    accusations.append(("challenge", duty["no"], 0))
+                    accusations.append(("challenge", duty["no"], int(self.refunds_audits)))
                 if turn in self.made or duty["pick"] is None and duty["prove"] is None:
                     continue
                 self.made.add(turn)

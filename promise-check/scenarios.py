@@ -721,15 +721,21 @@ def restore(s):
 
 
 @scenario(watchers=1, servers=3, window=15, allowance=8, pests=0.05, plays=["prompt", "scatter"], shape={"audited": 0.5})
-def false_auditor(s):
+def false_auditor(s, refunds=False):
     """One of two auditors challenges all that it is given, and refunds nobody. It loses its seat, and takes another."""
-    auditor = Challenger(s.c, "auditor", "auditor", [], 0)
+    auditor = Challenger(s.c, "auditor", "auditor", [], 0, refunds)
     s.m.cli("operator", "permit", auditor.key)
     for _ in range(2):
         with s.m.fault("false-auditor", []):
             auditor.wants_seat.append(1)
             until("the auditor to lose its seat", lambda judge=Judge(s.m), lost=auditor.seats: sleep(0.5) or judge.account(auditor.key)["record"]["seats_lost"] > lost)
         s.hold(2)
+
+
+@scenario(**SCENARIOS["false-auditor"][1])
+def refunding_auditor(s):
+    """The same, but the false auditor refunds each answer and its audit."""
+    SCENARIOS["false-auditor"][0](s, refunds=True)
 
 
 @scenario(standby=True, pests=0, allowance=20, plays=["prompt", "scatter"])

@@ -37,7 +37,7 @@ SCHEMA = {
     "GamePage": "1 items *Game, 2 next ?int",
     "Game": "1 challenger hex, 2 rounds int, 4 verdict Verdict, 5 fees int",
     "Verdict": "1 winner int, 2 by int",
-    "Audit": "1 status int, 2 ordered int, 3 price int, 4 auditor ?hex",
+    "Audit": "1 status int, 2 ordered int, 3 price int, 4 auditor ?hex, 7 refunded_by ?hex",
     "StoryReply": "1 story Story",
     "Story": "2 rounds *StoryRound",
     "StoryRound": "1 interval Interval",

@@ -1,8 +1,10 @@
 //! A challenger buys the purchase.
 
-use tollgate_protocol::{Act, AnswerNo, AuditStatus, Credits, Event, Status};
+use tollgate_protocol::{
+    Act, AnswerNo, AuditStatus, Credits, Event, LONGEST_AUDIT_WAIT_MS, Status,
+};
 
-use crate::auditing::{audited, pass};
+use crate::auditing::{LONG_TICKS, audited, audited_with, pass, permit};
 use crate::courtroom::*;
 use crate::least_stake::{contradict, with_least_stake};
 use crate::toy::Run;
@@ -177,4 +179,71 @@ fn an_accomplice_cannot_pass_a_lie_at_the_cost_of_the_watcher_that_refunded_it()
     room.must(RIVAL, pass(answer, &lie));
     room.wait_until(room.deadline(SERVER, answer).after(1));
     assert_eq!(balance(&room, WATCHER), Credits(100_000));
+}
+
+const PURSE: Credits = Credits(100_000);
+
+/// `RIVAL` has refunded a purchase of `run` and its audit.
+fn refunded_by_its_auditor(run: &Run) -> (Courtroom, AnswerNo) {
+    let mut room = audited_with(LONG_TICKS, &[RIVAL]);
+    let answer = room.sell_with_audit_ordered(run);
+    room.draw();
+    offer(&mut room, RIVAL, PURSE, answer);
+    assert_eq!(balance(&room, USER), STAKE);
+    (room, answer)
+}
+
+#[test]
+fn a_refunded_audit_that_lapses_goes_back_to_the_auditor_that_bought_it() {
+    let truth = Run::honest();
+    // A seat that it takes anew can only defer the audit.
+    for sits_again in [false, true] {
+        let (mut room, answer) = refunded_by_its_auditor(&truth);
+        room.play_out(answer, &[(SERVER, &truth), (RIVAL, &Run::lying(2, 1))]);
+        room.wait(1);
+        if sits_again {
+            room.sit(RIVAL);
+            room.draw();
+        }
+        room.restart();
+        room.wait(2 * LONGEST_AUDIT_WAIT_MS);
+        assert_eq!(room.audit_status(answer), AuditStatus::Unaudited);
+        assert_eq!([USER, RIVAL].map(|party| balance(&room, party)), [STAKE, PURSE - PRICE]);
+        if sits_again {
+            room.leave(RIVAL);
+        }
+        room.assert_at_rest();
+    }
+}
+
+#[test]
+fn an_audit_is_refunded_once_though_its_auditor_is_barred_and_the_next_offers_too() {
+    let lie = Run::lying(4, 4);
+    for is_contradicted in [false, true] {
+        let (mut room, answer) = refunded_by_its_auditor(&lie);
+        room.sit(WATCHER);
+        room.must(OPERATOR, permit(RIVAL, 1, false));
+        room.wait(0);
+        room.draw();
+        offer(&mut room, WATCHER, PURSE, answer);
+        assert_eq!(room.audit(answer).refunded_by, Some(RIVAL.key()));
+        if is_contradicted {
+            contradict(&mut room, answer);
+        } else {
+            room.play_out(answer, &[(SERVER, &lie), (RIVAL, &Run::honest())]);
+        }
+        room.wait(1);
+        let balances = [USER, RIVAL, WATCHER].map(|party| balance(&room, party));
+        assert_eq!(balances, [STAKE, PURSE, PURSE]);
+        room.leave(WATCHER);
+        room.assert_at_rest();
+    }
+}
+
+#[test]
+fn an_auditor_does_not_buy_an_audit_that_nobody_ordered() {
+    let mut room = audited(&[WATCHER]);
+    let answer = room.sell_and_draw(&Run::lying(4, 4));
+    offer(&mut room, WATCHER, PURSE, answer);
+    assert_eq!([USER, WATCHER].map(|party| balance(&room, party)), [STAKE, PURSE - PRICE]);
 }
