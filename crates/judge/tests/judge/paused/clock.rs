@@ -313,3 +313,33 @@ async fn a_buyer_that_floods_the_leader_with_refused_contradictions_does_not_slo
     sleep(20 * SECOND).await;
     assert!(leader.now().since(before) > 19_000);
 }
+
+/// The log time that passes in ten seconds, while each follower checks 200 batches a second.
+async fn passing_ms_at_busy_followers(bench: &Bench) -> u64 {
+    let [leader, followers @ ..] = bench.roles();
+    let before = leader.now();
+    for _ in 0..2000 {
+        sleep(SECOND / 200).await;
+        followers.iter().for_each(|follower| follower.cpu.run_stalled(1));
+    }
+    leader.now().since(before)
+}
+
+#[tokio::test(start_paused = true)]
+async fn strangers_a_buyer_and_a_party_that_flood_every_follower_do_not_slow_the_clock() {
+    let bench = Bench::new().await;
+    let (buyer, junk) = buyer_with_junk(&bench, 1).await;
+    let [leader, followers @ ..] = bench.roles();
+    sleep(SECOND).await;
+    for follower in followers {
+        follower.cpu.stall(Pool::Signatures);
+        for key in 100..150 {
+            tokio::spawn(follower.submit(&identity(key), one_pick(), 10_000).count());
+        }
+        tokio::spawn(follower.submit(&buyer, junk.body.acts.clone(), 10_000).count());
+        tokio::spawn(follower.submit(bench.server.identity(), one_pick(), 10_000).count());
+    }
+    let passed_ms = passing_ms_at_busy_followers(&bench).await;
+    assert!(passed_ms > 9500, "{passed_ms} ms");
+    assert_eq!(leader.reading("backlog_holds"), 0);
+}

@@ -445,3 +445,44 @@ async fn a_disk_that_a_salvage_gave_up_shuts_nobody_out_when_it_comes_back() {
     assert_eq!(all[..3].iter().map(|&it| hosts.obstacle(it)).collect::<String>(), "");
     hosts.assert_balance(&all[..3], 100).await;
 }
+
+/// Each fault comes at another moment of the recovery from the last. No more than two disks are ever
+/// empty or catching up.
+#[tokio::test(start_paused = true)]
+async fn kills_wipes_and_power_cuts_need_no_operator_and_make_no_party_start_again() {
+    for seed in 0..4 {
+        let (mut hosts, _) = Hosts::founded().await;
+        let (mut all, names) = ([0, 1, 2, 3, 4], Switch::default());
+        let client = hosts.client(&names, &all);
+        let (restarted, party) = (client.keep_to_epoch(), client.party(identity(0)));
+        let mut state: u64 = seed;
+        let mut below = |bound: u64| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (state >> 33) % bound
+        };
+        for total in 101..104 {
+            let (first, party) = (below(5) as usize, party.clone());
+            let issuing = tokio::spawn(async move { party.act(issue(9, total)).await });
+            for _ in 0..8 {
+                let (one, wiped) = (below(5) as usize, (first + below(2) as usize) % 5);
+                match below(3) {
+                    0 => all[one] = hosts.restart(all[one]).await,
+                    1 => all[wiped] = hosts.wipe(all[wiped]).await,
+                    _ => {
+                        for (id, disk) in all.map(|it| hosts.kill(it)).into_iter().enumerate() {
+                            all[id] = hosts.start(id, disk).await;
+                        }
+                    }
+                }
+                hosts.connect(&all);
+                hosts.name(&names, &all);
+                sleep(Duration::from_millis(below(50) << below(7))).await;
+            }
+            let issued = timeout(A_WHILE, issuing).await;
+            assert!(issued.is_ok(), "seed {seed}: {}", hosts.obstacle(all[0]));
+            hosts.assert_balance(&all, total).await;
+        }
+        assert!(timeout(SECOND, restarted).await.is_err(), "seed {seed}: the party starts again");
+        all.into_iter().for_each(|it| drop(hosts.kill(it)));
+    }
+}
