@@ -109,3 +109,9 @@ By reading, no ordinary election can make a party start again. A lying replica c
 But the fault tests' old disks had become known copies, so no real replica was tried on an old disk that looks whole. They are images again. The test of copies now also steps aside where the time of birth is zero, as the replica does.
 
 **Runs.** `restore`, `lose-two`, `amnesia`, `replace`, `same-name` and `move-back` held, one seed each on a crowded machine, before the roster was made small again.
+
+## An independent review of those mends
+
+They held. On a paused clock, 120 seeded runs each had up to 24 restarts, wipes and power cuts of all five, at any moment of the last recovery, with at most two disks empty at once.
+None needed the operator, and none made a party start again. Two runs ended early, since the test took the refusal of a repeat for a failure.
+`kills_wipes_and_power_cuts_need_no_operator` keeps four of them, and fails if a replica serves before it has applied its log. Times of birth, later epochs and the bookmark were only read.

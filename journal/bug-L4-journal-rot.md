@@ -127,3 +127,8 @@ An install of five minutes with two replicas down held: `with_two_replicas_down_
 `the_leader_and_the_laggard_each_wait_only_once` failed without that.
 
 **Cost.** A witness that makes no step for 15 s no longer holds a snapshot back. A member can have a peer make a checkpoint whenever 4 MiB of open disputes are unsaved. One answer between peers has changed.
+
+## An independent review of the checkpoint in a storm
+
+It held. With about 4,000 disputes open, a witness was asked for a hash while its disk was stalled, with and without an earlier checkpoint under way, and a later one was ordered behind it.
+The disk then went on, or the power was cut, once just after the witness's own checkpoint. In all four cases its rows came to hash like the others'. That was on the store in memory, and the experiment was not kept.

@@ -49,3 +49,11 @@ A follower that gives a party under a tenth of its rate in real time still gives
 It cannot wait for that without bound, so a design can only choose the fraction. `log_time_keeps_to_the_guaranteed_rate_however_slow_the_one_follower_is` is expected to fail, and marks this limit.
 
 The leader probes only its own port. So log time still does not wait for a party that a flood keeps outside the followers, or for a batch that they have yet to read (read, not run).
+
+## An independent review
+
+**Held.** Fifty strangers, a buyer and a bonded party flooded all four followers, each of which checked 200 batches a second. The clock kept its pace, and no hold fired.
+That is `strangers_a_buyer_and_a_party_that_flood`, which fails if a buyer's service pays for nothing. Batches that mix a move with upkeep, past its quota, fired none either.
+
+**Broke, and open.** A batch that is withdrawn counts as served. So a buyer that hangs up twice a second makes a stuck follower seem busy, and if a move waits there too, 2.9 s of log time passed in 20 s.
+That stays within the tenth, but it takes no stake. `a_buyer_that_keeps_hanging_up` is expected to fail. Counting only forwarded batches might cure it, and was not tried.

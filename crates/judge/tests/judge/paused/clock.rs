@@ -343,3 +343,22 @@ async fn strangers_a_buyer_and_a_party_that_flood_every_follower_do_not_slow_the
     assert!(passed_ms > 9500, "{passed_ms} ms");
     assert_eq!(leader.reading("backlog_holds"), 0);
 }
+
+/// A known issue, W28. A batch that is withdrawn counts as served, so the follower seems only busy.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "log time waited for a follower that is stuck")]
+async fn a_buyer_that_keeps_hanging_up_does_not_make_log_time_wait_for_a_stuck_follower() {
+    let bench = Bench::new().await;
+    let (buyer, junk) = buyer_with_junk(&bench, 1).await;
+    let [leader, follower, ..] = bench.roles();
+    sleep(SECOND).await;
+    follower.cpu.stall(Pool::Signatures);
+    tokio::spawn(follower.submit(bench.server.identity(), one_pick(), 1).count());
+    let stuck_at = leader.now();
+    for _ in 0..40 {
+        let _ =
+            timeout(SECOND / 2, follower.submit(&buyer, junk.body.acts.clone(), 1).next()).await;
+    }
+    let passed_ms = leader.now().since(stuck_at);
+    assert!(passed_ms > 19_000, "log time waited for a follower that is stuck: {passed_ms} ms");
+}
