@@ -12,5 +12,8 @@ The least credit still gives the guaranteed rate. Nothing is refused, and the si
 
 **Tests.** sim `a_flooders_batches_are_answered_within_seconds_of_its_flood` was an expected failure, and passes. judge `a_flooder_that_keeps_to_its_credit_is_answered_soon_after_it_stops` does not hang on a seed. It floods a leader and a follower, and fails without the fix.
 
+**What failed.** At first the quota's bytes were taken for credit, which counts a batch's cost. That held back batches of small moves, which cost several times their bytes, and `credit_grows_by_being_served` failed.
+The room is now the cost of as many such batches as would fit. That test is as it was.
+
 **What it cost.** A payer that owes much has less in flight. Keys with no account share a quota of 1 MiB, so their credit stays near that. No format or protocol changes.
 A party with several sessions at one replica may fill what is left of its quota on each, and one that ignores its credit waits as before.

@@ -67,7 +67,8 @@ pub(crate) struct Applied {
 pub(crate) struct Logged {
     pub entry: Position,
     pub trip: Duration,
-    pub room_bytes: u64,
+    /// The cost of as many such batches as would fit.
+    pub room: u64,
 }
 
 /// None if the leader changed or could not be reached. The batch may yet be applied.

@@ -175,11 +175,11 @@ impl Quotas {
 }
 
 impl Charge {
-    /// How much more its payer may be charged without a wait.
-    pub fn room_bytes(&self) -> u64 {
+    /// How many more such charges its payer may have without a wait.
+    pub fn room(&self) -> u64 {
         let owed = *self.debt.paid_at.lock() - Instant::now();
         let owed_bytes = owed.as_micros() as u64 * self.debt.bytes_per_second / 1_000_000;
-        self.debt.limit_bytes.saturating_sub(owed_bytes)
+        self.debt.limit_bytes.saturating_sub(owed_bytes) / self.bytes
     }
 
     /// Gives back all of it, since it was refused before the log, or the leader has changed.

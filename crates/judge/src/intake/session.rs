@@ -139,7 +139,7 @@ impl Session {
         let waited =
             if matches!(response, Response::Elsewhere { .. }) { Duration::MAX } else { waited };
         let credit = &mut self.credits[charge.lane as usize];
-        credit.handle_answer(charge.cost, waited, logged.map_or(MAX_CREDIT, |it| it.room_bytes));
+        credit.handle_answer(charge.cost, waited, logged.map_or(MAX_CREDIT, |it| it.room));
         self.held_bytes.fetch_sub(charge.bytes, Ordering::Relaxed);
         Ack {
             id: charge.id,

@@ -181,9 +181,9 @@ impl Intake {
         };
         let outcomes = refusals.among(self.seal(flow, effects).await?);
         self.quotas.settle(&charge, &sizes, &outcomes);
-        let room_bytes = upkeep.iter().map(Charge::room_bytes).fold(charge.room_bytes(), u64::min);
+        let room = cost * upkeep.iter().map(Charge::room).fold(charge.room(), u64::min);
         let trip = Duration::from_micros(trip_us);
-        Some(Ok((outcomes, Some(Logged { entry, trip, room_bytes }))))
+        Some(Ok((outcomes, Some(Logged { entry, trip, room }))))
     }
 
     /// What stands for a hold on a follower. None if the clock does not wait for `flow`.
