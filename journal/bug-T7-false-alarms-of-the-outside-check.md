@@ -1,6 +1,6 @@
 # T7: the outside check raised false alarms
 
-Fixed. All were the faults of [the check](../promise-check/README.md), and none of the system. [The ninth check](ninth-check.md#the-last-runs) has the runs.
+Fixed, but for [one that was found later](#what-is-left). All were the faults of [the check](../promise-check/README.md), and none of the system. [The ninth check](ninth-check.md#the-last-runs) has the runs.
 
 ## `money` left out lost seat bonds
 
@@ -40,3 +40,9 @@ The last cause had only been inferred. Against a real replica, a connection of t
 
 On the 34 records of `a97be1a`, the two new checks have at least as many cases as the old. Their results are the same, but for `money` in `storm`.
 The old record of `false-auditor` does not mark its audits, so it still fails. `--doctor` has four more ways to spoil a record.
+
+## What is left
+
+`pays-once` passes over a purchase with no key if its claim came at most half a second after its client hung up. It tells that by the last reading of log time that had come back by then.
+Just after a stall, the readers wait too. In two runs of `nemesis` that reading was over a second old, and 264 and 280 ms behind the claim. So the check failed [two purchases](bug-W22-refused-and-charged.md#in-the-tenth-check) that it means only to count.
+Both were paid twice. The times in receipts could serve as readings. That would fail fewer records, and has not been done.

@@ -89,3 +89,16 @@ The flushes did not make double payments more common. A client with no key hung 
 
 The rest of the response followed its first chunk by 3 to 5 ms, so what counts is how soon a client hangs up, and a busy machine delays that.
 The argument above holds for its first, third and fourth cases. The second rests on a proxy that ends sound connections by a reset. A gateway that took every reset for a lost response would cure it for other clients, and give those behind such a proxy one sample twice.
+
+## In the tenth check
+
+`nemesis` broke `pays-once` in both of [its runs at `cbd7973`](tenth-check.md#after-the-fixes), by one purchase each. Neither had a key, and neither's gateway had a fault.
+In both, a stall of the judge had just ended, and its claims came all at once.
+
+| Seed | The client | Its first answer | The same gateway had delivered |
+|---|---|---|---|
+| 718119 | Read one chunk of a stream of four tokens, and hung up | #355, at log time 11,118 | #357 and #358, of the same server, 0.14 s before that |
+| 205024 | Gave up after 1 s, with no response | #289, at log time 9,574 | #306 and #291, of the same server, within 4 ms of that |
+
+So each claim was in the log when its client left. The response was then in the socket, or crossed the close. The records do not say which, and cannot prove either.
+The check [means to pass over such purchases](bug-T7-false-alarms-of-the-outside-check.md#what-is-left), and counts some 55 in each whole set.

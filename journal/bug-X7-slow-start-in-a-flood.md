@@ -35,3 +35,17 @@ the line for the rules took at most 0.07 s. Why was not traced. Nor do these run
 
 A flooder that hangs up does lose its record: `a_hog_that_hangs_up_and_calls_again_is_still_a_hog` shows it, and is expected to fail. What such a flood does to a start was not run.
 To remember owners who have gone is easy, and was not done. Any party that uses over a 500th of a thread becomes a hog in time, so a busy server that restarted would then start behind the flood.
+
+## It broke again
+
+In [the tenth check](tenth-check.md#after-the-fixes), `query-flood` broke `allowance-kept` on a release build of `cbd7973`, with seed 205024, at a load of 89. Another scenario shared its four cores.
+The watcher spent 2,520 ms of its allowance, where its restart excused 1,211. That is as much as before the fix.
+
+| After the restart | |
+|---|--:|
+| The server sold again | 3.7 s |
+| The watcher's first audit | 5.5 s |
+| It said that it was watching | 8.6 s |
+| Its first challenge that was no audit | 10.6 s |
+
+The window was 15 s, and the watcher reported that one had closed unchecked. No lie stood, and no game was lost. The cause was not traced. So the runs above do not show that the fix is enough.

@@ -4,6 +4,7 @@
 They had cores of their own on a shared 32-core machine. *Load* is that machine's load average as a scenario's faults ended.
 
 **The 28 scenarios that the check had at `b373414` all held. Two new ones broke, each on a bug that was known to be open.**
+[After the fixes](#after-the-fixes) those two held. At `cbd7973` three runs of 44 broke, on W22 and X7, which are still open. At `48dd764` all 36 held.
 
 ## The whole set, unchanged
 
@@ -66,3 +67,82 @@ Two drafts of `decoys` did not start. One asked for a price of 0, which `tollgat
 | `replicas` | 612748 | 97 | Held |
 
 `--doctor` caught 61 of 61 spoiled records. A run whose recorder was made to lose a thread said so at once, and ended with no result.
+
+## After the fixes
+
+The check was repeated on release builds of two later commits, again by someone who wrote none of the system. Every seed was fresh, and all runs are listed.
+No run lost anything that was acknowledged, or had a wrong verdict. Nothing was done about either break between the two commits, so the later results do not undo the earlier.
+
+- **`nemesis` broke `pays-once` twice,** each time by one purchase with no key, whose client left just as its answer came. That is [W22](bug-W22-refused-and-charged.md#in-the-tenth-check).
+- **`query-flood` broke `allowance-kept`.** A watcher that restarted in the flood spent 2.5 s of its allowance, and took 10.6 s to get back to all its work. That is [X7](bug-X7-slow-start-in-a-flood.md#it-broke-again).
+
+### The same 28 scenarios, unchanged
+
+They ran four at a time on 8 cores.
+
+| Commit | Seed | Time | Answers | Wrong ones | Games | Faults | Paid twice, with no key | Held |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `cbd7973` | 718119 | 936 s | 24,215 | 5,855 | 17,796 | 304 | 55 | 27 |
+| `48dd764` | 346906 | 825 s | 28,812 | 7,545 | 23,469 | 321 | 45 | 28 |
+
+Their old disks are plain copies, which a replica now [knows for copies](bug-L3-advice-that-loses-data.md#a-second-design). So in these runs no replica came back on an old disk that looks whole.
+
+| Scenario | Load | `cbd7973` | Load | `48dd764` |
+|---|--:|---|--:|---|
+| `calm` | 51 | Held | 37 | Held |
+| `rolling` | 75 | Held | 51 | Held |
+| `amnesia` | 78 | Held | 62 | Held |
+| `replicas` | 77 | Held | 70 | Held |
+| `nemesis` | 90 | **Broke** `pays-once` | 102 | Held |
+| `lose-two` | 79 | Held | 95 | Held |
+| `replace` | 100 | Held | 102 | Held |
+| `partitions` | 96 | Held | 72 | Held |
+| `deaf-leader` | 97 | Held | 52 | Held |
+| `minority` | 93 | Held | 50 | Held |
+| `one-way` | 89 | Held | 61 | Held |
+| `narrow-out` | 142 | Held | 68 | Held |
+| `narrow-in` | 148 | Held | 61 | Held |
+| `rot` | 107 | Held | 105 | Held |
+| `narrow-links` | 108 | Held | 101 | Held |
+| `relapse` | 106 | Held | 84 | Held |
+| `crowd` | 91 | Held | 88 | Held |
+| `servers` | 91 | Held | 75 | Held |
+| `gateways` | 103 | Held | 95 | Held |
+| `watchers` | 98 | Held | 59 | Held |
+| `brink` | 113 | Held | 119 | Held |
+| `slow-start` | 80 | Held | 66 | Held |
+| `storm` | 106 | Held | 90 | Held |
+| `long-pauses` | 72 | Held | 66 | Held |
+| `standby` | 88 | Held | 49 | Held |
+| `throttled` | 86 | Held | 57 | Held |
+| `mirror` | 100 | Held | 55 | Held |
+| `chaos` | 70 | Held | 51 | Held |
+
+### The present check
+
+It has more scenarios, and its old disks are images again: it removes the file by which a replica knows a copy. These ran two at a time on 4 cores, beside the runs above.
+At `cbd7973` the seed was 205024. At `48dd764` it was 661995, but 306001 for the last four. An empty cell was not run, nor were `long-absence` and `starved`.
+
+| Scenario | Load | `cbd7973` | Load | `48dd764` |
+|---|--:|---|--:|---|
+| `narrow-all` | 61 | Held | | |
+| `decoys` | 70 | Held | | |
+| `unreachable` | 75 | Held | | |
+| `restore` | 78 | Held | | |
+| `amnesia` | 94 | Held | | |
+| `rolling` | 101 | Held | | |
+| `same-name` | 136 | Held | | |
+| `move-back` | 136 | Held | | |
+| `hung-disk` | 89 | Held | | |
+| `rotten-replicas` | 89 | Held | | |
+| `false-auditor` | 126 | Held | 62 | Held |
+| `standby-restarts` | 113 | Held | | |
+| `unfinished-calls` | 82 | Held | | |
+| `dripping-server` | 86 | Held | | |
+| `query-flood` | 89 | **Broke** `allowance-kept` | 69 | Held |
+| `nemesis` | 66 | **Broke** `pays-once` | 76 | Held |
+| `refunding-auditor` | | | 62 | Held |
+| `crowd` | | | 68 | Held |
+| `replicas` | | | 84 | Held |
+| `mirror` | | | 78 | Held |
+| `chaos` | | | 78 | Held |
