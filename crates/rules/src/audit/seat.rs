@@ -53,7 +53,7 @@ struct Seat {
 enum Awaited {
     #[default]
     No,
-    /// It was swamped when it ended, and has not been seen to catch up.
+    /// It was swamped when it left or since, and has not been seen to catch up.
     Swamped,
     /// It has, and has so long to take its seat again.
     Until(LogTime),
@@ -183,6 +183,13 @@ impl Court {
         let (seat, now, settings) =
             (self.seat(party, model), self.head.now, &self.genesis.settings);
         let awaited = match seat.awaited {
+            // A seller gets no seat, and its own answers would keep it swamped while they waited.
+            Awaited::Swamped | Awaited::Until(_)
+                if self.ledger[party].obligations.has_answers() =>
+            {
+                Awaited::No
+            }
+            Awaited::Until(_) if self.is_swamped(party) => Awaited::Swamped,
             Awaited::Swamped if !self.is_swamped(party) => {
                 Awaited::Until(now.after(settings.response_window_ms).after(settings.allowance_ms))
             }
@@ -346,7 +353,7 @@ impl Court {
         let seat = self.seat(party, model);
         let Some(tenure) = seat.tenure else { return Credits::ZERO };
         self.head.ended_tenures.insert(tenure.no);
-        self.set_seat(party, model, Seat { tenure: None, ..seat });
+        self.set_seat(party, model, Seat { tenure: None, awaited: Awaited::No, ..seat });
         tenure.bond
     }
 
@@ -357,11 +364,11 @@ impl Court {
 
     /// Also gives its bond back to a seat that has been left and has no audits.
     fn set_seat(&mut self, party: AccountNo, model: ModelNo, mut seat: Seat) {
+        if seat.tenure.is_some_and(|tenure| tenure.is_leaving) && self.is_swamped(party) {
+            seat.awaited = Awaited::Swamped;
+        }
         if let Some(done) = seat.tenure.take_if(|tenure| tenure.is_leaving && tenure.audits == 0) {
             self.ledger.unlock(party, done.bond);
-            if self.is_swamped(party) {
-                seat.awaited = Awaited::Swamped;
-            }
         }
         self.rosters.set(model, party, &seat);
         self.ledger[party].auditor.get_or_insert_default().seats.insert(model, seat);

@@ -229,9 +229,9 @@ fn an_audit_waits_for_a_swamped_seat_though_the_only_other_has_lost_its_game() {
     room.wait(room.genesis.settings.challenge_window_ms + 3 * SETTINGS.response_window_ms);
     assert_eq!(room.audit_status(answer), AuditStatus::Waiting);
 
-    // A seat that does not come back holds it no longer than its own audits.
+    // A seat that does not come back holds it no longer than its own audits, and an allowance.
     flood.into_iter().for_each(|answer| _ = room.must(WATCHER, pass(answer, &truth)));
-    room.wait(3 * SETTINGS.response_window_ms);
+    room.wait(room.genesis.settings.allowance_ms + 5 * SETTINGS.response_window_ms);
     assert_eq!(room.audit_status(answer), AuditStatus::Unaudited);
 }
 
@@ -309,6 +309,68 @@ fn a_swamped_auditor_is_awaited_for_an_allowance_once_it_has_caught_up_unless_it
         (0..3).for_each(|_| room.wait(settings.response_window_ms));
         assert_eq!(room.audit_status(drawn), AuditStatus::Unaudited);
     }
+}
+
+/// Has the only auditor challenge over half a week's worth of lies, which are not drawn.
+fn flood_with_lies(room: &mut Courtroom) -> Vec<AnswerNo> {
+    room.amend(|terms| (terms.audit_share_ppm, terms.audit_wait_ms) = (0, 0));
+    let flood = Vec::from_iter((0..400).map(|_| room.sell_and_draw(&Run::lying(7, 2))));
+    flood.iter().for_each(|&answer| room.challenge(WATCHER, answer));
+    room.amend(|terms| terms.audit_share_ppm = MILLION);
+    flood
+}
+
+fn overturn(room: &mut Courtroom, lies: Vec<AnswerNo>) {
+    let (truth, lie) = (Run::honest(), Run::lying(7, 2));
+    lies.into_iter().for_each(|it| room.play_out(it, &[(SERVER, &lie), (WATCHER, &truth)]));
+}
+
+#[test]
+fn so_is_one_whose_seat_ends_with_its_last_audit_after_it_has_caught_up() {
+    let (mut room, lie) = (market_at_7b(), Run::lying(7, 2));
+    room.sit(WATCHER);
+    let mut flood = flood_with_lies(&mut room);
+    let [audited, drawn] = [(); 2].map(|()| room.sell_and_draw(&lie));
+    room.challenge(WATCHER, audited);
+    flood.push(audited);
+    overturn(&mut room, flood);
+    room.wait(room.genesis.settings.challenge_window_ms);
+    assert_eq!(room.audit_status(drawn), AuditStatus::Waiting);
+}
+
+#[test]
+fn an_auditor_that_is_swamped_again_before_it_has_sat_is_awaited_anew() {
+    let mut room = market_at_7b();
+    room.sit(WATCHER);
+    let flood = flood_with_lies(&mut room);
+    room.leave(WATCHER);
+    let drawn = room.sell_and_draw(&Run::lying(7, 2));
+    overturn(&mut room, flood);
+    let settings = room.genesis.settings;
+    room.wait(settings.challenge_window_ms);
+    for answer in flood_with_lies(&mut room) {
+        room.make_move(SERVER, answer, &Run::lying(7, 2));
+    }
+    room.wait(settings.response_window_ms);
+    room.wait(settings.allowance_ms);
+    (0..3).for_each(|_| room.wait(settings.response_window_ms));
+    assert_eq!(room.audit_status(drawn), AuditStatus::Waiting);
+}
+
+/// Its own answers would keep it swamped for as long as their audits waited for it.
+#[test]
+fn no_audit_waits_for_a_former_auditor_that_sells() {
+    let (mut room, truth) = (market_at_7b(), Run::honest());
+    room.sit(WATCHER);
+    let flood = flood_with_lies(&mut room);
+    room.leave(WATCHER);
+    overturn(&mut room, flood);
+    let order = Order { server: WATCHER.key(), ..room.order(task()) };
+    let piece = claim(order, &OUTPUT, &truth).pieces(&PROMPT, &OUTPUT).remove(0);
+    let Done::Claimed(receipt) = room.must(WATCHER, piece) else { panic!("no receipt") };
+    room.draw();
+    room.wait(room.genesis.settings.challenge_window_ms);
+    assert_eq!(room.audit_status(receipt.answer), AuditStatus::Unaudited);
 }
 
 /// The server stays silent on its decoys for longer than a challenge window.
